@@ -1,0 +1,70 @@
+"""Runs a scenario in `braidcast sim`, and reduces one that breaks a promise."""
+
+import copy
+import json
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from search.generator import Table
+
+SIMULATION_TIMEOUT_S = 300
+# Reported like a promise: the simulator crashed, timed out or rejected the scenario.
+NO_REPORT = "no_report"
+REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target"}
+
+
+def format_value(value: object) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {format_value(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list) and value and isinstance(value[0], dict):
+        return "[\n" + "".join(f"  {format_value(item)},\n" for item in value) + "]"
+    return json.dumps(value)
+
+
+def format_scenario(scenario: Table) -> str:
+    return "".join(f"{key} = {format_value(value)}\n" for key, value in scenario.items())
+
+
+def find_violations(braidcast: Path, scenario: Table) -> dict[str, str]:
+    """Returns the count and the first example of each promise that `scenario` breaks."""
+    with tempfile.TemporaryDirectory() as directory:
+        scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
+        scenario_path.write_text(format_scenario(scenario))
+        try:
+            result = subprocess.run([braidcast, "sim", scenario_path, "--threads", "1", "--report", report_path],
+                                    capture_output=True, text=True, timeout=SIMULATION_TIMEOUT_S)
+        except subprocess.TimeoutExpired:
+            return {NO_REPORT: f"the simulator ran for over {SIMULATION_TIMEOUT_S} s"}
+        if not report_path.exists():
+            return {NO_REPORT: f"exit status {result.returncode}: {result.stderr.strip()}"}
+        report = json.loads(report_path.read_text())
+    return {first["promise"]: f"{report['violations'][first['promise']]}, first at {first['time_ms']} ms: "
+                              f"{first['detail']}" for first in reversed(report["first_violations"])}
+
+
+def generate_reductions(scenario: Table) -> Iterator[Table]:
+    """Yields copies of `scenario` that each lack one table or one optional key."""
+    for section in ("faults", "viewers"):
+        for index in range(len(scenario.get(section, []))):
+            yield scenario | {section: scenario[section][:index] + scenario[section][index + 1:]}
+    for section in sorted({"publisher", "stream"} & scenario.keys()):
+        yield {key: value for key, value in scenario.items() if key != section}
+    for section in ("faults", "viewers", "seeders"):
+        for index, table in enumerate(scenario.get(section, [])):
+            for key in sorted(table.keys() - REQUIRED_KEYS):
+                reduced = copy.deepcopy(scenario)
+                del reduced[section][index][key]
+                yield reduced
+
+
+def minimize_scenario(braidcast: Path, scenario: Table, promise: str) -> Table:
+    """Removes tables and keys for as long as `promise` stays broken."""
+    kept_count = 0
+    while reductions := list(generate_reductions(scenario))[kept_count:]:
+        if promise in find_violations(braidcast, reductions[0]):
+            scenario = reductions[0]
+        else:
+            kept_count += 1
+    return scenario
