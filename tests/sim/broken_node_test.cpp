@@ -220,5 +220,12 @@ TEST(BrokenNodeTest, RecoveryTripsOnAViewerThatResumesLate) {
   EXPECT_EQ(find_violated_promises(wrap_group<SlowRecoveringViewer>("broken")), "recovery");
 }
 
+TEST(BrokenNodeTest, RecoveryTakesTotalLossForASenderFailure) {
+  std::string scenario(kScenario);
+  const std::string_view action = R"("kill")";
+  scenario.replace(scenario.find(action), action.size(), R"("set_link", loss_percent = 100)");
+  EXPECT_EQ(find_violated_promises(wrap_group<SlowRecoveringViewer>("broken"), scenario), "recovery");
+}
+
 }  // namespace
 }  // namespace braidcast

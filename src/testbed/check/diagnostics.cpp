@@ -163,7 +163,7 @@ void add_server_diagnostics(const RunTimeline& timeline, Report& report) {
   report.diagnostics["peak_utilization"] = timeline.get_peak_utilization({0s, to_record_time(stream_duration)});
 }
 
-void add_viewer_trace(const RunTimeline& timeline, const ViewerChecker& checker, Report& report) {
+void add_viewer_trace(const RunTimeline& timeline, const RecoveryChecker& checker, Report& report) {
   for (const ViewerRecord& viewer : timeline.get_records().viewers) {
     if (viewer.trace.empty()) continue;
     const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);

@@ -1,8 +1,8 @@
 // Measurements that explain a run but decide nothing.
 #pragma once
 
+#include "testbed/check/recovery_check.h"
 #include "testbed/check/run_timeline.h"
-#include "testbed/check/viewer_checks.h"
 #include "testbed/report/report.h"
 
 namespace braidcast {
@@ -14,6 +14,6 @@ void add_percentiles(Report& report, const std::string& name, const std::map<dou
 // Adds the seeders' load series, the stability of their shares, and the speed and cost of replication.
 void add_server_diagnostics(const RunTimeline& timeline, Report& report);
 
-void add_viewer_trace(const RunTimeline& timeline, const ViewerChecker& checker, Report& report);
+void add_viewer_trace(const RunTimeline& timeline, const RecoveryChecker& checker, Report& report);
 
 }  // namespace braidcast

@@ -186,17 +186,18 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     add_server_diagnostics(timeline, report);
   }
 
-  ViewerChecker checker(timeline, report.violations);
+  RecoveryChecker checker(timeline, report.violations);
+  std::int64_t unknown_segment_count = 0;
   std::vector<MetricSums> groups(config.viewer_groups.size());
   MetricSums total;
   MetricSums unaffected;
   std::map<double, std::int64_t> reassignment_ms;
   for (const ViewerRecord& viewer : records.viewers) {
-    const ViewerOutcome outcome = checker.compute_outcome(viewer);
-    checker.check_deadlines(viewer, outcome);
-    int checked_count = 0;
-    for (const SenderFailure& failure : checker.find_sender_failures(viewer)) {
-      checked_count += checker.check_recovery(viewer, outcome, failure);
+    const ViewerOutcome outcome = compute_outcome(timeline, viewer, report.violations);
+    unknown_segment_count += check_deadlines(timeline, viewer, report.violations);
+    const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);
+    const int checked_count = checker.check_viewer(viewer, outcome, failures);
+    for (const SenderFailure& failure : failures) {
       if (failure.span->reassign_time != kNoRecordTime && failure.span->reassign_time >= failure.time) {
         ++reassignment_ms[(failure.span->reassign_time - failure.time - viewer.profile.rtt).count()];
       }
@@ -205,6 +206,13 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     total.add_viewer(timeline, viewer, outcome, checked_count);
     add_unaffected_viewer(timeline, viewer, outcome, unaffected);
     add_skip_details(timeline, viewer, outcome, report);
+  }
+  report.diagnostics["exempt_skips/deadline/never_learned"] = static_cast<double>(unknown_segment_count);
+  if (config.observes_servers) {
+    for (std::size_t index = 0; index < kRecoveryExemptionNames.size(); ++index) {
+      report.diagnostics[fmt::format("exempt_skips/recovery/{}", kRecoveryExemptionNames[index])] =
+          static_cast<double>(checker.get_exempt_skip_counts()[index]);
+    }
   }
   add_percentiles(report, "reassignment_beyond_rtt_ms", reassignment_ms);
   add_viewer_trace(timeline, checker, report);

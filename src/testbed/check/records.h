@@ -51,12 +51,15 @@ struct SourceSegmentRecord {
   SegmentNumber segment = 0;  // 0 if the publisher gave it no number.
   RecordTime publish_time = kNoRecordTime;
   RecordTime ingest_end_time = kNoRecordTime;
+  SegmentNumber epoch = 0;
+  SegmentNumber previous_epoch_last_segment = 0;
 };
 
 // One publisher process, from its start to its end.
 struct PublisherRecord {
   std::vector<SourceSegmentRecord> segments;
   std::int64_t sent_bytes = 0;
+  int index = 0;  // 0 for the primary, 1 for the standby.
 };
 
 struct SeederProfile {
@@ -105,7 +108,8 @@ struct SegmentRun {
   std::uint32_t count = 0;
 };
 
-// The first datagram that showed a viewer that this segment exists.
+// The first datagram that named this segment to a viewer. A run of played segments has one entry, for its first segment
+// and with the earliest time of any.
 struct KnownSegment {
   SegmentNumber segment = 0;
   RecordTime learn_time{};
@@ -114,7 +118,6 @@ struct KnownSegment {
 struct SkipRecord {
   SegmentNumber segment = 0;
   RecordTime report_time{};
-  RecordTime learn_time{};  // When a datagram first showed the viewer this segment or a later one.
   SkipReason reason = SkipReason::kIncomplete;
 };
 
@@ -142,7 +145,7 @@ struct ViewerRecord {
   RecordTime planned_end_time{};  // Later than `end_time` after a crash; what it missed counts as skipped.
   RecordTime first_play_time = kNoRecordTime;
   RecordTime last_send_time{};
-  std::vector<KnownSegment> known_segments;  // Ascending; only those that are not yet played or skipped.
+  std::vector<KnownSegment> known_segments;  // Ascending.
   std::vector<SegmentRun> played_runs;       // Ascending.
   std::vector<SkipRecord> skips;
   std::vector<SenderSpan> sender_spans;
@@ -176,10 +179,11 @@ enum class NodeRole : std::uint8_t { kPublisher, kSeeder, kViewer };
 // A fault as it was applied to one node.
 struct FaultRecord {
   enum class Effect : std::uint8_t {
-    kDown,      // kill, stop, pause and partition.
+    kDown,      // kill, stop, pause, partition, and set_link with 100% loss.
     kIsolated,  // isolate_from_publisher.
     kDegraded,  // set_link, corrupt and rebind.
   };
+  enum class ProcessState : std::uint8_t { kEnded, kPaused, kRunning };
 
   RecordTime start_time{};
   RecordTime end_time = kNoRecordTime;
@@ -187,7 +191,8 @@ struct FaultRecord {
   int index = 0;  // That of the node's profile.
   Effect effect = Effect::kDown;
   std::optional<DataRate> link_rate;  // From set_link: a seeder's uplink, or a viewer's downlink.
-  std::optional<float> loss;          // From set_link.
+  std::optional<float> loss;          // From set_link. A viewer's includes that of a mean path.
+  ProcessState process_state = ProcessState::kPaused;
 };
 
 struct RunRecords {

@@ -1,7 +1,7 @@
 #include "testbed/check/run_timeline.h"
 
 #include <algorithm>
-#include <numeric>
+#include <cmath>
 
 namespace braidcast {
 namespace {
@@ -12,47 +12,56 @@ constexpr double kWireOverheadFactor = static_cast<double>((kPacketSize + 28) * 
 // How much two publishers' records of one source segment may differ in its ingest time.
 constexpr RecordTime kMaxFeedSkew = 100ms;
 
-std::size_t to_second_index(RecordTime time, std::size_t second_count) {
-  return std::min(static_cast<std::size_t>(std::max(time, RecordTime{0}) / 1s), second_count - 1);
-}
-
 }  // namespace
+
+void PoolState::add_state(const PoolState& other, int factor) {
+  live_count += other.live_count * factor;
+  connected_count += other.connected_count * factor;
+  capacity += other.capacity * factor;
+  demand += other.demand * factor;
+}
 
 RunTimeline::RunTimeline(const CheckConfig& config, const RunRecords& records) : config_(config), records_(records) {
   for (const ViewerRecord& viewer : records.viewers) end_time_ = std::max(end_time_, viewer.end_time);
   for (const SeederRecord& seeder : records.seeders) end_time_ = std::max(end_time_, seeder.end_time);
-  for (const FaultRecord& fault : records.faults) {
-    faults_[{fault.role, fault.role == NodeRole::kPublisher ? 0 : fault.index}].push_back(fault);
-  }
+  for (const FaultRecord& fault : records.faults) faults_[{fault.role, fault.index}].push_back(fault);
   if (config.observes_servers) {
     collect_source_segments();
   } else {
     infer_segments_from_plays();
   }
-  for (std::size_t index = 0; index < segments_.size(); ++index) {
-    if (segments_[index].segment != 0) segment_indexes_.emplace(segments_[index].segment, index);
-    first_publish_time_ = std::min(first_publish_time_, segments_[index].publish_time);
-  }
-  compute_live_intervals();
-  compute_utilization();
+  for (const StreamSegment& segment : segments_)
+    first_publish_time_ = std::min(first_publish_time_, segment.publish_time);
+  compute_pool_states();
 }
 
 // A standby publisher gets the same source segments as the active one, so one segment may have several numbers.
 void RunTimeline::collect_source_segments() {
-  std::vector<SourceSegmentRecord> sources;
+  std::vector<StreamSegment> sources;
   for (const PublisherRecord& publisher : records_.publishers) {
-    sources.insert(sources.end(), publisher.segments.begin(), publisher.segments.end());
+    for (const SourceSegmentRecord& source : publisher.segments) {
+      sources.push_back({source, source.ingest_time + to_record_time(config_.live_delay), 0, publisher.index});
+    }
   }
-  std::ranges::sort(sources, {}, [](const SourceSegmentRecord& source) {
-    return std::tuple(source.ingest_time, source.publish_time, source.segment);
+  std::ranges::sort(sources, {}, [](const StreamSegment& source) {
+    return std::tuple(source.ingest_time, source.segment, source.publisher_index);
   });
-  for (const SourceSegmentRecord& source : sources) {
+  for (StreamSegment& source : sources) {
     if (segments_.empty() || segments_.back().media_sha256 != source.media_sha256 ||
         source.ingest_time - segments_.back().ingest_time > kMaxFeedSkew) {
-      segments_.push_back({source, source.ingest_time + to_record_time(config_.live_delay)});
+      source.source_index = segments_.size();
+      segments_.push_back(source);
     }
-    if (source.segment != 0) segment_indexes_.emplace(source.segment, segments_.size() - 1);
+    StreamSegment& merged = segments_.back();
+    source.source_index = merged.source_index;
+    if (source.segment != 0) numbered_segments_.push_back(source);
+    const RecordTime publish_time = std::min(merged.publish_time, source.publish_time);
+    if (std::pair(source.is_published(), source.segment) > std::pair(merged.is_published(), merged.segment)) {
+      merged = source;
+    }
+    merged.publish_time = publish_time;
   }
+  std::ranges::stable_sort(numbered_segments_, {}, &StreamSegment::segment);
 }
 
 // A viewer plays shortly before the deadline, so the last play of a segment stands for it. The deadlines of segments
@@ -80,66 +89,66 @@ void RunTimeline::infer_segments_from_plays() {
   }
   for (const auto& [number, deadline] : deadlines) {
     StreamSegment segment{{.segment = number},
-                          std::max(deadline, segments_.empty() ? deadline : segments_.back().deadline)};
+                          std::max(deadline, segments_.empty() ? deadline : segments_.back().deadline),
+                          segments_.size()};
     segment.ingest_time = segment.deadline - to_record_time(config_.live_delay);
     if (const auto content = contents.find(number); content != contents.end()) {
       segment.media_sha256 = content->second.media_sha256;
       segment.publish_time = segment.ingest_time;
+      segment.epoch = content->second.epoch;
+      segment.previous_epoch_last_segment = content->second.previous_epoch_last_segment;
     }
     segments_.push_back(segment);
   }
+  numbered_segments_ = segments_;
 }
 
-void RunTimeline::compute_live_intervals() {
+void RunTimeline::compute_pool_states() {
+  std::map<RecordTime, PoolState> changes{{RecordTime::min(), {}}};
+  const auto add_period = [&](TimeInterval interval, const PoolState& state) {
+    changes[interval.start_time].add_state(state, 1);
+    changes[interval.end_time].add_state(state, -1);
+  };
   for (const SeederRecord& seeder : records_.seeders) {
+    const SeederProfile& profile = seeder.profile;
     std::vector<TimeInterval>& intervals = live_intervals_.emplace_back();
-    RecordTime start_time = seeder.start_time;
-    for (const FaultRecord& fault : get_faults(NodeRole::kSeeder, seeder.profile.index)) {
-      if (fault.effect != FaultRecord::Effect::kDown || fault.start_time >= seeder.end_time) continue;
-      if (fault.start_time > start_time) intervals.push_back({start_time, fault.start_time});
-      start_time = std::max(start_time, fault.end_time);
+    for (const NodePeriod& period :
+         list_periods(NodeRole::kSeeder, profile.index, {seeder.start_time, seeder.end_time})) {
+      if (period.is_down) continue;
+      if (intervals.empty() || intervals.back().end_time < period.interval.start_time)
+        intervals.push_back(period.interval);
+      intervals.back().end_time = period.interval.end_time;
+      const DataRate capacity = std::min(profile.upload_cap, period.link_rate.value_or(profile.uplink_rate));
+      add_period(period.interval, {.live_count = 1,
+                                   .connected_count = period.is_isolated ? 0 : 1,
+                                   .capacity = std::llround(capacity.bytes_per_second)});
     }
-    if (start_time < seeder.end_time) intervals.push_back({start_time, seeder.end_time});
   }
-}
-
-void RunTimeline::compute_utilization() {
-  const auto second_count = static_cast<std::size_t>(end_time_ / 1s) + 2;
-  std::vector<double> demand(second_count);
   for (const ViewerRecord& viewer : records_.viewers) {
-    const double rate = compute_demand(viewer.profile.loss).bytes_per_second;
-    demand[to_second_index(viewer.join_time, second_count)] += rate;
-    demand[to_second_index(viewer.end_time, second_count)] -= rate;
-  }
-  std::partial_sum(demand.begin(), demand.end(), demand.begin());
-
-  std::vector<double> capacity(second_count);
-  for (std::size_t index = 0; index < records_.seeders.size(); ++index) {
-    const SeederProfile& profile = records_.seeders[index].profile;
-    const std::span<const FaultRecord> faults = get_faults(NodeRole::kSeeder, profile.index);
-    for (const TimeInterval interval : live_intervals_[index]) {
-      for (std::size_t second = to_second_index(interval.start_time, second_count);
-           second < to_second_index(interval.end_time, second_count); ++second) {
-        DataRate uplink_rate = profile.uplink_rate;
-        for (const FaultRecord& fault : faults) {
-          if (fault.link_rate &&
-              TimeInterval{fault.start_time, fault.end_time}.contains_time(RecordTime{second * 1s})) {
-            uplink_rate = *fault.link_rate;
-          }
-        }
-        capacity[second] += std::min(profile.upload_cap, uplink_rate).bytes_per_second;
-      }
+    const ViewerProfile& profile = viewer.profile;
+    for (const NodePeriod& period :
+         list_periods(NodeRole::kViewer, profile.index, {viewer.join_time, viewer.end_time})) {
+      const DataRate demand = std::min(compute_demand(period.loss.value_or(profile.loss)),
+                                       period.link_rate.value_or(profile.downlink_rate));
+      if (!period.is_down) add_period(period.interval, {.demand = std::llround(demand.bytes_per_second)});
     }
   }
-  for (std::size_t second = 0; second < second_count; ++second) {
-    // The floor of 1 byte/s makes any demand without a live seeder an overload.
-    utilization_by_second_.push_back(demand[second] / std::max(capacity[second], 1.0));
+  PoolState state;
+  for (const auto& [time, change] : changes) {
+    state.add_state(change, 1);
+    pool_change_times_.push_back(time);
+    pool_states_.push_back(state);
   }
 }
 
-std::optional<std::size_t> RunTimeline::find_segment_index(SegmentNumber segment) const {
-  const auto entry = segment_indexes_.find(segment);
-  return entry == segment_indexes_.end() ? std::nullopt : std::optional(entry->second);
+std::span<const StreamSegment> RunTimeline::find_numbered_segments(SegmentNumber first, SegmentNumber end) const {
+  return {std::ranges::lower_bound(numbered_segments_, first, {}, &StreamSegment::segment),
+          std::ranges::lower_bound(numbered_segments_, std::max(first, end), {}, &StreamSegment::segment)};
+}
+
+const StreamSegment* RunTimeline::find_numbered_segment(SegmentNumber segment) const {
+  const std::span<const StreamSegment> matches = find_numbered_segments(segment, segment + 1);
+  return matches.empty() ? nullptr : matches.data();
 }
 
 std::size_t RunTimeline::find_first_deadline_after(RecordTime time) const {
@@ -157,16 +166,40 @@ bool RunTimeline::has_fault(NodeRole role, int index, FaultRecord::Effect effect
   });
 }
 
-int RunTimeline::count_live_seeders(TimeInterval interval, bool needs_publisher) const {
+std::vector<NodePeriod> RunTimeline::list_periods(NodeRole role, int index, TimeInterval interval) const {
+  std::vector<NodePeriod> periods;
+  for (RecordTime time = interval.start_time; time < interval.end_time; time = periods.back().interval.end_time) {
+    NodePeriod& period = periods.emplace_back(NodePeriod{{time, interval.end_time}});
+    for (const FaultRecord& fault : get_faults(role, index)) {
+      if (fault.end_time <= time) continue;
+      const bool is_active = fault.start_time <= time;
+      period.interval.end_time = std::min(period.interval.end_time, is_active ? fault.end_time : fault.start_time);
+      if (!is_active) break;
+      period.is_down |= fault.effect == FaultRecord::Effect::kDown;
+      period.is_isolated |= fault.effect == FaultRecord::Effect::kIsolated;
+      if (fault.link_rate) period.link_rate = fault.link_rate;
+      if (fault.loss) period.loss = fault.loss;
+    }
+  }
+  return periods;
+}
+
+int RunTimeline::count_connected_seeders(TimeInterval interval) const {
   int count = 0;
   for (std::size_t index = 0; index < records_.seeders.size(); ++index) {
     const bool is_live = std::ranges::any_of(live_intervals_[index], [&](TimeInterval live) {
       return live.start_time <= interval.start_time && interval.end_time <= live.end_time;
     });
-    count += is_live && !(needs_publisher && has_fault(NodeRole::kSeeder, records_.seeders[index].profile.index,
-                                                       FaultRecord::Effect::kIsolated, interval));
+    count += is_live && !has_fault(NodeRole::kSeeder, records_.seeders[index].profile.index,
+                                   FaultRecord::Effect::kIsolated, interval);
   }
   return count;
+}
+
+std::span<const PoolState> RunTimeline::get_pool_states(TimeInterval interval) const {
+  const auto first = std::prev(std::ranges::upper_bound(pool_change_times_, interval.start_time));
+  const auto end = std::ranges::lower_bound(pool_change_times_, interval.end_time);
+  return std::span(pool_states_).subspan(first - pool_change_times_.begin(), end - first);
 }
 
 DataRate RunTimeline::compute_demand(double loss) const {
@@ -175,9 +208,12 @@ DataRate RunTimeline::compute_demand(double loss) const {
 }
 
 double RunTimeline::get_peak_utilization(TimeInterval interval) const {
-  const std::size_t count = utilization_by_second_.size();
-  return *std::max_element(utilization_by_second_.begin() + to_second_index(interval.start_time, count),
-                           utilization_by_second_.begin() + to_second_index(interval.end_time, count) + 1);
+  double peak = 0;
+  for (const PoolState& state : get_pool_states(interval)) {
+    // The floor of 1 byte/s makes any demand without a live seeder an overload.
+    peak = std::max(peak, static_cast<double>(state.demand) / std::max(static_cast<double>(state.capacity), 1.0));
+  }
+  return peak;
 }
 
 }  // namespace braidcast

@@ -24,8 +24,30 @@ struct TimeInterval {
 
 struct StreamSegment : SourceSegmentRecord {
   RecordTime deadline{};
+  std::size_t source_index = 0;  // In RunTimeline::get_segments.
+  int publisher_index = 0;
 
   [[nodiscard]] bool is_published() const { return publish_time != kNoRecordTime; }
+};
+
+// A period in which no fault of one node starts or ends.
+struct NodePeriod {
+  TimeInterval interval;
+  bool is_down = false;
+  bool is_isolated = false;
+  std::optional<DataRate> link_rate;  // As in FaultRecord.
+  std::optional<float> loss;
+};
+
+// The seeders and their audience at one instant.
+struct PoolState {
+  int live_count = 0;
+  int connected_count = 0;  // Live seeders that are not isolated from the publisher.
+  // Whole bytes per second, so that sums are exact.
+  std::int64_t capacity = 0;
+  std::int64_t demand = 0;
+
+  void add_state(const PoolState& other, int factor);
 };
 
 class RunTimeline {
@@ -39,43 +61,53 @@ class RunTimeline {
   [[nodiscard]] RecordTime get_tolerance() const { return to_record_time(config_.clock_tolerance); }
   [[nodiscard]] RecordTime get_end_time() const { return end_time_; }
 
-  // By ingest time. Without servers' records, these are the segments that viewers played and the gaps between them.
+  // The source's segments, by ingest time. One that two publishers numbered has the higher published number and the
+  // earlier publication. Without servers' records, these are the segments that viewers played and the gaps between
+  // them.
   [[nodiscard]] const std::vector<StreamSegment>& get_segments() const { return segments_; }
-  [[nodiscard]] std::optional<std::size_t> find_segment_index(SegmentNumber segment) const;
+  // Each number that a publisher gave to a source segment, in ascending order.
+  [[nodiscard]] const std::vector<StreamSegment>& get_numbered_segments() const { return numbered_segments_; }
+  // The numbered segments from `first` up to `end`, which is exclusive.
+  [[nodiscard]] std::span<const StreamSegment> find_numbered_segments(SegmentNumber first, SegmentNumber end) const;
+  [[nodiscard]] const StreamSegment* find_numbered_segment(SegmentNumber segment) const;
   // The index of the first segment whose deadline is later than `time`.
   [[nodiscard]] std::size_t find_first_deadline_after(RecordTime time) const;
   [[nodiscard]] RecordTime get_first_publish_time() const { return first_publish_time_; }
 
-  // By start time. The faults of all publishers have index 0.
+  // By start time.
   [[nodiscard]] std::span<const FaultRecord> get_faults(NodeRole role, int index) const;
   [[nodiscard]] bool has_fault(NodeRole role, int index, FaultRecord::Effect effect, TimeInterval interval) const;
+  // Splits `interval` at the starts and ends of one node's faults.
+  [[nodiscard]] std::vector<NodePeriod> list_periods(NodeRole role, int index, TimeInterval interval) const;
   // When the seeder process of this index in the records was running and reachable.
   [[nodiscard]] const std::vector<TimeInterval>& get_live_intervals(std::size_t record_index) const {
     return live_intervals_[record_index];
   }
-  // Seeders that were live throughout `interval` and, with `needs_publisher`, not isolated from the publisher.
-  [[nodiscard]] int count_live_seeders(TimeInterval interval, bool needs_publisher) const;
+  // Seeders that were live throughout `interval`, and not isolated from the publisher.
+  [[nodiscard]] int count_connected_seeders(TimeInterval interval) const;
+  // The pool's states during `interval`, which is not empty.
+  [[nodiscard]] std::span<const PoolState> get_pool_states(TimeInterval interval) const;
 
   // The IP rate that a viewer needs at this loss.
   [[nodiscard]] DataRate compute_demand(double loss) const;
-  // The highest ratio, over the seconds of `interval`, of the viewers' demand to what the live seeders can send.
+  // The highest ratio during `interval` of the viewers' demand to what the live seeders can send.
   [[nodiscard]] double get_peak_utilization(TimeInterval interval) const;
 
  private:
   void collect_source_segments();
   void infer_segments_from_plays();
-  void compute_live_intervals();
-  void compute_utilization();
+  void compute_pool_states();
 
   const CheckConfig& config_;
   const RunRecords& records_;
   RecordTime end_time_{};
   RecordTime first_publish_time_ = kNoRecordTime;
   std::vector<StreamSegment> segments_;
-  absl::flat_hash_map<SegmentNumber, std::size_t> segment_indexes_;
+  std::vector<StreamSegment> numbered_segments_;
   absl::flat_hash_map<std::pair<NodeRole, int>, std::vector<FaultRecord>> faults_;
   std::vector<std::vector<TimeInterval>> live_intervals_;
-  std::vector<double> utilization_by_second_;
+  std::vector<RecordTime> pool_change_times_;  // When each of `pool_states_` begins.
+  std::vector<PoolState> pool_states_;
 };
 
 }  // namespace braidcast

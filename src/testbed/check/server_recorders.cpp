@@ -39,7 +39,10 @@ void PublisherRecorder::record_source_segment(TrueTime ingest_time, ByteView med
 void PublisherRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* started = std::get_if<IngestStartedEvent>(&event)) {
     if (!record_.segments.empty() && record_.segments.back().segment == 0) {
-      record_.segments.back().segment = started->descriptor.segment;
+      SourceSegmentRecord& source = record_.segments.back();
+      source.segment = started->descriptor.segment;
+      source.epoch = started->descriptor.epoch;
+      source.previous_epoch_last_segment = started->descriptor.previous_epoch_last_segment;
     }
   } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
     if (SourceSegmentRecord* source = find_latest_record(record_.segments, published->commit.descriptor.segment)) {

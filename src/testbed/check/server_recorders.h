@@ -14,7 +14,7 @@ DataSize compute_burst_ip_size(const Burst& burst);
 
 class PublisherRecorder {
  public:
-  explicit PublisherRecorder(RecordCollector& collector) : collector_(collector) {}
+  PublisherRecorder(RecordCollector& collector, int index) : collector_(collector), record_{.index = index} {}
 
   // Call with the whole segment, before its first byte is passed to the publisher.
   void record_source_segment(TrueTime ingest_time, ByteView media);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -12,7 +13,6 @@ constexpr RecordTime kWindowDuration = 30s;
 constexpr RecordTime kRestoreLimit = 2s;
 // A seeder counts toward the acknowledgments required only once it has had this long to register.
 constexpr RecordTime kRegistrationDuration = 3s;
-constexpr RecordTime kDeficitScanStep = 50ms;
 
 struct HolderChange {
   RecordTime time{};
@@ -24,37 +24,48 @@ struct HolderChange {
 
 struct SegmentHolders {
   int acknowledgment_count = 0;
+  int last_acknowledging_seeder = -1;  // The records of a restarted seeder are adjacent, and it counts once.
   std::vector<HolderChange> changes;
 };
 
+// In the order of the timeline's numbered segments.
 std::vector<SegmentHolders> collect_holders(const RunTimeline& timeline) {
-  std::vector<SegmentHolders> holders(timeline.get_segments().size());
+  std::vector<SegmentHolders> all_holders(timeline.get_numbered_segments().size());
   const std::vector<SeederRecord>& seeders = timeline.get_records().seeders;
   for (std::size_t record_index = 0; record_index < seeders.size(); ++record_index) {
+    const int seeder_index = seeders[record_index].profile.index;
     for (const HoldingRecord& holding : seeders[record_index].holdings) {
-      const std::optional<std::size_t> index = timeline.find_segment_index(holding.segment);
-      if (!index) continue;
+      const StreamSegment* segment = timeline.find_numbered_segment(holding.segment);
+      if (segment == nullptr) continue;
+      SegmentHolders& holders = all_holders[segment - timeline.get_numbered_segments().data()];
       const RecordTime holding_start_time = holding.start_time - timeline.get_tolerance();
-      holders[*index].acknowledgment_count += holding_start_time <= timeline.get_segments()[*index].publish_time;
+      if (holding_start_time <= segment->publish_time) {
+        holders.acknowledgment_count += std::exchange(holders.last_acknowledging_seeder, seeder_index) != seeder_index;
+      }
       for (const TimeInterval live : timeline.get_live_intervals(record_index)) {
         if (!live.overlaps_interval({holding_start_time, holding.end_time})) continue;
-        holders[*index].changes.push_back({std::max(live.start_time, holding_start_time)});
-        holders[*index].changes.push_back(
-            {std::min(live.end_time, holding.end_time), true, holding.end_time < live.end_time});
+        holders.changes.push_back({std::max(live.start_time, holding_start_time)});
+        holders.changes.push_back({std::min(live.end_time, holding.end_time), true, holding.end_time < live.end_time});
       }
     }
   }
-  return holders;
+  return all_holders;
 }
 
-// The publisher keeps the window too, until its first failure.
+// The publisher keeps the window too, until its process ends.
+bool has_publisher_copy(const RunTimeline& timeline, const StreamSegment& segment, RecordTime time) {
+  return std::ranges::none_of(timeline.get_faults(NodeRole::kPublisher, segment.publisher_index),
+                              [&](const FaultRecord& fault) {
+                                const bool loses_copy = fault.process_state == FaultRecord::ProcessState::kEnded;
+                                return fault.effect == FaultRecord::Effect::kDown && fault.start_time <= time &&
+                                       fault.end_time > (loses_copy ? segment.publish_time : time);
+                              });
+}
+
 bool can_restore(const RunTimeline& timeline, const StreamSegment& segment, int holder_count, RecordTime time) {
-  const TimeInterval instant{time, time + RecordTime{1}};
-  if (holder_count > 0) return timeline.count_live_seeders(instant, false) >= kPromisedHolderCount;
-  return !timeline.has_fault(NodeRole::kPublisher, 0, FaultRecord::Effect::kDown,
-                             {segment.publish_time, instant.end_time}) &&
-         timeline.count_live_seeders(instant, false) >= kPromisedHolderCount &&
-         timeline.count_live_seeders(instant, true) > 0;
+  const PoolState& pool = timeline.get_pool_states({time, time + 1ms}).front();
+  return pool.live_count >= kPromisedHolderCount &&
+         (holder_count > 0 || (pool.connected_count > 0 && has_publisher_copy(timeline, segment, time)));
 }
 
 // Returns the first breach of the promise that `segment` keeps three live holders.
@@ -80,13 +91,13 @@ std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const 
     }
     restorable_time =
         can_restore(timeline, segment, holder_count, time) ? std::min(restorable_time, time) : kNoRecordTime;
-    if (has_eviction || time - restorable_time > kRestoreLimit + timeline.get_tolerance()) {
+    if (has_eviction || time - restorable_time >= kRestoreLimit + timeline.get_tolerance()) {
       return Violation{time, Promise::kReplication,
                        fmt::format("segment {} has {} live holders {} ms after its publication, {}", segment.segment,
                                    holder_count, (time - segment.publish_time).count(),
                                    has_eviction ? "because one evicted it" : "and has had under three for over 2 s")};
     }
-    time = std::min(next_change_time, time + kDeficitScanStep);
+    time += 1ms;
   }
   return std::nullopt;
 }
@@ -95,7 +106,7 @@ std::optional<Violation> find_early_publication(const RunTimeline& timeline, con
                                                 int acknowledgment_count) {
   if (acknowledgment_count >= kMaxRequiredAcknowledgmentCount) return std::nullopt;
   const int live_count =
-      timeline.count_live_seeders({segment.publish_time - kRegistrationDuration, segment.publish_time}, true);
+      timeline.count_connected_seeders({segment.publish_time - kRegistrationDuration, segment.publish_time});
   const int required_count = std::clamp(live_count - 1, kPromisedHolderCount, kMaxRequiredAcknowledgmentCount);
   if (acknowledgment_count >= required_count) return std::nullopt;
   return Violation{segment.publish_time, Promise::kReplication,
@@ -124,9 +135,8 @@ std::vector<PlayedContentRecord> merge_contents(const std::vector<PlayedContentR
 }  // namespace
 
 void check_played_contents(const RunTimeline& timeline, ViolationLog& violations) {
-  const std::vector<StreamSegment>& segments = timeline.get_segments();
   SegmentNumber highest_number = 0;
-  for (const StreamSegment& segment : segments) {
+  for (const StreamSegment& segment : timeline.get_segments()) {
     if (!segment.is_published()) continue;
     if (segment.segment <= highest_number) {
       violations.add_violation(Promise::kIntegrity, segment.publish_time,
@@ -139,22 +149,22 @@ void check_played_contents(const RunTimeline& timeline, ViolationLog& violations
   for (const PlayedContentRecord& content : merge_contents(timeline.get_records().contents)) {
     const RecordTime first_time = to_record_time(content.earliest_play_time);
     const RecordTime last_time = to_record_time(content.latest_play_time);
-    const std::optional<std::size_t> index = timeline.find_segment_index(content.segment);
-    if (!index || segments[*index].media_sha256 != content.media_sha256) {
+    const StreamSegment* segment = timeline.find_numbered_segment(content.segment);
+    if (segment == nullptr || segment->media_sha256 != content.media_sha256) {
       violations.add_violation(Promise::kIntegrity, first_time,
                                fmt::format("{} viewers played bytes as segment {} that are not the source's",
                                            content.play_count, content.segment));
       continue;
     }
     if (!timeline.get_config().observes_servers) continue;
-    if (first_time + timeline.get_tolerance() < segments[*index].publish_time) {
+    if (first_time + timeline.get_tolerance() < segment->publish_time) {
       violations.add_violation(Promise::kReplication, first_time,
                                fmt::format("segment {} was played before it was published", content.segment));
     }
-    if (content.late_play_count == 0 && last_time > segments[*index].deadline + timeline.get_tolerance()) {
+    if (content.late_play_count == 0 && last_time > segment->deadline + timeline.get_tolerance()) {
       violations.add_violation(Promise::kLiveEdge, last_time,
                                fmt::format("segment {} was played {} ms after the deadline of its true ingest time",
-                                           content.segment, (last_time - segments[*index].deadline).count()));
+                                           content.segment, (last_time - segment->deadline).count()));
     }
   }
 }
@@ -164,7 +174,7 @@ int check_replication(const RunTimeline& timeline, ViolationLog& violations) {
   const int unobserved_count = timeline.get_config().unobserved_seeder_count;
   int unverified_count = 0;
   for (std::size_t index = 0; index < holders.size(); ++index) {
-    const StreamSegment& segment = timeline.get_segments()[index];
+    const StreamSegment& segment = timeline.get_numbered_segments()[index];
     if (!segment.is_published()) continue;
     std::optional<Violation> violation = find_early_publication(timeline, segment, holders[index].acknowledgment_count);
     if (!violation) violation = find_holder_deficit(timeline, segment, holders[index].changes);

@@ -1,4 +1,4 @@
-// The checks that concern one viewer: what became of each segment, and the `deadline` and `recovery` promises.
+// What became of each segment at one viewer, and the `deadline` promise.
 #pragma once
 
 #include "testbed/check/run_timeline.h"
@@ -17,32 +17,11 @@ struct ViewerOutcome {
   std::vector<MissedSegment> missed_segments;  // By segment index.
 };
 
-// The failure of a seeder while it was serving a viewer.
-struct SenderFailure {
-  RecordTime time{};
-  const SenderSpan* span = nullptr;
-};
+// Also checks that the viewer played the source's segments in order, each at most once.
+[[nodiscard]] ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer,
+                                            ViolationLog& violations);
 
-class ViewerChecker {
- public:
-  ViewerChecker(const RunTimeline& timeline, ViolationLog& violations);
-
-  [[nodiscard]] ViewerOutcome compute_outcome(const ViewerRecord& viewer);
-  [[nodiscard]] std::vector<SenderFailure> find_sender_failures(const ViewerRecord& viewer) const;
-
-  void check_deadlines(const ViewerRecord& viewer, const ViewerOutcome& outcome);
-  // Returns false if the viewer is exempt for this failure.
-  bool check_recovery(const ViewerRecord& viewer, const ViewerOutcome& outcome, const SenderFailure& failure);
-
- private:
-  [[nodiscard]] bool has_insufficient_link(const ViewerProfile& profile, TimeInterval interval) const;
-  [[nodiscard]] bool is_superseded(SegmentNumber segment) const;
-  [[nodiscard]] bool is_exempt_segment(const StreamSegment& segment) const;
-
-  const RunTimeline& timeline_;
-  ViolationLog& violations_;
-  absl::flat_hash_map<Endpoint, int> seeder_indexes_;
-  absl::flat_hash_map<SegmentNumber, SegmentNumber> predecessors_;  // The segment that each played epoch follows.
-};
+// Returns the number of segments that needed no report, because the viewer never learned that they existed.
+int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, ViolationLog& violations);
 
 }  // namespace braidcast

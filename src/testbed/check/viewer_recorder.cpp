@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "testbed/check/wire_observer.h"
 
@@ -14,8 +15,8 @@ constexpr RecordTime kSpanGap = 2500ms;
 constexpr Duration kPlayerBuffer = 200ms;
 // Enough that one of them is likely to be served by a seeder that fails.
 constexpr int kTracedViewerCount = 12;
-// A viewer that never starts accumulates known segments. The oldest is kept, because it shows a missing report.
-constexpr std::size_t kMaxKnownSegmentCount = 64;
+// Before its first segment, a viewer owes no report. The limit exceeds the seeders' window.
+constexpr std::size_t kMaxInitialKnownSegmentCount = 64;
 
 void add_trace_packet(std::vector<TraceSample>& trace, RecordTime time, const Endpoint& sender) {
   const RecordTime start_time = time - time % kTraceInterval;
@@ -39,11 +40,11 @@ ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& 
 
 void ViewerRecorder::record_received(TrueTime time, const Datagram& datagram) {
   received_bytes_ += static_cast<std::int64_t>(datagram.payload.size()) + datagram.source.get_header_size().bytes;
-  if (is_media_packet(datagram.payload)) {
-    record_media(to_record_time(time), datagram.source);
-  } else if (const SegmentNumber segment = observe_edge_segment(datagram.payload)) {
+  if (is_media_packet(datagram.payload)) return record_media(to_record_time(time), datagram.source);
+  if (const SegmentNumber segment = observe_edge_segment(datagram.payload)) {
     record_existence(to_record_time(time), segment);
-  } else if (const std::optional<DataRate> cap = observe_advertised_cap(datagram.payload)) {
+  }
+  if (const std::optional<DataRate> cap = observe_advertised_cap(datagram.payload)) {
     collector_.get_advertised_caps()[datagram.source] = *cap;
   }
 }
@@ -65,11 +66,27 @@ void ViewerRecorder::record_media(RecordTime time, const Endpoint& sender) {
 }
 
 void ViewerRecorder::record_existence(RecordTime time, SegmentNumber segment) {
-  if (segment <= newest_known_segment_) return;
-  newest_known_segment_ = segment;
-  if (record_.known_segments.size() == kMaxKnownSegmentCount)
-    record_.known_segments.erase(record_.known_segments.begin() + 1);
-  record_.known_segments.push_back({segment, time});
+  if (segment == std::exchange(last_named_segment_, segment)) return;
+  const std::vector<SegmentRun>& runs = record_.played_runs;
+  if (!runs.empty() && segment - runs.back().first < runs.back().count) return;
+  std::vector<KnownSegment>& known_segments = record_.known_segments;
+  const auto known = std::ranges::lower_bound(known_segments, segment, {}, &KnownSegment::segment);
+  if (known == known_segments.end() || known->segment != segment) known_segments.insert(known, {segment, time});
+  if (runs.empty() && known_segments.size() > kMaxInitialKnownSegmentCount)
+    known_segments.erase(known_segments.begin());
+}
+
+// Adds `segment`, which is above all that were played, to the played runs.
+void ViewerRecorder::extend_played_runs(RecordTime time, SegmentNumber segment) {
+  std::vector<KnownSegment>& known_segments = record_.known_segments;
+  auto known = std::ranges::lower_bound(known_segments, segment, {}, &KnownSegment::segment);
+  if (known == known_segments.end() || known->segment != segment) known = known_segments.insert(known, {segment, time});
+  std::vector<SegmentRun>& runs = record_.played_runs;
+  if (runs.empty() || segment != runs.back().first + runs.back().count) return runs.push_back({segment, 1});
+  ++runs.back().count;
+  KnownSegment& run_entry = *std::prev(known);
+  run_entry.learn_time = std::min(run_entry.learn_time, known->learn_time);
+  known_segments.erase(known);
 }
 
 void ViewerRecorder::record_sent(TrueTime time, const Burst& burst) {
@@ -81,7 +98,7 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     record_play(time, played->segment);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    record_skip(to_record_time(time), *skipped);
+    record_.skips.push_back({skipped->segment, to_record_time(time), skipped->reason});
   } else if (const auto* change = std::get_if<SenderEvent>(&event)) {
     active_sender_seconds_ += active_sender_count_ * to_seconds(time - last_sender_change_time_);
     last_sender_change_time_ = time;
@@ -112,7 +129,7 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
                                          record_.profile.index, number, to_milliseconds(delay - config.live_delay)));
   }
 
-  std::vector<SegmentRun>& runs = record_.played_runs;
+  const std::vector<SegmentRun>& runs = record_.played_runs;
   const SegmentNumber next_number = runs.empty() ? 0 : runs.back().first + runs.back().count;
   if (number < next_number) {
     violations.add_violation(
@@ -120,30 +137,14 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
         fmt::format("viewer {} played segment {} after segment {}", record_.profile.index, number, next_number - 1));
     return;
   }
-  if (runs.empty() || number != next_number) runs.push_back({number, 0});
-  ++runs.back().count;
+  extend_played_runs(record_time, number);
   record_.first_play_time = std::min(record_.first_play_time, record_time);
   totals_.played_bytes += segment.commit.media_size;
   ++totals_.active_sender_counts[active_sender_count_];
-  std::erase_if(record_.known_segments, [number](const KnownSegment& known) { return known.segment <= number; });
 
   if (!player_delay_) player_delay_ = delay + kPlayerBuffer;
   stall_duration_ += std::max(delay - *player_delay_, Duration{0});
   player_delay_ = std::max(*player_delay_, delay);
-}
-
-void ViewerRecorder::record_skip(RecordTime time, const SkippedEvent& event) {
-  const auto known = std::ranges::lower_bound(record_.known_segments, event.segment, {}, &KnownSegment::segment);
-  RecordTime learn_time = time;
-  if (known != record_.known_segments.end()) {
-    learn_time = known->learn_time;
-  } else if (event.segment <= newest_known_segment_) {
-    learn_time = record_.join_time;  // It has played a later segment since.
-  }
-  // An early time excuses nothing, and a constant compresses well.
-  if (time - learn_time > 2s) learn_time = record_.join_time;
-  record_.skips.push_back({event.segment, time, learn_time, event.reason});
-  record_.known_segments.erase(record_.known_segments.begin(), known);
 }
 
 ViewerRecord ViewerRecorder::get_record(TrueTime time) const {

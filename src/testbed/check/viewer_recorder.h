@@ -31,7 +31,7 @@ class ViewerRecorder {
   void record_media(RecordTime time, const Endpoint& sender);
   void record_existence(RecordTime time, SegmentNumber segment);
   void record_play(TrueTime time, const Segment& segment);
-  void record_skip(RecordTime time, const SkippedEvent& event);
+  void extend_played_runs(RecordTime time, SegmentNumber segment);
 
   RecordCollector& collector_;
   GroupTotals& totals_;
@@ -39,7 +39,7 @@ class ViewerRecorder {
   std::vector<SenderSpan> open_spans_;  // The latest sender first.
   ViewerRecord record_;
   RequestMeter request_meter_;
-  SegmentNumber newest_known_segment_ = 0;
+  SegmentNumber last_named_segment_ = 0;  // Most datagrams repeat it.
   std::optional<Duration> player_delay_;  // From ingest to presentation, in a player with a 200 ms buffer.
   Duration stall_duration_{};
   int active_sender_count_ = 0;

@@ -45,6 +45,7 @@ class FieldReader {
 };
 
 bool has_type(ByteView payload, std::uint8_t type) { return !payload.empty() && payload[0] == type; }
+bool is_welcome(ByteView payload) { return has_type(payload, kWelcomeType) && payload.size() <= kMaxWelcomeSize; }
 
 }  // namespace
 
@@ -85,13 +86,18 @@ std::optional<ObservedRequest> observe_request(ByteView payload) {
 }
 
 std::optional<DataRate> observe_advertised_cap(ByteView payload) {
-  if (!has_type(payload, kWelcomeType) || payload.size() > kMaxWelcomeSize) return std::nullopt;
+  if (!is_welcome(payload)) return std::nullopt;
   FieldReader reader(payload, 17);
   const DataRate cap = DataRate::from_kbps(reader.read_integer<std::uint32_t>());
   return reader.is_valid() ? std::optional(cap) : std::nullopt;
 }
 
 SegmentNumber observe_edge_segment(ByteView payload) {
+  if (is_welcome(payload)) {
+    FieldReader reader(payload, 44);
+    const bool has_commit = (reader.read_integer<std::uint8_t>() & 2) != 0;
+    return has_commit ? reader.read_integer<std::uint64_t>() : 0;
+  }
   if (!has_type(payload, kStatusType)) return 0;
   const auto epoch = FieldReader(payload, 17).read_integer<std::uint64_t>();
   FieldReader reader(payload, 39);

@@ -28,7 +28,7 @@ std::optional<PacketHeader> observe_media_header(ByteView payload);
 std::optional<ObservedRequest> observe_request(ByteView payload);
 // From a Welcome.
 std::optional<DataRate> observe_advertised_cap(ByteView payload);
-// The newest segment of which a Status says that its sender holds a part, or 0.
+// The newest segment of which a Status says that its sender holds a part, that of a Welcome's commit, or 0.
 SegmentNumber observe_edge_segment(ByteView payload);
 
 }  // namespace braidcast

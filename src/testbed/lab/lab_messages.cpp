@@ -25,8 +25,9 @@ BRAIDCAST_SERIALIZE(DataRate, bytes_per_second)
 BRAIDCAST_SERIALIZE(Endpoint, address, port)
 BRAIDCAST_SERIALIZE(Violation, time, promise, detail)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, examples)
-BRAIDCAST_SERIALIZE(SourceSegmentRecord, ingest_time, media_sha256, segment, publish_time, ingest_end_time)
-BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes)
+BRAIDCAST_SERIALIZE(SourceSegmentRecord, ingest_time, media_sha256, segment, publish_time, ingest_end_time, epoch,
+                    previous_epoch_last_segment)
+BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
@@ -34,7 +35,7 @@ BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit
 BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
-BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, learn_time, reason)
+BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason)
 BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
 BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, last_send_time,
@@ -43,7 +44,7 @@ BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
                     late_play_count, previous_epoch_last_segment)
-BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss)
+BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state)
 BRAIDCAST_SERIALIZE(RunRecords, publishers, seeders, viewers, faults, contents, group_totals, violations)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)
 BRAIDCAST_SERIALIZE(ScenarioOverrides, seed, scale, duration_s, policy)

@@ -103,7 +103,7 @@ class PublisherWorker : public ServerWorker {
  public:
   PublisherWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
-        recorder_(context.get_collector()),
+        recorder_(context.get_collector(), static_cast<int>(command.node)),
         stream_(context.get_world()),
         chunk_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { ingest_chunk(now); }); }),
         publisher_({.key = context.get_world().derive_publisher_key(),

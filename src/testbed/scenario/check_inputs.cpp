@@ -7,6 +7,17 @@ namespace {
 
 double compute_mean(const ValueRange& range) { return std::midpoint(range.low, range.high); }
 
+// The loss of a viewer's link with `link_loss`, together with that of a mean path.
+float compute_viewer_loss(const World& world, NodeIndex viewer, double link_loss) {
+  const ViewerGroup& group = world.get_scenario().viewers[world.get_node(viewer).group_index];
+  return static_cast<float>(1 - (1 - link_loss) * (1 - compute_mean(group.path_loss_percent) / 100));
+}
+
+FaultRecord::ProcessState get_process_state(FaultAction action) {
+  if (action == FaultAction::kKill || action == FaultAction::kStop) return FaultRecord::ProcessState::kEnded;
+  return action == FaultAction::kPause ? FaultRecord::ProcessState::kPaused : FaultRecord::ProcessState::kRunning;
+}
+
 int get_role_index(const World& world, NodeIndex node) {
   switch (world.get_node(node).role) {
     case NodeRole::kSeeder:
@@ -43,11 +54,10 @@ SeederProfile make_seeder_profile(const World& world, NodeIndex seeder, const En
 ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
   const NodeProfile& node = world.get_node(viewer);
   const ViewerGroup& group = world.get_scenario().viewers[node.group_index];
-  const double delivery_ratio = (1 - node.link.loss_ratio) * (1 - compute_mean(group.path_loss_percent) / 100);
   return {.index = get_role_index(world, viewer),
           .group_index = node.group_index,
           .downlink_rate = node.link.downlink,
-          .loss = static_cast<float>(1 - delivery_ratio),
+          .loss = compute_viewer_loss(world, viewer, node.link.loss_ratio),
           .rtt = to_record_time(node.link.rtt + from_milliseconds(compute_mean(group.path_rtt_ms))),
           .tcp_flow_count = group.tcp_flows};
 }
@@ -57,7 +67,8 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
   FaultRecord record{.start_time = to_record_time(change.time),
                      .role = world.get_node(change.node).role,
                      .index = get_role_index(world, change.node),
-                     .effect = FaultRecord::Effect::kDegraded};
+                     .effect = FaultRecord::Effect::kDegraded,
+                     .process_state = get_process_state(fault.action)};
   if (fault.duration_s) record.end_time = to_record_time(change.time + from_seconds(*fault.duration_s));
   if (fault.action == FaultAction::kRebind) record.end_time = record.start_time;
   if (holds_node_down(fault.action)) record.effect = FaultRecord::Effect::kDown;
@@ -65,7 +76,11 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
   const LinkProfile link = schedule.get_condition(change.node).link;
   if (record.role == NodeRole::kViewer && fault.downlink_mbps) record.link_rate = link.downlink;
   if (record.role != NodeRole::kViewer && fault.uplink_mbps) record.link_rate = link.uplink;
-  if (fault.loss_percent) record.loss = static_cast<float>(link.loss_ratio);
+  if (fault.loss_percent) {
+    record.loss = record.role == NodeRole::kViewer ? compute_viewer_loss(world, change.node, link.loss_ratio)
+                                                   : static_cast<float>(link.loss_ratio);
+    if (link.loss_ratio >= 1) record.effect = FaultRecord::Effect::kDown;
+  }
   return record;
 }
 

@@ -6,7 +6,7 @@ PublisherHost::PublisherHost(ShardContext& context, NodeIndex index)
     : Host(context, index, -kWarmUpDuration), stream_(context.world) {}
 
 std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
-  recorder_.emplace(get_context().collector);
+  recorder_.emplace(get_context().collector, static_cast<int>(get_index()));
   const Duration clock_lead = get_context().options.publisher_clock_leads.at(get_index());
   const PublisherConfig config{.key = get_context().world.derive_publisher_key(),
                                .entropy = entropy,

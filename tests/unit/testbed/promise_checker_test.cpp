@@ -1,62 +1,10 @@
 // The edges of each rule, on records that are written by hand. tests/sim has the checks against broken nodes.
-#include "testbed/check/promise_checker.h"
-
-#include <gmock/gmock.h>
-
 #include <nlohmann/json.hpp>
+
+#include "checker_fixture.h"
 
 namespace braidcast {
 namespace {
-
-constexpr SegmentNumber kFirstNumber = 1000;
-constexpr int kSegmentCount = 40;
-constexpr RecordTime kEndTime = 46s;
-
-// Segment i is ingested at i s, stored by six seeders at i + 1.05 s, published at i + 1.1 s, and due at i + 4 s.
-class PromiseCheckerTest : public testing::Test {
- protected:
-  PromiseCheckerTest() {
-    records.publishers.emplace_back();
-    for (int index = 0; index < 6; ++index) {
-      const DataRate rate = DataRate::from_mbps(100);
-      records.seeders.push_back({{index, 0, Endpoint::from_ipv4(1, index), rate, rate}, -5s, kEndTime});
-    }
-    for (int index = 0; index < kSegmentCount; ++index) {
-      const RecordTime time = index * 1s;
-      const Sha256Digest digest{static_cast<std::uint8_t>(index)};
-      records.publishers[0].segments.push_back({time, digest, kFirstNumber + index, time + 1100ms, time + 1s});
-      for (SeederRecord& seeder : records.seeders)
-        seeder.holdings.push_back({kFirstNumber + index, time + 1050ms, time + 32s});
-    }
-    records.viewers.push_back({.profile = {.downlink_rate = DataRate::from_mbps(50)},
-                               .end_time = kEndTime,
-                               .planned_end_time = kEndTime,
-                               .first_play_time = 3900ms,
-                               .last_send_time = kEndTime,
-                               .played_runs = {{kFirstNumber, kSegmentCount}},
-                               .sender_spans = {{Endpoint::from_ipv4(1, 0), 0s, 10s}}});
-  }
-
-  ViewerRecord& get_viewer() { return records.viewers[0]; }
-
-  // Requires ascending calls. The report comes `report_delay` after the deadline, if that is set.
-  void skip_segment(int index, std::optional<RecordTime> report_delay = 0s) {
-    std::vector<SegmentRun>& runs = get_viewer().played_runs;
-    runs.back().count = kFirstNumber + index - runs.back().first;
-    runs.push_back({kFirstNumber + index + 1, static_cast<std::uint32_t>(kSegmentCount - index - 1)});
-    if (report_delay) get_viewer().skips.push_back({kFirstNumber + index, index * 1s + 4s + *report_delay, index * 1s});
-  }
-  void fail_seeder(int index, RecordTime start_time, RecordTime end_time = kNoRecordTime) {
-    records.faults.push_back({start_time, end_time, NodeRole::kSeeder, index});
-  }
-  Report check_records() { return check_promises(config, records); }
-  std::int64_t count_violations(Promise promise) {
-    return check_records().violations.counts.at(static_cast<int>(promise));
-  }
-
-  CheckConfig config{.media_rate = DataRate::from_mbps(4), .viewer_groups = {{"home"}}};
-  RunRecords records;
-};
 
 TEST_F(PromiseCheckerTest, CleanRunPasses) {
   const Report report = check_records();
@@ -85,7 +33,7 @@ TEST_F(PromiseCheckerTest, CrashedViewerSkipsTheRest) {
 TEST_F(PromiseCheckerTest, UnpublishedSegmentIsASkipThatNeedsNoReport) {
   records.publishers[0].segments[20].publish_time = kNoRecordTime;
   skip_segment(20, std::nullopt);
-  EXPECT_EQ(check_records().total.skipped_segments, 1);
+  EXPECT_EQ(check_records().total.skips_by_reason.at("never_published"), 1);
   EXPECT_TRUE(check_records().has_passed());
 }
 
@@ -93,17 +41,67 @@ TEST_F(PromiseCheckerTest, SkipReportIsDueOneSecondAfterTheDeadlineOrAfterTheVie
   skip_segment(20, 1000ms);
   skip_segment(22, 1001ms);
   EXPECT_EQ(count_violations(Promise::kDeadline), 1);
-  get_viewer().skips.back().learn_time = 27s;
+  get_viewer().known_segments.back().learn_time = 27s;
   EXPECT_EQ(count_violations(Promise::kDeadline), 0);
 }
 
-TEST_F(PromiseCheckerTest, OnlyASegmentThatTheNextEpochDoesNotFollowNeedsNoReport) {
-  skip_segment(20, std::nullopt);
-  records.contents = {{kFirstNumber + 21, kFirstNumber + 21, {21}, 24s, 24s, 1}};
-  records.contents[0].previous_epoch_last_segment = kFirstNumber + 20;
-  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
-  records.contents[0].previous_epoch_last_segment = kFirstNumber + 19;
+TEST_F(PromiseCheckerTest, ViewerThatStopsTryingIsNotCutOff) {
+  get_viewer().played_runs[0].count = 20;
   EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+  get_viewer().last_send_time = 23500ms;
+  EXPECT_EQ(count_violations(Promise::kDeadline), kSegmentCount - 20);
+}
+
+TEST_F(PromiseCheckerTest, SegmentThatTheNextEpochFollowsNeedsAReport) {
+  records.publishers[0].segments.resize(21);
+  add_epoch(kSecondEpoch, kFirstNumber + 20, 21);
+  switch_epoch(19, {kSecondEpoch, 19}, 22s);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 2);
+}
+
+TEST_F(PromiseCheckerTest, SupersededSegmentNeedsAReportIfTheViewerLearnedOfIt) {
+  records.publishers[0].segments.resize(21);
+  add_epoch(kSecondEpoch, kFirstNumber + 19, 21);
+  switch_epoch(20, {kSecondEpoch, 19}, 22s);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+  EXPECT_EQ(check_records().diagnostics.at("exempt_skips/deadline/never_learned"), 1);
+  get_viewer().known_segments.push_back({kFirstNumber + 20, 20300ms});
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+}
+
+TEST_F(PromiseCheckerTest, OfAnEpochThatTheViewerMissedOnlyTheLastSegmentIsKnown) {
+  records.publishers[0].segments.resize(10);
+  add_epoch(kSecondEpoch, kFirstNumber + 9, 10, 20);
+  add_epoch(2 * kSecondEpoch, kSecondEpoch + 9, 20);
+  switch_epoch(10, {2 * kSecondEpoch, 20}, 21s);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+  get_viewer().known_segments.push_back({kSecondEpoch, 10300ms});
+  EXPECT_EQ(count_violations(Promise::kDeadline), 10);
+}
+
+TEST_F(PromiseCheckerTest, MediaWithTwoNumbersIsPlayedUnderOneAndSkippedUnderTheOther) {
+  records.publishers[0].segments.resize(21);
+  add_epoch(kSecondEpoch, kFirstNumber + 19, 20);
+  switch_epoch(21, {kSecondEpoch + 1, 19}, 22s);
+  get_viewer().skips = {{kSecondEpoch, 24s}};
+  EXPECT_TRUE(check_records().has_passed()) << format_report_summary(check_records());
+  EXPECT_EQ(check_records().total.skipped_segments, 0);
+  get_viewer().skips.push_back({kFirstNumber + 20, 24s});
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+}
+
+TEST_F(PromiseCheckerTest, MediaWithTwoNumbersMustNotBePlayedTwice) {
+  records.publishers[0].segments.resize(21);
+  add_epoch(kSecondEpoch, kFirstNumber + 19, 20);
+  switch_epoch(21, {kSecondEpoch, 20}, 22s);
+  EXPECT_EQ(count_violations(Promise::kIntegrity), 1);
+}
+
+TEST_F(PromiseCheckerTest, MediaWithTwoNumbersNeedsHoldersOfEach) {
+  records.publishers[0].segments.resize(21);
+  add_epoch(kSecondEpoch, kFirstNumber + 19, 20);
+  for (int index = 0; index < 2; ++index) records.seeders[index].holdings[kSegmentCount].start_time += 1s;
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
 }
 
 TEST_F(PromiseCheckerTest, ContentIsComparedWithTheSourceOnTheTrueClock) {
@@ -119,6 +117,7 @@ TEST_F(PromiseCheckerTest, ContentIsComparedWithTheSourceOnTheTrueClock) {
 
 TEST_F(PromiseCheckerTest, RestartedPublisherMustNotReuseANumber) {
   records.publishers.push_back({{{41s, {99}, kFirstNumber + 3, 42s, 42s}}});
+  records.viewers.clear();
   EXPECT_EQ(count_violations(Promise::kIntegrity), 1);
 }
 
@@ -131,44 +130,36 @@ TEST_F(PromiseCheckerTest, PublicationNeedsAllButOneOfSixLiveSeeders) {
   EXPECT_EQ(check_records().diagnostics.at("segments_with_unverified_replication"), 1);
 }
 
+TEST_F(PromiseCheckerTest, RestartedSeederAcknowledgesOnce) {
+  for (int index = 0; index < 2; ++index) records.seeders[index].holdings[7].start_time += 1s;
+  records.seeders.push_back({records.seeders[2].profile, 7500ms, 8s, {{kFirstNumber + 7, 7900ms}}});
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+}
+
+TEST_F(PromiseCheckerTest, PublisherKeepsItsCopyUntilItsProcessEnds) {
+  records.publishers[0].segments.resize(1);
+  for (int index = 0; index < 6; ++index) {
+    const SeederProfile profile = records.seeders[index].profile;
+    records.seeders[index].end_time = 20s;
+    records.seeders.push_back({profile, 21s, kEndTime});
+  }
+  FaultRecord& fault = add_fault(NodeRole::kPublisher, 0, 10s, 12s);
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+  fault.process_state = FaultRecord::ProcessState::kEnded;
+  EXPECT_EQ(count_violations(Promise::kReplication), 0);
+  fault.index = 1;
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+}
+
 TEST_F(PromiseCheckerTest, HoldersMustBeRestoredWithinTwoSecondsIfThreeSeedersExist) {
   for (int index = 0; index < 3; ++index) fail_seeder(index, 20s);
-  records.seeders[5].holdings[7].start_time = 21900ms;
+  records.seeders[5].holdings[7].start_time = 22000ms;
   EXPECT_EQ(count_violations(Promise::kReplication), 0);
-  records.seeders[5].holdings[7].start_time = 22200ms;
+  records.seeders[5].holdings[7].start_time = 22001ms;
   EXPECT_EQ(count_violations(Promise::kReplication), 1);
   fail_seeder(4, 21s, 21100ms);
   records.publishers[0].segments.resize(8);
   EXPECT_EQ(count_violations(Promise::kReplication), 0);
-}
-
-TEST_F(PromiseCheckerTest, RecoveryAllowsTwoEarlySkips) {
-  fail_seeder(0, 10500ms);
-  skip_segment(9);
-  skip_segment(11);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  EXPECT_EQ(check_records().total.recovery_checked_count, 1);
-}
-
-TEST_F(PromiseCheckerTest, RecoveryForbidsAThirdSkip) {
-  fail_seeder(0, 10500ms);
-  for (const int index : {7, 9, 11}) skip_segment(index);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-}
-
-TEST_F(PromiseCheckerTest, RecoveryForbidsALateSkipUnlessTheViewerIsExempt) {
-  fail_seeder(0, 10500ms);
-  skip_segment(12);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-
-  get_viewer().profile.downlink_rate = DataRate::from_mbps(5.2);  // 1.25 times the demand is 5.25 Mbit/s.
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  EXPECT_EQ(check_records().total.recovery_checked_count, 0);
-  get_viewer().profile.downlink_rate = DataRate::from_mbps(5.3);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-
-  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.9);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
 TEST_F(PromiseCheckerTest, OverheadOfUnknownViewersIsSplitByOfferedBytes) {

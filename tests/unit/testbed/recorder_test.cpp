@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <bit>
 
@@ -101,6 +101,25 @@ TEST_F(RecorderTest, LargestWelcomeAdvertisesItsCap) {
   welcome.newest_commit.emplace();
   welcome.members.resize(kMaxWelcomeMemberCount);
   EXPECT_EQ(observe_advertised_cap(encode_message(welcome, {}, buffer)), welcome.upload_cap);
+}
+
+TEST_F(RecorderTest, ViewerLearnsOfSegmentsFromStatusesAndWelcomes) {
+  const auto receive_status = [&](TrueTime time, SegmentNumber segment) {
+    Status status;
+    status.edge.segment = segment;
+    viewer.record_received(time, {kSeeder, encode_message(status, {}, buffer)});
+  };
+  Welcome welcome;
+  welcome.newest_commit.emplace().descriptor.segment = sample::kEpoch + 1;
+  viewer.record_received(1s, {kSeeder, encode_message(welcome, {}, buffer)});
+  receive_status(2s, sample::kEpoch);
+  receive_status(3s, 7);
+  for (const int index : {0, 1}) {
+    viewer.record_event(4s, PlayedEvent{sample::seal_segment({}, {sample::kEpoch + index, sample::kEpoch})});
+  }
+  receive_status(5s, sample::kEpoch + 1);
+  EXPECT_THAT(viewer.get_record(9s).known_segments,
+              testing::ElementsAre(testing::FieldsAre(7, 3s), testing::FieldsAre(sample::kEpoch, 1s)));
 }
 
 TEST_F(RecorderTest, SeederCapAppliesToASlidingSecond) {

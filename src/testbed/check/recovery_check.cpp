@@ -1,0 +1,152 @@
+#include "testbed/check/recovery_check.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// An active sender delivers media for every segment.
+constexpr RecordTime kServingGap = 1500ms;
+constexpr RecordTime kRecoveryWindow = 10s;
+constexpr RecordTime kRecoveryIngestLimit = 1s;
+constexpr int kMaxRecoverySkipCount = 2;
+constexpr double kRequiredLinkHeadroom = 1.25;
+constexpr double kMaxUtilization = 0.9;
+// Beside TCP flows, a viewer's link carries one share for each of its senders.
+constexpr double kMaxSenderCount = 8;
+constexpr Duration kSegmentDuration = 1s;
+// After an outage, a publisher without an epoch must ask the seeders before it numbers a segment, and must discard the
+// media that began earlier, which another publisher may have published.
+constexpr RecordTime kEpochStartAllowance = 1s;
+
+DataRate compute_link_share(const ViewerProfile& profile, DataRate link_rate) {
+  return link_rate * kMaxSenderCount / (kMaxSenderCount + profile.tcp_flow_count);
+}
+
+// A publisher's failure is an outage until it ends, or until the other publisher ingests a segment that it publishes.
+std::vector<TimeInterval> list_publisher_outages(const RunTimeline& timeline) {
+  std::vector<TimeInterval> outages;
+  for (const FaultRecord& fault : timeline.get_records().faults) {
+    if (fault.role != NodeRole::kPublisher || fault.effect != FaultRecord::Effect::kDown) continue;
+    TimeInterval& outage = outages.emplace_back(TimeInterval{fault.start_time, fault.end_time});
+    for (const StreamSegment& segment : timeline.get_numbered_segments()) {
+      if (segment.publisher_index != fault.index && segment.is_published() && segment.publish_time > fault.start_time) {
+        outage.end_time = std::clamp(segment.ingest_time, outage.start_time, outage.end_time);
+      }
+    }
+  }
+  std::erase_if(outages, [](TimeInterval outage) { return outage.start_time == outage.end_time; });
+  return outages;
+}
+
+// Seeders that are isolated from the publisher reach it through any one that is not.
+bool is_pool_outage(const PoolState& pool) {
+  return pool.live_count < kPromisedHolderCount || pool.connected_count == 0;
+}
+
+}  // namespace
+
+RecoveryChecker::RecoveryChecker(const RunTimeline& timeline, ViolationLog& violations)
+    : timeline_(timeline), violations_(violations) {
+  for (const SeederRecord& seeder : timeline.get_records().seeders) {
+    seeder_indexes_[seeder.profile.endpoint] = seeder.profile.index;
+  }
+  const std::vector<TimeInterval> publisher_outages = list_publisher_outages(timeline);
+  for (const StreamSegment& segment : timeline.get_segments()) {
+    const TimeInterval unpublished{segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s),
+                                   std::min<RecordTime>(segment.deadline, segment.publish_time + 1ms)};
+    const auto overlaps_segment = [&](TimeInterval outage) { return outage.overlaps_interval(unpublished); };
+    conditions_.push_back(
+        {.is_overloaded = timeline.get_peak_utilization({segment.ingest_time, segment.deadline}) > kMaxUtilization,
+         .has_outage = std::ranges::any_of(publisher_outages, overlaps_segment) ||
+                       std::ranges::any_of(timeline.get_pool_states(unpublished), is_pool_outage)});
+  }
+}
+
+std::vector<SenderFailure> RecoveryChecker::find_sender_failures(const ViewerRecord& viewer) const {
+  std::vector<SenderFailure> failures;
+  for (const SenderSpan& span : viewer.sender_spans) {
+    const auto seeder = seeder_indexes_.find(span.sender);
+    if (seeder == seeder_indexes_.end()) continue;
+    for (const FaultRecord& fault : timeline_.get_faults(NodeRole::kSeeder, seeder->second)) {
+      if (fault.effect == FaultRecord::Effect::kDown && fault.start_time < viewer.end_time &&
+          TimeInterval{span.first_time, span.last_time + kServingGap}.contains_time(fault.start_time)) {
+        failures.push_back({fault.start_time, &span});
+      }
+    }
+  }
+  return failures;
+}
+
+int RecoveryChecker::check_viewer(const ViewerRecord& viewer, const ViewerOutcome& outcome,
+                                  std::span<const SenderFailure> failures) {
+  ExemptSkips exempt_skips;
+  int checked_count = 0;
+  for (const SenderFailure& failure : failures) checked_count += check_failure(viewer, outcome, failure, exempt_skips);
+  for (const auto& [index, exemption] : exempt_skips) ++exempt_skip_counts_.at(static_cast<std::size_t>(exemption));
+  return checked_count;
+}
+
+bool RecoveryChecker::check_failure(const ViewerRecord& viewer, const ViewerOutcome& outcome,
+                                    const SenderFailure& failure, ExemptSkips& exempt_skips) {
+  const RecordTime live_delay = to_record_time(timeline_.get_config().live_delay);
+  const RecordTime end_time = failure.time + kRecoveryWindow;
+  const RecordTime link_time = find_insufficient_link_time(viewer.profile, {failure.time - live_delay, end_time});
+  bool is_checked = false;
+  int skip_count = 0;
+  const StreamSegment* late_skip = nullptr;
+  for (std::size_t index = timeline_.find_first_deadline_after(failure.time - 1ms),
+                   end_index = timeline_.find_first_deadline_after(end_time);
+       index < end_index; ++index) {
+    const StreamSegment& segment = timeline_.get_segments()[index];
+    const std::optional<RecoveryExemption> exemption =
+        segment.deadline > link_time ? RecoveryExemption::kViewerLink : find_segment_exemption(viewer.profile, segment);
+    is_checked |= !exemption;
+    const auto missed = std::ranges::lower_bound(outcome.missed_segments, index, {}, &MissedSegment::segment_index);
+    if (missed == outcome.missed_segments.end() || missed->segment_index != index) continue;
+    if (missed->report == nullptr && segment.deadline > viewer.end_time) continue;
+    if (exemption) {
+      exempt_skips.emplace(index, *exemption);
+      continue;
+    }
+    ++skip_count;
+    if (segment.ingest_time > failure.time + kRecoveryIngestLimit + timeline_.get_tolerance()) late_skip = &segment;
+  }
+  if (skip_count > kMaxRecoverySkipCount || late_skip != nullptr) {
+    std::string detail = fmt::format("viewer {} skipped {} segments within 10 s after {} failed", viewer.profile.index,
+                                     skip_count, format_endpoint(failure.span->sender));
+    if (late_skip != nullptr) {
+      detail += fmt::format(", the last ingested {} ms after that", (late_skip->ingest_time - failure.time).count());
+    }
+    violations_.add_violation(Promise::kRecovery, failure.time, std::move(detail));
+  }
+  return is_checked;
+}
+
+// The first time in `interval` at which the viewer is down or its link lacks the headroom, or kNoRecordTime.
+RecordTime RecoveryChecker::find_insufficient_link_time(const ViewerProfile& profile, TimeInterval interval) const {
+  for (const NodePeriod& period : timeline_.list_periods(NodeRole::kViewer, profile.index, interval)) {
+    const DataRate demand = timeline_.compute_demand(period.loss.value_or(profile.loss));
+    if (period.is_down || compute_link_share(profile, period.link_rate.value_or(profile.downlink_rate)) <
+                              demand * kRequiredLinkHeadroom) {
+      return period.interval.start_time;
+    }
+  }
+  return kNoRecordTime;
+}
+
+std::optional<RecoveryExemption> RecoveryChecker::find_segment_exemption(const ViewerProfile& profile,
+                                                                         const StreamSegment& segment) const {
+  const SegmentConditions& conditions = conditions_[segment.source_index];
+  if (conditions.is_overloaded) return RecoveryExemption::kUtilization;
+  if (!conditions.has_outage) return std::nullopt;
+  // No viewer fetches a segment in less than one round trip and its transfer time.
+  const Duration transfer_duration = scale_duration(
+      kSegmentDuration, timeline_.compute_demand(profile.loss) / compute_link_share(profile, profile.downlink_rate));
+  if (segment.publish_time + profile.rtt + transfer_duration <= segment.deadline) return std::nullopt;
+  return RecoveryExemption::kPublicationOutage;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,83 @@
+// The records of a clean run, written by hand, which tests then alter.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "testbed/check/promise_checker.h"
+
+namespace braidcast {
+
+inline constexpr SegmentNumber kFirstNumber = 1000;
+inline constexpr SegmentNumber kSecondEpoch = 500'000;
+inline constexpr int kSegmentCount = 40;
+inline constexpr RecordTime kEndTime = 46s;
+
+// Segment i is ingested at i s, stored by six seeders at i + 1.05 s, published at i + 1.1 s, and due at i + 4 s.
+class PromiseCheckerTest : public testing::Test {
+ protected:
+  PromiseCheckerTest() {
+    records.publishers.emplace_back();
+    for (int index = 0; index < 6; ++index) {
+      const DataRate rate = DataRate::from_mbps(100);
+      records.seeders.push_back({{index, 0, Endpoint::from_ipv4(1, index), rate, rate}, -5s, kEndTime});
+    }
+    for (int index = 0; index < kSegmentCount; ++index) {
+      const RecordTime time = index * 1s;
+      const Sha256Digest digest{static_cast<std::uint8_t>(index)};
+      records.publishers[0].segments.push_back(
+          {time, digest, kFirstNumber + index, time + 1100ms, time + 1s, kFirstNumber});
+      for (SeederRecord& seeder : records.seeders)
+        seeder.holdings.push_back({kFirstNumber + index, time + 1050ms, time + 32s});
+    }
+    records.viewers.push_back({.profile = {.downlink_rate = DataRate::from_mbps(50)},
+                               .end_time = kEndTime,
+                               .planned_end_time = kEndTime,
+                               .first_play_time = 3900ms,
+                               .last_send_time = kEndTime,
+                               .known_segments = {{kFirstNumber, 300ms}},
+                               .played_runs = {{kFirstNumber, kSegmentCount}},
+                               .sender_spans = {{Endpoint::from_ipv4(1, 0), 0s, 10s}}});
+  }
+
+  ViewerRecord& get_viewer() { return records.viewers[0]; }
+
+  // Requires ascending calls. The report comes `report_delay` after the deadline, if that is set.
+  void skip_segment(int index, std::optional<RecordTime> report_delay = 0s) {
+    std::vector<SegmentRun>& runs = get_viewer().played_runs;
+    runs.back().count = kFirstNumber + index - runs.back().first;
+    runs.push_back({kFirstNumber + index + 1, static_cast<std::uint32_t>(kSegmentCount - index - 1)});
+    get_viewer().known_segments.push_back({kFirstNumber + index + 1, index * 1s + 1300ms});
+    if (report_delay) get_viewer().skips.push_back({kFirstNumber + index, index * 1s + 4s + *report_delay});
+  }
+  // Another publisher process publishes the source's segments from `first_index` up to `end_index` in `epoch`.
+  void add_epoch(SegmentNumber epoch, SegmentNumber predecessor, int first_index, int end_index = kSegmentCount) {
+    PublisherRecord& publisher = records.publishers.emplace_back(PublisherRecord{.index = 1});
+    for (int index = first_index; index < end_index; ++index) {
+      const RecordTime time = index * 1s;
+      const SegmentNumber number = epoch + index - first_index;
+      publisher.segments.push_back(
+          {time, {static_cast<std::uint8_t>(index)}, number, time + 1100ms, time + 1s, epoch, predecessor});
+      for (SeederRecord& seeder : records.seeders) seeder.holdings.push_back({number, time + 1050ms, time + 32s});
+    }
+  }
+  // The viewer plays the first `count` segments, and then `run`, of which it learns at `learn_time`.
+  void switch_epoch(std::uint32_t count, SegmentRun run, RecordTime learn_time) {
+    get_viewer().played_runs = {{kFirstNumber, count}, run};
+    get_viewer().known_segments.push_back({run.first, learn_time});
+  }
+  FaultRecord& add_fault(NodeRole role, int index, RecordTime start_time, RecordTime end_time) {
+    return records.faults.emplace_back(FaultRecord{start_time, end_time, role, index});
+  }
+  void fail_seeder(int index, RecordTime start_time, RecordTime end_time = kNoRecordTime) {
+    add_fault(NodeRole::kSeeder, index, start_time, end_time);
+  }
+  Report check_records() { return check_promises(config, records); }
+  std::int64_t count_violations(Promise promise) {
+    return check_records().violations.counts.at(static_cast<int>(promise));
+  }
+
+  CheckConfig config{.media_rate = DataRate::from_mbps(4), .viewer_groups = {{"home"}}};
+  RunRecords records;
+};
+
+}  // namespace braidcast

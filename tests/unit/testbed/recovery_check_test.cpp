@@ -1,0 +1,141 @@
+#include "checker_fixture.h"
+#include "testbed/check/run_timeline.h"
+
+namespace braidcast {
+namespace {
+
+// The viewer's sender fails at 10.5 s.
+class RecoveryCheckTest : public PromiseCheckerTest {
+ protected:
+  RecoveryCheckTest() { fail_seeder(0, 10500ms); }
+
+  double count_exempt_skips(const std::string& exemption) {
+    return check_records().diagnostics.at("exempt_skips/recovery/" + exemption);
+  }
+  void skip_segment_published_at(int index, RecordTime publish_time) {
+    skip_segment(index);
+    records.publishers[0].segments[index].publish_time = publish_time;
+  }
+  void limit_link(NodeRole role, int index, TimeInterval interval, double rate_mbps) {
+    FaultRecord& fault = add_fault(role, index, interval.start_time, interval.end_time);
+    fault.effect = FaultRecord::Effect::kDegraded;
+    fault.link_rate = DataRate::from_mbps(rate_mbps);
+  }
+};
+
+TEST_F(RecoveryCheckTest, AllowsTwoEarlySkips) {
+  skip_segment(9);
+  skip_segment(11);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(check_records().total.recovery_checked_count, 1);
+}
+
+TEST_F(RecoveryCheckTest, ForbidsAThirdSkip) {
+  for (const int index : {7, 9, 11}) skip_segment(index);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, ForbidsALateSkipUnlessTheViewerIsExempt) {
+  skip_segment(12);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+
+  get_viewer().profile.downlink_rate = DataRate::from_mbps(5.2);  // 1.25 times the demand is 5.25 Mbit/s.
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(check_records().total.recovery_checked_count, 0);
+  get_viewer().profile.downlink_rate = DataRate::from_mbps(5.3);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.9);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
+TEST_F(RecoveryCheckTest, CountsAReportedSkipOfTheLastSegment) {
+  skip_segment(12, -15ms);
+  get_viewer().played_runs.pop_back();
+  get_viewer().end_time = 15985ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, NarrowLinkExemptsNoEarlierSkip) {
+  skip_segment(12);
+  limit_link(NodeRole::kViewer, 0, {16s, 20s}, 5);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().start_time = 15999ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(count_exempt_skips("viewer_link"), 1);
+}
+
+TEST_F(RecoveryCheckTest, OverlappingLinkFaultsCombine) {
+  skip_segment(12);
+  limit_link(NodeRole::kViewer, 0, {11s, 20s}, 5.5);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.push_back({12s, 20s, NodeRole::kViewer, 0, FaultRecord::Effect::kDegraded, std::nullopt, 0.1F});
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
+TEST_F(RecoveryCheckTest, OverloadExemptsOnlyTheSegmentsThatItOverlaps) {
+  skip_segment(12);
+  for (int index = 1; index < 6; ++index) limit_link(NodeRole::kSeeder, index, {16s, 20s}, 0.9);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  for (FaultRecord& fault : std::span(records.faults).subspan(1)) fault.start_time = 15999ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(count_exempt_skips("utilization"), 1);
+}
+
+TEST_F(RecoveryCheckTest, PausedViewerAddsNoUtilization) {
+  skip_segment(12);
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.5);
+  records.viewers.push_back({.profile = {.index = 1, .downlink_rate = DataRate::from_mbps(50)}, .end_time = kEndTime});
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  add_fault(NodeRole::kViewer, 1, 5s, 30s);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTime) {
+  // The viewer needs 100 ms for a round trip and 84 ms for the transfer.
+  get_viewer().profile.rtt = 100ms;
+  skip_segment_published_at(12, 15820ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  add_fault(NodeRole::kPublisher, 0, 12500ms, 15700ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
+  records.publishers[0].segments[12].publish_time = 15810ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochBegins) {
+  skip_segment_published_at(12, kNoRecordTime);
+  add_fault(NodeRole::kPublisher, 0, 10s, 11001ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.publishers[0].segments[12].segment = 0;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  records.faults.back().end_time = 11s;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, FailedStandbyIsNoOutage) {
+  skip_segment_published_at(12, kNoRecordTime);
+  add_fault(NodeRole::kPublisher, 1, 5s, 20s);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, PoolOutageNeedsUnderThreeLiveSeedersAtOnce) {
+  skip_segment_published_at(12, kNoRecordTime);
+  for (int index = 1; index < 3; ++index) fail_seeder(index, 12s, 13s);
+  fail_seeder(3, 13s, 14s);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().start_time = 12999ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
+TEST_F(RecoveryCheckTest, IsolationIsAnOutageOnlyIfNoSeederReachesThePublisher) {
+  skip_segment_published_at(12, kNoRecordTime);
+  for (int index = 1; index < 6; ++index) {
+    EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+    add_fault(NodeRole::kSeeder, index, 12s, 20s).effect = FaultRecord::Effect::kIsolated;
+  }
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
+}  // namespace
+}  // namespace braidcast
