@@ -170,6 +170,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, targets));
   for (TableReader& fault : faults) scenario.faults.push_back(read_fault(fault, targets));
   reader.require_keys({"duration_s", "seeders"});
+  if (seeders.empty()) reader.reject_value("seeders", "at least one group");
   return scenario;
 }
 

@@ -111,7 +111,7 @@ std::optional<TableReader> TableReader::read_table(std::string_view key) {
 std::vector<TableReader> TableReader::read_table_array(std::string_view key) {
   std::vector<TableReader> readers;
   const toml::node* node = find_value(key);
-  if (node == nullptr) return readers;
+  if (node == nullptr || (node->is_array() && node->as_array()->empty())) return readers;
   if (!node->is_array_of_tables()) reject_value(key, fmt::format("tables written [[{}]]", key));
   for (const toml::node& element : *node->as_array()) {
     readers.emplace_back(*element.as_table(), fmt::format("{}[{}].", key, readers.size()));

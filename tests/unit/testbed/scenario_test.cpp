@@ -54,6 +54,12 @@ TEST(ScenarioTest, AcceptsAByteOrderMarkAndCrlf) {
   EXPECT_EQ(scenario.seeders.at(0).upload_cap_mbps.high, 9);
 }
 
+TEST(ScenarioTest, AcceptsAnEmptyArrayOfFaultsButNotOfSeeders) {
+  EXPECT_TRUE(parse_scenario("faults = []\n" + std::string(kBaseScenario)).faults.empty());
+  EXPECT_THAT([] { parse_scenario("duration_s = 5\nseeders = []"); },
+              ThrowsMessage<UserError>(HasSubstr("seeders is []; expected at least one group")));
+}
+
 TEST(ScenarioTest, NamesTheKeyAndTheValueOfAnError) {
   const std::string fault = "[[faults]]\nat_s = 1\n";
   const std::vector<std::pair<std::string, std::string>> cases{
