@@ -66,7 +66,6 @@ class Download {
   bool is_backlog = false;    // Its fetch began late, so that a failure says nothing about congestion.
   bool is_abandoned = false;  // It cannot arrive in time.
   SkipReason abandonment_reason = SkipReason::kLate;
-  bool is_announced = false;  // A sender has sent a packet of it, or claims to have a part.
   bool has_final_requests = false;
   TimePoint repair_time = kNever;
   TimePoint commit_request_time = kDistantPast;

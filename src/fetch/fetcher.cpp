@@ -69,9 +69,9 @@ void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
   if (path == nullptr) return;
   job_monitor_.reassign_jobs(now, *path);
   path->send_close(now, output_);
-  std::erase_if(former_senders_,
-                [&](const FormerSender& sender) { return sender.endpoint == endpoint || sender.expiry_time < now; });
-  former_senders_.push_back({endpoint, path->get_budget(), now + RequestBudget::kHorizon + 2s});
+  std::erase_if(former_senders_, [&](const FormerSender& sender) { return sender.expiry_time < now; });
+  former_senders_.insert(former_senders_.begin(),
+                         {endpoint, path->get_budget(), now + RequestBudget::kHorizon + 2s, path->get_connection()});
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
   state_.update_senders();
   schedule_timeout(now);
@@ -84,11 +84,6 @@ void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_cou
 const Download* Fetcher::find_segment(SegmentNumber segment) const {
   const auto download = std::ranges::find(state_.downloads, segment, &Download::get_segment);
   return download == state_.downloads.end() ? nullptr : &*download;
-}
-
-bool Fetcher::has_announced_segment(SegmentNumber segment) const {
-  const Download* download = find_segment(segment);
-  return download != nullptr && download->is_announced;
 }
 
 void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
@@ -148,9 +143,12 @@ void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
     return;
   }
   Path* path = find_path(datagram.source);
+  if (type == MessageType::kStatus) {
+    const bool is_current = path != nullptr && path->receive_status(now, datagram.payload);
+    return is_current ? receive_status(now, *path) : receive_former_status(now, datagram);
+  }
   if (path == nullptr) return;
   if (type == MessageType::kMedia) return receive_packet(now, *path, datagram);
-  if (type == MessageType::kStatus) return receive_status(now, *path, datagram.payload);
   if (type == MessageType::kChallenge) path->receive_challenge(now, datagram.payload);
   if (type == MessageType::kReset) path->receive_reset(datagram.payload);
   schedule_timeout(path->get_next_send_time());
@@ -193,7 +191,6 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
   if ((part.assembler.get_stored_mask() & packet) == 0) return;
 
   const Manifest* manifest = part.assembler.get_manifest();
-  download->is_announced = true;
   download->apply_header(*header, manifest != nullptr);
   // An unverified packet is evidence for the next part only, so that a forged one cannot make honest senders look late.
   if (manifest != nullptr || header->part_index == 0 || download->get_known_time(header->part_index - 1) != kNever) {
@@ -216,13 +213,13 @@ void Fetcher::record_corruption(TimePoint now, const PartDownload& part, PacketM
   schedule_timeout(now);
 }
 
-void Fetcher::receive_status(TimePoint now, Path& path, ByteView payload) {
-  if (!path.receive_status(now, payload)) return;
+void Fetcher::receive_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   if (const std::optional<TimePoint> request_time = path.find_answered_request_time()) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
   }
   if (status.commit) receive_commit(now, *status.commit);
+  observer_.handle_status(now, status);
   for (Download& download : state_.downloads) mark_announced_parts(now, path, download);
   if (state_.is_replica) return schedule_timeout(now);
   // A sender that was cut off within a segment holds only its first parts.
@@ -233,6 +230,17 @@ void Fetcher::receive_status(TimePoint now, Path& path, ByteView payload) {
   schedule_timeout(std::min(now + JobMonitor::kReorderingWindow, path.get_next_send_time()));
 }
 
+// A sender that was removed for its delay may still be the only one to tell of a segment.
+void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
+  for (FormerSender& sender : former_senders_) {
+    if (sender.endpoint != datagram.source || !sender.connection) continue;
+    const std::optional<Status> status = sender.connection->accept_status(datagram.payload);
+    if (!status) continue;
+    if (status->commit) receive_commit(now, *status->commit);
+    observer_.handle_status(now, *status);
+  }
+}
+
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
   if (recent_commits_.empty()) return false;
   const SegmentNumber newest_segment = recent_commits_.back().descriptor.segment;
@@ -240,7 +248,6 @@ bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt)
 }
 
 void Fetcher::mark_announced_parts(TimePoint now, const Path& path, Download& download) {
-  download.is_announced = download.is_announced || path.get_status().edge.segment == download.get_segment();
   const std::optional<Holdings>& holdings = path.get_status().holdings;
   if (!state_.is_replica || !holdings || download.has_commit() || path.is_corrupt()) return;
   for (const Holdings::Partial& partial : holdings->partial) {
@@ -251,12 +258,15 @@ void Fetcher::mark_announced_parts(TimePoint now, const Path& path, Download& do
 
 void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   const std::optional<Welcome> welcome = decode_message<Welcome>(datagram.payload);
-  std::optional<Ticket> ticket = welcome ? handshaker_.accept_welcome(now, datagram, *welcome) : std::nullopt;
-  if (!welcome || !ticket || ticket->hello_time + kHelloTimeResolution < resume_time_) return;
-  if (Path* path = find_path(datagram.source)) open_connection(now, *path, *ticket);
-  const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
-  if (is_behind(now, held_segment, ticket->rtt)) ticket->available_rate = {};
-  observer_.handle_welcome(now, *ticket, *welcome);
+  if (!welcome || !handshaker_.is_authentic(datagram.payload)) return;
+  std::optional<Ticket> ticket = handshaker_.accept_welcome(now, datagram, *welcome);
+  if (ticket && ticket->hello_time + kHelloTimeResolution >= resume_time_) {
+    if (Path* path = find_path(datagram.source)) open_connection(now, *path, *ticket);
+    const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
+    if (is_behind(now, held_segment, ticket->rtt)) ticket->available_rate = {};
+    observer_.handle_welcome(now, *ticket, *welcome);
+  }
+  // A Welcome that is too old for a connection still shows that its segment exists.
   if (welcome->newest_commit) receive_commit(now, *welcome->newest_commit);
 }
 

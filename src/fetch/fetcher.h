@@ -14,7 +14,7 @@ struct FetcherConfig {
   FetchPolicy policy;
 };
 
-// Parts, manifests and commits are verified. No method may call back into the fetcher.
+// Parts, manifests and commits are verified. No method may modify the fetcher.
 class FetchObserver {
  public:
   virtual ~FetchObserver() = default;
@@ -22,6 +22,7 @@ class FetchObserver {
   // Called for commits of added segments, and for any commit newer than all before it.
   virtual void handle_commit(TimePoint now, const Commit& commit) = 0;
   virtual void handle_manifest(TimePoint /*now*/, const Manifest& /*manifest*/) {}
+  virtual void handle_status(TimePoint /*now*/, const Status& /*status*/) {}
   virtual void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
 };
@@ -57,8 +58,6 @@ class Fetcher {
   void add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time = {});
   void remove_segment(TimePoint now, SegmentNumber segment);
   [[nodiscard]] bool has_segment(SegmentNumber segment) const { return find_segment(segment) != nullptr; }
-  // Whether a sender's Status has named `segment` as its edge since the segment was added.
-  [[nodiscard]] bool has_announced_segment(SegmentNumber segment) const;
   [[nodiscard]] const Download* find_segment(SegmentNumber segment) const;
 
   // Stream time minus the node's time, never less than the true value, from the senders' readings for `epoch`.
@@ -89,11 +88,13 @@ class Fetcher {
     Endpoint endpoint;
     RequestBudget budget;
     TimePoint expiry_time{};
+    std::optional<ClientConnection> connection;  // Its last Statuses may arrive after it is closed.
   };
 
   void detect_pause(TimePoint now);
   void receive_packet(TimePoint now, Path& path, const Datagram& datagram);
-  void receive_status(TimePoint now, Path& path, ByteView payload);
+  void receive_status(TimePoint now, Path& path);
+  void receive_former_status(TimePoint now, const Datagram& datagram);
   void receive_welcome(TimePoint now, const Datagram& datagram);
   void receive_commit(TimePoint now, const Commit& commit);
   void open_connection(TimePoint now, Path& path, const Ticket& ticket);

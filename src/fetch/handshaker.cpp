@@ -47,7 +47,7 @@ std::optional<TimePoint> Handshaker::find_hello_time(TimePoint now, const Endpoi
 std::optional<Ticket> Handshaker::accept_welcome(TimePoint now, const Datagram& datagram,
                                                  const Welcome& welcome) const {
   const std::optional<TimePoint> hello_time = find_hello_time(now, datagram.source, welcome.nonce);
-  if (!hello_time || !verify_mac(datagram.payload, handshake_key_) || welcome.upload_cap <= DataRate{}) {
+  if (!hello_time || !is_authentic(datagram.payload) || welcome.upload_cap <= DataRate{}) {
     return std::nullopt;
   }
   return Ticket{.endpoint = datagram.source,

@@ -35,6 +35,9 @@ class Handshaker {
   [[nodiscard]] std::optional<TimePoint> find_hello_time(TimePoint now, const Endpoint& endpoint,
                                                          std::uint64_t nonce) const;
 
+  // Whether a seeder of this pool wrote the Welcome in `payload`, at whatever time.
+  [[nodiscard]] bool is_authentic(ByteView payload) const { return verify_mac(payload, handshake_key_); }
+
  private:
   [[nodiscard]] std::uint64_t compute_nonce(const Endpoint& endpoint, std::int64_t tick) const;
 

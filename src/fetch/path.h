@@ -53,6 +53,7 @@ class Path {
   [[nodiscard]] const RequestBudget& get_budget() const { return budget_; }
   [[nodiscard]] TimePoint get_creation_time() const { return creation_time_; }
   [[nodiscard]] bool has_connection() const { return connection_.has_value(); }
+  [[nodiscard]] const std::optional<ClientConnection>& get_connection() const { return connection_; }
   [[nodiscard]] bool is_open() const { return connection_ && connection_->is_open(); }
   // The newest Status, with the newest holdings.
   [[nodiscard]] const Status& get_status() const { return status_; }

@@ -188,6 +188,8 @@ void read_message(WireReader& reader, Status& status) {
   status.request_age = Duration{reader.read_varint(UINT32_MAX)};
   status.edge.segment = reader.read_delta(status.clock.epoch);
   status.edge.part_index = reader.read_bounded<std::uint8_t>(kMaxPartCount - 1);
+  status.edge.epoch = reader.read_delta(status.clock.epoch);
+  status.edge.ingest_time = reader.read_time();
   read_sent_jobs(reader, status.sent_jobs);
   reader.require_condition(status.burst_job_count <= status.sent_jobs.size());
   if (has_commit) status.commit = reader.read_commit();
@@ -304,6 +306,8 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));
   writer.write_delta(status.edge.segment, status.clock.epoch);
   writer.write_u8(status.edge.part_index);
+  writer.write_delta(status.edge.epoch, status.clock.epoch);
+  writer.write_time(status.edge.ingest_time);
   write_sent_jobs(writer, status.sent_jobs);
   if (status.commit) writer.write_commit(*status.commit);
   if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);

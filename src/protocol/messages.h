@@ -153,6 +153,8 @@ struct Edge {
   SegmentNumber segment = 0;
   std::uint8_t part_index = 0;
   bool is_last_part = false;
+  SegmentNumber epoch = 0;  // This and the next are those of `segment`.
+  StreamTime ingest_time{};
 };
 
 inline constexpr int kStatusJobCount = 8;

@@ -59,8 +59,9 @@ const Commit* SegmentWindow::get_newest_commit() const {
 Edge SegmentWindow::get_edge() const {
   for (const auto& [segment, entry] : slots_) {
     if (entry->parts.empty()) continue;
-    const PacketHeader& header = entry->parts.back()->get_manifest().header;
-    return {segment, header.part_index, header.is_last_part};
+    const Manifest& manifest = entry->parts.back()->get_manifest();
+    return {segment, manifest.header.part_index, manifest.header.is_last_part, manifest.descriptor.epoch,
+            manifest.descriptor.ingest_time};
   }
   return {};
 }

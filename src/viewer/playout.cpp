@@ -10,6 +10,10 @@ constexpr Duration kReleaseGuard = 200ms;
 // A segment that completes after that is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
 
+// How long a segment that may be overdue waits for a signed record of its time. The rest of the 1 s within which it
+// must be reported is for a late timer.
+constexpr Duration kRecordTimeout = 700ms;
+
 constexpr std::size_t kMaxEntryCount = 64;  // More than the seeders' window.
 // Two epochs' clock estimates may differ by this much without their segments overlapping.
 constexpr Duration kEpochOverlapTolerance = 200ms;
@@ -58,6 +62,24 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
   if (now >= entry->local_ingest_time + live_delay_ - kReleaseGuard) next_timeout_ = now;
 }
 
+void Playout::add_edge(TimePoint now, const Edge& edge) {
+  // The timeline holds all of the newest epoch's segments up to `newest_`, but not all of an earlier epoch's.
+  const SegmentNumber known_segment = edge.epoch < newest_.epoch ? last_removed_segment_ : newest_.segment;
+  const SegmentNumber first_segment = std::max(known_segment + 1, edge.epoch);
+  if (edge.segment < first_segment || announcements_.find_announcement(edge.segment) != nullptr) return;
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, edge.epoch);
+  const TimePoint edge_time = offset ? TimePoint{edge.ingest_time.time_since_epoch() - *offset} : kDistantPast;
+  // The edge also shows that the earlier segments of its epoch exist. The encoder may have stalled after any of them.
+  TimePoint ingest_time = predict_next_ingest_time(now).value_or(kDistantPast);
+  for (SegmentNumber index = 0; index < AnnouncementLog::kMaxCount && index <= edge.segment - first_segment;
+       ++index, ingest_time += fetcher_.get_state().profile.get_segment_duration()) {
+    const SegmentNumber segment = first_segment + index;
+    if (const Entry* entry = find_entry(segment); entry != nullptr && entry->learn_time != kNever) continue;
+    const TimePoint time = std::min({segment == edge.segment ? now : ingest_time, edge_time, now});
+    announcements_.add_announcement({segment, time, now});
+  }
+}
+
 bool Playout::is_complete(const Entry& entry) {
   if (!entry.commit) return false;
   const Commit& commit = *entry.commit;
@@ -73,23 +95,28 @@ bool Playout::is_complete(const Entry& entry) {
 }
 
 void Playout::process_timeouts(TimePoint now) {
+  // The commit that ends the stream may arrive after its segment's deadline.
+  is_finished_ |= newest_commit_ && newest_commit_->flags.is_end_of_stream &&
+                  newest_.segment == last_removed_segment_ && newest_commit_->descriptor == newest_;
   if (is_finished_) return;
   if (next_entry_segment_ == 0) start_timeline(now);
   if (next_entry_segment_ == 0) {
+    announcements_.remove_through_segment(newest_.segment);
     next_timeout_ = newest_.segment == 0 ? kNever : now + 10ms;
     return;
   }
   if (!entries_.empty() && entries_.back().epoch != newest_.epoch) switch_epoch(now, newest_);
   append_entries(now, newest_.segment + 1, newest_.epoch);
   update_times(now);
+  confirm_entries(now);
   mark_superseded_entries(now);
   next_timeout_ = release_entries(now);
   if (is_finished_) return;
-  report_announced_entry(now);
+  if (entries_.size() == 1) next_timeout_ = std::min(next_timeout_, report_announced_segments(now));
   for (Entry& entry : entries_) {
     // Only a new epoch's entry can be due behind another. Its report does not wait for the old epoch's segments.
     if (entry.segment <= newest_.segment && now >= entry.local_ingest_time + live_delay_) {
-      report_skip(entry, SkipReason::kSuperseded);
+      report_skip(entry.segment, entry.is_reported, SkipReason::kSuperseded);
     }
     if (entry.is_superseded) continue;
     fetcher_.add_segment(now, entry.segment, entry.local_ingest_time + live_delay_ - kFinalGuard,
@@ -128,9 +155,14 @@ void Playout::switch_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
   const Entry& last_entry = entries_.back();
   if (last_segment - last_entry.segment < kMaxEpochGap) {
     append_entries(now, last_segment, last_entry.epoch);
-  } else if (!last_entry.ingest_time && !fetcher_.has_announced_segment(last_entry.segment)) {
-    fetcher_.remove_segment(now, last_entry.segment);
-    entries_.pop_back();
+  } else {
+    // Of an epoch in between, the viewer knows only the last segment.
+    if (last_segment > last_entry.segment)
+      announcements_.add_announcement({.segment = last_segment, .learn_time = now});
+    if (!last_entry.ingest_time && announcements_.find_announcement(last_entry.segment) == nullptr) {
+      fetcher_.remove_segment(now, last_entry.segment);
+      entries_.pop_back();
+    }
   }
   next_entry_segment_ = std::max(next_entry_segment_, descriptor.epoch);
 }
@@ -171,6 +203,17 @@ void Playout::update_times(TimePoint now) {
   }
 }
 
+void Playout::confirm_entries(TimePoint now) {
+  for (Entry& entry : entries_) {
+    if (entry.segment > newest_.segment || entry.learn_time != kNever) continue;
+    entry.learn_time = now;
+    const Announcement announcement = get_announcement(entry);
+    // A seeder that announced a segment before its ingest has lied, which must not keep the segment from being played.
+    const bool is_false = entry.is_timed && entry.local_ingest_time > announcement.learn_time;
+    entry.is_reported = announcement.is_reported && !is_false;
+  }
+}
+
 std::optional<TimePoint> Playout::predict_next_ingest_time(TimePoint now) const {
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest_.epoch);
   if (!offset) return std::nullopt;
@@ -201,25 +244,29 @@ void Playout::mark_superseded_entries(TimePoint now) {
   }
 }
 
-// No commit may ever follow, as when the publisher or all senders fail. An announcement is not signed, so it counts
-// only if most senders make it, or none is left.
-void Playout::report_announced_entry(TimePoint now) {
-  Entry& entry = entries_.back();
-  if (!fetcher_.has_announced_segment(entry.segment)) {
-    if (fetcher_.has_segment(entry.segment)) entry.unannounced_time = now;
-    return;
+Announcement Playout::get_announcement(const Entry& entry) {
+  const Announcement* announcement = announcements_.find_announcement(entry.segment);
+  return announcement != nullptr ? *announcement
+                                 : Announcement{.segment = entry.segment, .learn_time = entry.learn_time};
+}
+
+// While signed records keep arriving, `last_removed_end_time_` leaves a false announcement without effect.
+TimePoint Playout::compute_report_time(const Announcement& announcement) const {
+  const TimePoint earliest_deadline = std::max(last_removed_end_time_, announcement.ingest_time) + live_delay_;
+  return std::max(earliest_deadline, announcement.learn_time) + kRecordTimeout;
+}
+
+TimePoint Playout::report_announced_segments(TimePoint now) {
+  for (Announcement& announcement : announcements_.get_announcements()) {
+    if (announcement.is_reported) continue;
+    if (const TimePoint report_time = compute_report_time(announcement); now < report_time) return report_time;
+    report_announcement(announcement);
   }
-  if (entries_.size() > 1) return;
-  const FetchState& state = fetcher_.get_state();
-  const auto confirmation_count = std::ranges::count_if(
-      state.senders, [&](const Path* path) { return path->get_status().edge.segment >= entry.segment; });
-  // A segment is announced while it is being ingested, which corrects the prediction after a stall of the encoder.
-  const TimePoint ingest_time = std::max(predict_next_ingest_time(now).value_or(now),
-                                         entry.unannounced_time - state.profile.get_segment_duration());
-  if (now < ingest_time + live_delay_) return;
-  if (state.senders.empty() || 2 * confirmation_count > std::ssize(state.senders)) {
-    report_skip(entry, SkipReason::kUnpublished);
-  }
+  return kNever;
+}
+
+void Playout::report_announcement(Announcement& announcement) {
+  report_skip(announcement.segment, announcement.is_reported, SkipReason::kUnpublished);
 }
 
 TimePoint Playout::release_entries(TimePoint now) {
@@ -227,11 +274,17 @@ TimePoint Playout::release_entries(TimePoint now) {
   const TimePoint refresh_time = now + 300ms;
   while (!is_finished_ && entries_.front().segment <= newest_.segment) {
     const Entry& entry = entries_.front();
+    // The timeline has no entry for these, because they belong to an epoch that it has left.
+    for (Announcement& announcement : announcements_.get_announcements()) {
+      if (announcement.segment < entry.segment) report_announcement(announcement);
+    }
     if (entry.is_superseded || entry.is_reported) {
       skip_first_entry(now, SkipReason::kSuperseded);
       continue;
     }
-    const TimePoint deadline = entry.local_ingest_time + live_delay_;
+    TimePoint deadline = entry.local_ingest_time + live_delay_;
+    // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
+    if (!entry.is_timed) deadline = std::min(deadline, compute_report_time(get_announcement(entry)));
     if (now < deadline - kReleaseGuard) return std::min(deadline - kReleaseGuard, refresh_time);
     const bool is_playable = entry.is_timed && is_complete(entry);
     if (now < deadline - kFinalGuard) {
@@ -273,20 +326,26 @@ void Playout::play_first_entry(TimePoint now) {
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {
-  report_skip(entries_.front(), reason);
+  report_skip(entries_.front().segment, entries_.front().is_reported, reason);
   remove_first_entry(now);
 }
 
-void Playout::report_skip(Entry& entry, SkipReason reason) {
-  if (played_count_ == 0 || std::exchange(entry.is_reported, true)) return;
+void Playout::report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason) {
+  if (played_count_ == 0 || std::exchange(is_reported, true)) return;
   ++skipped_count_;
   fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{entry.segment, reason});
+  output_.emit_event(SkippedEvent{segment, reason});
 }
 
 void Playout::remove_first_entry(TimePoint now) {
   const Entry& entry = entries_.front();
   is_finished_ = entry.commit && entry.commit->flags.is_end_of_stream;
+  const TimePoint earliest_time = std::max(last_removed_end_time_, get_announcement(entry).ingest_time);
+  last_removed_end_time_ =
+      (entry.is_timed ? entry.local_ingest_time : std::min(entry.local_ingest_time, earliest_time)) +
+      (entry.commit ? entry.commit->ingest_duration : fetcher_.get_state().profile.get_segment_duration());
+  last_removed_segment_ = entry.segment;
+  announcements_.remove_through_segment(entry.segment);
   fetcher_.remove_segment(now, entry.segment);
   entries_.erase(entries_.begin());
 }

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "fetch/fetcher.h"
+#include "viewer/announcement_log.h"
 
 namespace braidcast {
 
 // The viewer's timeline: which segments to fetch, and when each is played or reported as skipped. It moves only on
-// what the publisher signed.
+// what the publisher signed, but reports every segment that it has learned of.
 class Playout {
  public:
   Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output);
@@ -13,6 +14,8 @@ class Playout {
   void add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
   void add_commit(TimePoint now, const Commit& commit);
   void add_part(TimePoint now, const PartPointer& part);
+  // Records a sender's newest part, of which no signed record may ever arrive.
+  void add_edge(TimePoint now, const Edge& edge);
   // Records that a seeder had no published segment, so that the viewer plays the stream from its first.
   void mark_stream_unstarted() { was_stream_unstarted_ = was_stream_unstarted_ || newest_.segment == 0; }
 
@@ -33,9 +36,9 @@ class Playout {
     std::vector<PartPointer> parts;
     TimePoint local_ingest_time{};  // Never later than the true time if `is_timed`; otherwise an estimate.
     bool is_timed = false;
-    bool is_superseded = false;                 // The viewer takes its media from another epoch.
-    bool is_reported = false;                   // As skipped, before anything signed showed that it exists.
-    TimePoint unannounced_time = kDistantPast;  // When no sender had announced it yet.
+    bool is_superseded = false;     // The viewer takes its media from another epoch.
+    bool is_reported = false;       // As skipped, before it became the first entry.
+    TimePoint learn_time = kNever;  // When a signed record showed that it exists.
   };
 
   // When the ingest of the segment after `newest_` began, unless the encoder has stalled.
@@ -46,13 +49,21 @@ class Playout {
   void switch_epoch(TimePoint now, const SegmentDescriptor& descriptor);
   void append_entries(TimePoint now, SegmentNumber last_segment, SegmentNumber epoch);
   void update_times(TimePoint now);
+  // Transfers what was announced of each segment to its entry, once a signed record shows that it exists.
+  void confirm_entries(TimePoint now);
   void mark_superseded_entries(TimePoint now);
-  void report_announced_entry(TimePoint now);
+  // What the viewer knows of an entry that is not timed.
+  [[nodiscard]] Announcement get_announcement(const Entry& entry);
+  // When the first segment that is neither played nor reported must be reported, if its time is still unsigned then.
+  [[nodiscard]] TimePoint compute_report_time(const Announcement& announcement) const;
+  // Returns when the next report is due.
+  TimePoint report_announced_segments(TimePoint now);
+  void report_announcement(Announcement& announcement);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
-  void report_skip(Entry& entry, SkipReason reason);
+  void report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason);
   void remove_first_entry(TimePoint now);
 
   Duration live_delay_;
@@ -65,6 +76,9 @@ class Playout {
   SegmentNumber deferred_segment_ = UINT64_MAX;  // The newest when the start was put off until the next.
   SegmentDescriptor newest_;
   std::optional<Commit> newest_commit_;
+  AnnouncementLog announcements_;
+  SegmentNumber last_removed_segment_ = 0;
+  TimePoint last_removed_end_time_ = kDistantPast;  // No later segment's ingest began before it.
   SegmentNumber last_played_segment_ = 0;
   SegmentNumber last_played_epoch_ = 0;
   TimePoint last_played_end_time_ = kDistantPast;  // The end of that segment's ingest.

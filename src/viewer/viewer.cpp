@@ -98,6 +98,8 @@ void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
   playout_.add_descriptor(now, manifest.descriptor);
 }
 
+void Viewer::handle_status(TimePoint now, const Status& status) { playout_.add_edge(now, status.edge); }
+
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   if (!welcome.newest_commit) playout_.mark_stream_unstarted();
   selector_.add_welcome(now, ticket, welcome);

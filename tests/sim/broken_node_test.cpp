@@ -227,5 +227,14 @@ TEST(BrokenNodeTest, RecoveryTakesTotalLossForASenderFailure) {
   EXPECT_EQ(find_violated_promises(wrap_group<SlowRecoveringViewer>("broken"), scenario), "recovery");
 }
 
+TEST(BrokenNodeTest, DeadlineTripsOnAnUnreportedSegmentOfAKilledPublisher) {
+  const std::string scenario = std::string(kScenario.substr(0, kScenario.find("faults"))) +
+                               R"(faults = [{at_s = 20.8, action = "kill", target = "publisher", duration_s = 1}])";
+  EXPECT_EQ(find_violated_promises({}, scenario), "");
+  const auto discard_event = [](const SkippedEvent& /*event*/) { return std::vector<Event>{}; };
+  EXPECT_EQ(find_violated_promises(wrap_group<EventRewriter<SkippedEvent>>("broken", discard_event), scenario),
+            "deadline");
+}
+
 }  // namespace
 }  // namespace braidcast

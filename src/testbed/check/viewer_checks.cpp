@@ -53,10 +53,11 @@ class SegmentKnowledge {
   std::map<std::pair<SegmentNumber, SegmentNumber>, RecordTime> learn_times_;  // By epoch and number.
 };
 
+// A paused viewer reports when it continues. A partitioned one runs, and can report what it has learned.
 RecordTime compute_report_limit(const RunTimeline& timeline, const ViewerRecord& viewer, RecordTime due_time) {
   RecordTime limit = due_time + kSkipReportLimit + timeline.get_tolerance();
   for (const FaultRecord& fault : timeline.get_faults(NodeRole::kViewer, viewer.profile.index)) {
-    if (fault.effect == FaultRecord::Effect::kDown && fault.start_time <= limit) {
+    if (fault.process_state != FaultRecord::ProcessState::kRunning && fault.start_time <= limit) {
       limit = std::max(limit, fault.end_time + kSkipReportLimit);
     }
   }
@@ -70,7 +71,9 @@ std::vector<const StreamSegment*> list_unplayed_segments(const RunTimeline& time
   for (auto run = runs.begin(); run != runs.end(); ++run) {
     const SegmentNumber end = std::next(run) == runs.end() ? UINT64_MAX : std::next(run)->first;
     for (const StreamSegment& segment : timeline.find_numbered_segments(run->first + run->count, end)) {
-      if (segment.is_published() && segment.deadline < viewer.end_time) segments.push_back(&segment);
+      // Without servers' records, only a segment that another viewer played has a known deadline.
+      const bool has_deadline = timeline.get_config().observes_servers || segment.is_published();
+      if (has_deadline && segment.deadline < viewer.end_time) segments.push_back(&segment);
     }
   }
   return segments;

@@ -139,14 +139,14 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 4,
                 300ms,
                 {sample::kEpoch, StreamTime{5s}},
-                {sample::kEpoch + 5000, 6, true},
+                {sample::kEpoch + 5000, 6, true, sample::kEpoch, StreamTime{4s}},
                 DataRate::from_kbps(900),
                 DataRate::from_mbps(8),
                 {0.2F, 0.001F, false},
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
-  EXPECT_LE(compute_size(status), 70);
+  EXPECT_LE(compute_size(status), 79);
 
   status.commit = sample::seal_segment({}).commit;
   status.holdings = Holdings{{{sample::kEpoch, 30}, {5, 1}}, {{UINT64_MAX, UINT64_MAX}}};
@@ -155,10 +155,11 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
     const Holdings& holdings = value.holdings.value();
     return std::tie(value.sequence, value.send_time_us, value.request_sequence, value.request_mask, value.request_age,
                     value.clock.epoch, value.clock.time, value.edge.segment, value.edge.part_index,
-                    value.edge.is_last_part, value.committed_rate, value.burst_rate, value.load.utilization,
-                    value.load.excess_loss, value.load.is_draining, value.burst_packet_count, value.burst_job_count,
-                    value.sent_jobs, value.commit, holdings.published.at(0).count, holdings.published.at(1).first,
-                    holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
+                    value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time, value.committed_rate,
+                    value.burst_rate, value.load.utilization, value.load.excess_loss, value.load.is_draining,
+                    value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit,
+                    holdings.published.at(0).count, holdings.published.at(1).first, holdings.partial.at(0).segment,
+                    holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));
 }

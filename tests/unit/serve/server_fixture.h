@@ -16,7 +16,8 @@ inline const PublisherKey kPublisherKey{Secret{1}};
 // Two full parts and a last one of 10 packets.
 inline Segment make_segment(SegmentNumber number, std::size_t size = 2 * kPartMediaSize + 9 * kPacketMediaSize) {
   const Signer signer = derive_signer(kPublisherKey);
-  Segment segment{.commit = {.descriptor = {number, 1}, .media_size = static_cast<std::uint32_t>(size)}};
+  Segment segment{.commit = {.descriptor = {number, 1, 0, StreamTime{1s * number}},
+                             .media_size = static_cast<std::uint32_t>(size)}};
   SegmentSealer sealer(segment.commit.descriptor, {}, derive_content_secret(kPublisherKey), signer);
   segment.parts = sealer.append_media(Bytes(size));
   segment.parts.push_back(sealer.seal_last_part());

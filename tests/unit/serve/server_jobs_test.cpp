@@ -135,7 +135,7 @@ TEST_F(ServerJobsTest, AnnouncesChangesToSubscribersAndHoldingsToSeedersOnly) {
   advance_time();
   EXPECT_THAT(get_bursts(silent), IsEmpty());
   ASSERT_THAT(get_messages<Status>(viewer), SizeIs(2));
-  EXPECT_THAT(get_messages<Status>(viewer)[0].edge, FieldsAre(kSegment, 1, false));
+  EXPECT_THAT(get_messages<Status>(viewer)[0].edge, FieldsAre(kSegment, 1, false, 1, StreamTime{1s * kSegment}));
   EXPECT_FALSE(get_messages<Status>(viewer)[0].holdings);
   ASSERT_THAT(get_messages<Status>(seeder), SizeIs(3));
   EXPECT_THAT(get_messages<Status>(seeder)[1].holdings.value().partial, ElementsAre(FieldsAre(kSegment, 0b11)));

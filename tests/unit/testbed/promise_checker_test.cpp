@@ -30,9 +30,11 @@ TEST_F(PromiseCheckerTest, CrashedViewerSkipsTheRest) {
   EXPECT_EQ(count_violations(Promise::kDeadline), 0);
 }
 
-TEST_F(PromiseCheckerTest, UnpublishedSegmentIsASkipThatNeedsNoReport) {
+TEST_F(PromiseCheckerTest, UnpublishedSegmentNeedsAReportIfTheViewerLearnedOfIt) {
   records.publishers[0].segments[20].publish_time = kNoRecordTime;
   skip_segment(20, std::nullopt);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+  records.publishers[0].segments[20].segment = 0;
   EXPECT_EQ(check_records().total.skips_by_reason.at("never_published"), 1);
   EXPECT_TRUE(check_records().has_passed());
 }
@@ -43,6 +45,14 @@ TEST_F(PromiseCheckerTest, SkipReportIsDueOneSecondAfterTheDeadlineOrAfterTheVie
   EXPECT_EQ(count_violations(Promise::kDeadline), 1);
   get_viewer().known_segments.back().learn_time = 27s;
   EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+}
+
+TEST_F(PromiseCheckerTest, PauseDelaysASkipReportAndAPartitionDoesNot) {
+  skip_segment(20, 6s);
+  FaultRecord& fault = add_fault(NodeRole::kViewer, 0, 22s, 29s);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+  fault.process_state = FaultRecord::ProcessState::kRunning;
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
 }
 
 TEST_F(PromiseCheckerTest, ViewerThatStopsTryingIsNotCutOff) {

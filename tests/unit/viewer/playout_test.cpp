@@ -1,9 +1,13 @@
 #include "viewer/playout.h"
 
+#include "support/sample_segment.h"
 #include "unit/viewer/viewer_fixture.h"
 
 namespace braidcast {
 namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
 
 constexpr SegmentNumber kOldEpoch = 1'000'000;
 constexpr SegmentNumber kNewEpoch = 2'000'000;
@@ -57,6 +61,109 @@ TEST_F(PlayoutTest, FetchesThePredecessorsThatTheNewEpochNames) {
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 1));
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 2));
   EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 3));
+}
+
+// The viewer has received the old epoch's first segment, which it plays at 3.8 s.
+class SkipReportTest : public PlayoutTest {
+ protected:
+  SkipReportTest() { deliver_segment(0, kOldEpoch); }
+
+  static StreamTime get_ingest_time(int source_index) {
+    return StreamTime{kStartTime.time_since_epoch() + 1s * source_index};
+  }
+  void deliver_segment(int source_index, SegmentNumber number) {
+    advance_time(1s * (source_index + 1));
+    const Segment segment =
+        sample::seal_segment(sample::generate_media(100), {number, kOldEpoch, 0, get_ingest_time(source_index)});
+    playout.add_commit(now, segment.commit);
+    playout.process_timeouts(now);
+    playout.add_commit(now, segment.commit);
+    playout.add_part(now, segment.parts.at(0));
+  }
+  void add_edge(Duration time, int source_index, SegmentNumber segment, SegmentNumber epoch = kOldEpoch) {
+    advance_time(time);
+    playout.add_edge(now, {.segment = segment, .epoch = epoch, .ingest_time = get_ingest_time(source_index)});
+  }
+  std::vector<SegmentNumber> list_reports_until(Duration time) {
+    advance_time(time);
+    std::vector<SegmentNumber> segments;
+    for (const SkippedEvent& event : output.get_events<SkippedEvent>()) segments.push_back(event.segment);
+    return segments;
+  }
+};
+
+TEST_F(SkipReportTest, ReportsEveryAnnouncedSegmentWithinASecondOfItsDeadline) {
+  add_edge(3500ms, 3, kOldEpoch + 3);
+  EXPECT_THAT(list_reports_until(5s), IsEmpty());
+  EXPECT_THAT(list_reports_until(5900ms), ElementsAre(kOldEpoch + 1));
+  EXPECT_THAT(list_reports_until(6900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2));
+  EXPECT_THAT(list_reports_until(7900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2, kOldEpoch + 3));
+  announce_segment(8, kOldEpoch + 4, kOldEpoch);
+  EXPECT_EQ(list_reports_until(10s).size(), 3);
+}
+
+TEST_F(SkipReportTest, ReportsAnOverdueSegmentWithinASecondOfItsAnnouncement) {
+  add_edge(20s, 1, kOldEpoch + 1);
+  EXPECT_THAT(list_reports_until(20900ms), ElementsAre(kOldEpoch + 1));
+}
+
+TEST_F(SkipReportTest, WaitsForASegmentThatIsAnnouncedAfterAnEncoderStall) {
+  add_edge(20200ms, 20, kOldEpoch + 1);
+  EXPECT_THAT(list_reports_until(24s), IsEmpty());
+  EXPECT_THAT(list_reports_until(24900ms), ElementsAre(kOldEpoch + 1));
+}
+
+TEST_F(SkipReportTest, ReportsAnUnseenSegmentThatMayPrecedeAStall) {
+  announce_segment(20, kOldEpoch + 2, kOldEpoch);
+  EXPECT_THAT(list_reports_until(21900ms), ElementsAre(kOldEpoch + 1));
+}
+
+TEST_F(SkipReportTest, ReportsASegmentOfAnEpochWithoutAClock) {
+  constexpr SegmentNumber kEpoch = 2 * kNewEpoch;
+  announce_segment(1, kEpoch, kEpoch, kOldEpoch);
+  EXPECT_THAT(list_reports_until(5900ms), ElementsAre(kEpoch));
+}
+
+TEST_F(SkipReportTest, ReportsAnAnnouncedSegmentOfANewEpoch) {
+  add_edge(6500ms, 6, kNewEpoch, kNewEpoch);
+  EXPECT_THAT(list_reports_until(10900ms), ElementsAre(kNewEpoch));
+}
+
+TEST_F(SkipReportTest, ReportsThePredecessorFromAnEpochThatItMissed) {
+  constexpr SegmentNumber kPredecessor = (kOldEpoch + kNewEpoch) / 2;
+  announce_segment(20, kNewEpoch, kNewEpoch, kPredecessor);
+  EXPECT_THAT(list_reports_until(21900ms), ElementsAre(kPredecessor));
+}
+
+TEST_F(SkipReportTest, ReportsASegmentOfAnEarlierEpochThatIsAnnouncedAfterTheNewOne) {
+  announce_segment(5, kNewEpoch, kNewEpoch, kOldEpoch);
+  add_edge(6100ms, 1, kOldEpoch + 1);
+  EXPECT_THAT(list_reports_until(7s), ElementsAre(kOldEpoch + 1));
+}
+
+TEST_F(SkipReportTest, IgnoresAFalseAnnouncementWhileSignedRecordsArrive) {
+  add_edge(1500ms, -100, kOldEpoch + 50);
+  for (int index = 1; index < 20; ++index) deliver_segment(index, kOldEpoch + index);
+  EXPECT_THAT(list_reports_until(23s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 20);
+}
+
+TEST_F(SkipReportTest, PlaysTheSegmentsThatWereFalselyAnnouncedDuringAStall) {
+  add_edge(5s, -100, UINT64_MAX);
+  EXPECT_EQ(list_reports_until(20s).size(), AnnouncementLog::kMaxCount);
+  for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
+  advance_time(26s);
+  EXPECT_EQ(playout.get_played_count(), 3);
+}
+
+TEST_F(SkipReportTest, FinishesWhenTheLastCommitArrivesAfterItsDeadline) {
+  const SegmentDescriptor descriptor{kOldEpoch + 1, kOldEpoch, 0, get_ingest_time(1)};
+  advance_time(2s);
+  playout.add_descriptor(now, descriptor);
+  EXPECT_THAT(list_reports_until(10s), ElementsAre(kOldEpoch + 1));
+  playout.add_commit(now, {.descriptor = descriptor, .flags = {.is_end_of_stream = true}});
+  playout.process_timeouts(now);
+  EXPECT_TRUE(playout.is_finished());
 }
 
 }  // namespace

@@ -1,0 +1,37 @@
+#include <gtest/gtest.h>
+
+#include "fetch/fetcher.h"
+#include "support/control_output.h"
+#include "support/sample_segment.h"
+
+namespace braidcast {
+namespace {
+
+class StaleWelcomeTest : public testing::Test, public FetchObserver {
+ protected:
+  void handle_part(TimePoint /*now*/, const PartPointer& /*part*/) override {}
+  void handle_commit(TimePoint /*now*/, const Commit& /*commit*/) override { ++commit_count; }
+  void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) override {
+    ADD_FAILURE() << "a Welcome for no recent Hello gave a ticket";
+  }
+
+  void receive_welcome(const MacKey& key) {
+    const Welcome welcome{.upload_cap = DataRate::from_mbps(1), .newest_commit = sample::seal_segment({}).commit};
+    MessageBuffer buffer;
+    fetcher.receive_datagram(TimePoint{100s}, {Endpoint::from_ipv4(1, 7000), encode_message(welcome, key, buffer)});
+  }
+
+  int commit_count = 0;
+  ControlOutput output;
+  Fetcher fetcher{{.verifier = Verifier(derive_signer(sample::kPublisherKey).get_public_key())}, output, *this};
+};
+
+TEST_F(StaleWelcomeTest, DeliversItsCommitOnlyWithAValidMac) {
+  receive_welcome(MacKey{1});
+  EXPECT_EQ(commit_count, 0);
+  receive_welcome(derive_handshake_key(Credential{}.secret));
+  EXPECT_EQ(commit_count, 1);
+}
+
+}  // namespace
+}  // namespace braidcast
