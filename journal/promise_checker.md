@@ -32,8 +32,28 @@ with 103 viewers for 72 s, logs included. The worst seen was 34 kB, for 100 view
 - With machines that fail, the skip ratio alone said nothing: the killed machine's own viewers and the one segment that
   the publisher lost were 84% of the skips in the first 100-machine run. The report now also counts the rest apart.
 
+## Reading the checker against the promises
+
+A line-by-line comparison with the six promises found these differences. Each has a test that fails on the old rule.
+
+| old rule | effect | now |
+| --- | --- | --- |
+| No report for a segment that the next epoch does not follow. | Excused a viewer that had seen it. | One rule for all segments: a report is due once the viewer has learned of it. |
+| No report for an unpublished segment; a partition extended the limit like a pause. | Hid that a viewer reported only the first of several unpublished segments. Three tests failed at once, and 90 of 1,000 random scenarios. | Both removed. |
+| Media with a number in two epochs was one segment. | "Both played and skipped" on a correct viewer; playing it twice passed; the two numbers' holders added up. | Each number is checked alone, and played media must advance. |
+| Utilization in whole seconds, with viewers that were down. | Up to 1 s more exemption on each side, and a restarted seeder counted up to 1 s early. | An exact step function. |
+| Any outage within 1 s of a segment that was unpublished after 1.5 s exempted it. A dead standby, or a dead primary after the takeover, was an outage. | Hid the skip of a segment that is published 0.6 to 1.3 s before its deadline, when a pool of three resumes. | Only a segment that could not have arrived, and the report counts them. |
+| A narrow link anywhere in the 10 s exempted all of them. | Excused earlier skips. | From that moment on. |
+| A skip whose deadline followed the viewer's exit was ignored. | A viewer exits 15 ms before the last deadline, so the last segment was never checked. | A reported skip counts. |
+| Holders were sampled every 50 ms; any publisher fault lost the publisher's copy; a restarted seeder acknowledged twice. | Up to 2.05 s passed. | Exact. |
+| `load` took the last play for the deadline. | Viewers release 200 ms early, so a report 874 ms after the deadline counted as late. | From the seeders' clock readings. |
+| A viewer that missed a whole epoch owed reports for all of it. | It cannot know where that epoch began. | Only for the segment that the next epoch names. |
+
+Removing the 1 s after an outage altogether failed the random test: a restarted publisher discards the segment that
+begins before its epoch does. The allowance stays for segments without a number only.
+
 ## Limits
 
-- A viewer "learns" of a segment from a Status. One that keeps sending but receives nothing is taken to be cut off.
+- A viewer "learns" of a segment from a Status or a Welcome. One that keeps sending but receives nothing is taken to be cut off.
 - The audit is a sample of one random packet per segment and seeder, so it finds lost segments, not single lost packets.
 - If a machine's records are missing, too few holders cannot be proved, and such segments are counted as unverified.

@@ -172,6 +172,8 @@ struct PlayedContentRecord {
   std::int64_t play_count = 0;
   std::int64_t late_play_count = 0;  // By the ingest time in the commit. These are already in the ViolationLog.
   SegmentNumber previous_epoch_last_segment = 0;
+  // Without servers' records: the earliest that any viewer's clock readings give, or kNoRecordTime.
+  RecordTime estimated_deadline = kNoRecordTime;
 };
 
 enum class NodeRole : std::uint8_t { kPublisher, kSeeder, kViewer };

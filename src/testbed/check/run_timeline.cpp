@@ -64,24 +64,29 @@ void RunTimeline::collect_source_segments() {
   std::ranges::stable_sort(numbered_segments_, {}, &StreamSegment::segment);
 }
 
-// A viewer plays shortly before the deadline, so the last play of a segment stands for it. The deadlines of segments
-// that nobody played are interpolated, or taken from the first skip report if no later segment was played.
+// A segment's deadline follows from the seeders' clock readings, and is no earlier than its last play. The deadlines of
+// segments that nobody played are interpolated, or taken from the first skip report if no later segment was played.
 void RunTimeline::infer_segments_from_plays() {
   std::map<SegmentNumber, PlayedContentRecord> contents;
   for (const PlayedContentRecord& content : records_.contents) {
-    TrueTime& latest_play_time = contents.try_emplace(content.segment, content).first->second.latest_play_time;
-    latest_play_time = std::max(latest_play_time, content.latest_play_time);
+    PlayedContentRecord& merged = contents.try_emplace(content.segment, content).first->second;
+    merged.latest_play_time = std::max(merged.latest_play_time, content.latest_play_time);
+    merged.estimated_deadline = std::min(merged.estimated_deadline, content.estimated_deadline);
   }
   std::map<SegmentNumber, RecordTime> deadlines;
   const PlayedContentRecord* previous = nullptr;
   for (const auto& [number, content] : contents) {
     const SegmentNumber gap = previous != nullptr && previous->epoch == content.epoch ? number - previous->segment : 1;
+    const RecordTime play_time = to_record_time(content.latest_play_time);
+    const RecordTime deadline =
+        content.estimated_deadline == kNoRecordTime ? play_time : std::max(play_time, content.estimated_deadline);
     for (SegmentNumber step = 1; step < gap; ++step) {
-      const Duration span = content.latest_play_time - previous->latest_play_time;
-      deadlines[previous->segment + step] = to_record_time(
-          previous->latest_play_time + scale_duration(span, static_cast<double>(step) / static_cast<double>(gap)));
+      const RecordTime previous_deadline = deadlines[previous->segment];
+      deadlines[previous->segment + step] =
+          previous_deadline + to_record_time(scale_duration(deadline - previous_deadline,
+                                                            static_cast<double>(step) / static_cast<double>(gap)));
     }
-    deadlines[number] = to_record_time(content.latest_play_time);
+    deadlines[number] = deadline;
     previous = &content;
   }
   for (const ViewerRecord& viewer : records_.viewers) {

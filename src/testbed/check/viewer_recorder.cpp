@@ -13,6 +13,8 @@ namespace {
 // An active sender delivers media for every segment, so a longer gap ends its span.
 constexpr RecordTime kSpanGap = 2500ms;
 constexpr Duration kPlayerBuffer = 200ms;
+// Clock rates differ by at most 500 ppm.
+constexpr int kInverseClockDrift = 2000;
 // Enough that one of them is likely to be served by a seeder that fails.
 constexpr int kTracedViewerCount = 12;
 // Before its first segment, a viewer owes no report. The limit exceeds the seeders' window.
@@ -41,6 +43,7 @@ ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& 
 void ViewerRecorder::record_received(TrueTime time, const Datagram& datagram) {
   received_bytes_ += static_cast<std::int64_t>(datagram.payload.size()) + datagram.source.get_header_size().bytes;
   if (is_media_packet(datagram.payload)) return record_media(to_record_time(time), datagram.source);
+  if (!collector_.get_config().observes_servers) record_clock(time, datagram.payload);
   if (const SegmentNumber segment = observe_edge_segment(datagram.payload)) {
     record_existence(to_record_time(time), segment);
   }
@@ -74,6 +77,14 @@ void ViewerRecorder::record_existence(RecordTime time, SegmentNumber segment) {
   if (known == known_segments.end() || known->segment != segment) known_segments.insert(known, {segment, time});
   if (runs.empty() && known_segments.size() > kMaxInitialKnownSegmentCount)
     known_segments.erase(known_segments.begin());
+}
+
+void ViewerRecorder::record_clock(TrueTime time, ByteView payload) {
+  const std::optional<ObservedClock> clock = observe_clock(payload);
+  if (!clock || clock->epoch < clock_epoch_) return;
+  const Duration drift = (time - std::exchange(clock_reading_time_, time)) / kInverseClockDrift;
+  const bool is_new_epoch = std::exchange(clock_epoch_, clock->epoch) != clock->epoch;
+  clock_origin_ = is_new_epoch ? clock->time - time : std::max(clock->time - time, clock_origin_ - drift);
 }
 
 // Adds `segment`, which is above all that were played, to the played runs.
@@ -120,6 +131,10 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   ++content.play_count;
   content.earliest_play_time = std::min(content.earliest_play_time, time);
   content.latest_play_time = std::max(content.latest_play_time, time);
+  if (const SegmentDescriptor& descriptor = segment.commit.descriptor; descriptor.epoch == clock_epoch_) {
+    content.estimated_deadline = std::min(content.estimated_deadline,
+                                          to_record_time(descriptor.ingest_time - clock_origin_ + config.live_delay));
+  }
   // check_promises compares `latest_play_time` with the source's own ingest time, in case the commit's is wrong.
   const Duration delay = time - (segment.commit.descriptor.ingest_time - config.stream_clock_origin);
   if (config.observes_servers && delay > config.live_delay + config.clock_tolerance) {

@@ -30,6 +30,7 @@ class ViewerRecorder {
  private:
   void record_media(RecordTime time, const Endpoint& sender);
   void record_existence(RecordTime time, SegmentNumber segment);
+  void record_clock(TrueTime time, ByteView payload);
   void record_play(TrueTime time, const Segment& segment);
   void extend_played_runs(RecordTime time, SegmentNumber segment);
 
@@ -40,6 +41,9 @@ class ViewerRecorder {
   ViewerRecord record_;
   RequestMeter request_meter_;
   SegmentNumber last_named_segment_ = 0;  // Most datagrams repeat it.
+  SegmentNumber clock_epoch_ = 0;
+  StreamTime clock_origin_{};  // What that epoch's clock read at true time 0, by the least delayed recent reading.
+  TrueTime clock_reading_time_{};
   std::optional<Duration> player_delay_;  // From ingest to presentation, in a player with a 200 ms buffer.
   Duration stall_duration_{};
   int active_sender_count_ = 0;

@@ -92,6 +92,14 @@ std::optional<DataRate> observe_advertised_cap(ByteView payload) {
   return reader.is_valid() ? std::optional(cap) : std::nullopt;
 }
 
+std::optional<ObservedClock> observe_clock(ByteView payload) {
+  if (!has_type(payload, kStatusType)) return std::nullopt;
+  FieldReader reader(payload, 17);
+  const ObservedClock clock{reader.read_integer<std::uint64_t>(),
+                            StreamTime{Duration{reader.read_integer<std::int64_t>()}}};
+  return reader.is_valid() ? std::optional(clock) : std::nullopt;
+}
+
 SegmentNumber observe_edge_segment(ByteView payload) {
   if (is_welcome(payload)) {
     FieldReader reader(payload, 44);

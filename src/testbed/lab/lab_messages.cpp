@@ -43,7 +43,7 @@ BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time
                     tcp_share_ratio)
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
-                    late_play_count, previous_epoch_last_segment)
+                    late_play_count, previous_epoch_last_segment, estimated_deadline)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state)
 BRAIDCAST_SERIALIZE(RunRecords, publishers, seeders, viewers, faults, contents, group_totals, violations)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)

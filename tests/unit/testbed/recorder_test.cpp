@@ -122,6 +122,19 @@ TEST_F(RecorderTest, ViewerLearnsOfSegmentsFromStatusesAndWelcomes) {
               testing::ElementsAre(testing::FieldsAre(7, 3s), testing::FieldsAre(sample::kEpoch, 1s)));
 }
 
+TEST_F(RecorderTest, DeadlineFollowsFromTheLeastDelayedClockReadingWithoutServersRecords) {
+  RecordCollector load_collector({.observes_servers = false});
+  ViewerRecorder load_viewer(load_collector, {}, 0s);
+  // The segment is ingested at true time 1 s.
+  for (const auto& [time, delay] : {std::pair(2000ms, 90ms), {2100ms, 10ms}, {4100ms, 700ms}}) {
+    Status status;
+    status.clock = {sample::kDescriptor.epoch, sample::kDescriptor.ingest_time + time - delay - 1s};
+    load_viewer.record_received(time, {kSeeder, encode_message(status, {}, buffer)});
+  }
+  load_viewer.record_event(4800ms, PlayedEvent{sample::seal_segment({})});
+  EXPECT_EQ(load_collector.get_records().contents.at(0).estimated_deadline, 5011ms);
+}
+
 TEST_F(RecorderTest, SeederCapAppliesToASlidingSecond) {
   const Segment segment = sample::seal_segment(sample::generate_media(kPartMediaSize));
   const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(25)};
