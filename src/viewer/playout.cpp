@@ -70,9 +70,10 @@ void Playout::add_edge(TimePoint now, const Edge& edge) {
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, edge.epoch);
   const TimePoint edge_time = offset ? TimePoint{edge.ingest_time.time_since_epoch() - *offset} : kDistantPast;
   // The edge also shows that the earlier segments of its epoch exist. The encoder may have stalled after any of them.
-  TimePoint ingest_time = predict_next_ingest_time(now).value_or(kDistantPast);
+  const Duration min_duration = get_min_segment_duration();
+  TimePoint ingest_time = predict_next_ingest_time(now, min_duration).value_or(kDistantPast);
   for (SegmentNumber index = 0; index < AnnouncementLog::kMaxCount && index <= edge.segment - first_segment;
-       ++index, ingest_time += fetcher_.get_state().profile.get_segment_duration()) {
+       ++index, ingest_time += min_duration) {
     const SegmentNumber segment = first_segment + index;
     if (const Entry* entry = find_entry(segment); entry != nullptr && entry->learn_time != kNever) continue;
     const TimePoint time = std::min({segment == edge.segment ? now : ingest_time, edge_time, now});
@@ -192,7 +193,7 @@ void Playout::update_times(TimePoint now) {
       entry->local_ingest_time = TimePoint{entry->ingest_time->time_since_epoch() - *offset};
     } else if (entry->segment > newest_.segment) {
       // While the encoder stalls, the prediction follows the present.
-      entry->local_ingest_time = std::max(predict_next_ingest_time(now).value_or(now),
+      entry->local_ingest_time = std::max(predict_next_ingest_time(now, segment_duration).value_or(now),
                                           now - std::min(2 * segment_duration, live_delay_ * 3 / 4));
     } else if (entry->segment == newest_.segment) {
       entry->local_ingest_time = now - segment_duration;
@@ -214,14 +215,15 @@ void Playout::confirm_entries(TimePoint now) {
   }
 }
 
-std::optional<TimePoint> Playout::predict_next_ingest_time(TimePoint now) const {
+std::optional<TimePoint> Playout::predict_next_ingest_time(TimePoint now, Duration default_duration) const {
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest_.epoch);
   if (!offset) return std::nullopt;
   const bool has_duration = newest_commit_ && newest_commit_->descriptor == newest_;
-  const Duration duration =
-      has_duration ? newest_commit_->ingest_duration : fetcher_.get_state().profile.get_segment_duration();
+  const Duration duration = has_duration ? newest_commit_->ingest_duration : default_duration;
   return TimePoint{newest_.ingest_time.time_since_epoch() + duration - *offset};
 }
+
+Duration Playout::get_min_segment_duration() const { return fetcher_.get_state().profile.get_segment_duration() / 2; }
 
 // In a split network two epochs carry the same media. The viewer keeps what it already has of the older one, and takes
 // the rest from the newer one, whose senders are the only ones that it still uses.
@@ -340,10 +342,15 @@ void Playout::report_skip(SegmentNumber segment, bool& is_reported, SkipReason r
 void Playout::remove_first_entry(TimePoint now) {
   const Entry& entry = entries_.front();
   is_finished_ = entry.commit && entry.commit->flags.is_end_of_stream;
-  const TimePoint earliest_time = std::max(last_removed_end_time_, get_announcement(entry).ingest_time);
-  last_removed_end_time_ =
-      (entry.is_timed ? entry.local_ingest_time : std::min(entry.local_ingest_time, earliest_time)) +
-      (entry.commit ? entry.commit->ingest_duration : fetcher_.get_state().profile.get_segment_duration());
+  if (entry.is_timed) {
+    last_removed_end_time_ =
+        entry.local_ingest_time + (entry.commit ? entry.commit->ingest_duration : get_min_segment_duration());
+  } else {
+    // Across a gap, the estimates from both of its ends are too late only if the durations err in opposite ways.
+    const TimePoint forward_estimate = std::max(last_removed_end_time_, get_announcement(entry).ingest_time);
+    last_removed_end_time_ =
+        std::min(forward_estimate, entry.local_ingest_time) + fetcher_.get_state().profile.get_segment_duration();
+  }
   last_removed_segment_ = entry.segment;
   announcements_.remove_through_segment(entry.segment);
   fetcher_.remove_segment(now, entry.segment);

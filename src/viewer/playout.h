@@ -41,8 +41,11 @@ class Playout {
     TimePoint learn_time = kNever;  // When a signed record showed that it exists.
   };
 
-  // When the ingest of the segment after `newest_` began, unless the encoder has stalled.
-  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now) const;
+  // When the ingest of the segment after `newest_` began, unless the encoder has stalled. `default_duration` stands
+  // for the duration of `newest_` until its commit arrives.
+  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now, Duration default_duration) const;
+  // For bounds that must err early.
+  [[nodiscard]] Duration get_min_segment_duration() const;
   [[nodiscard]] Entry* find_entry(SegmentNumber segment);
   [[nodiscard]] static bool is_complete(const Entry& entry);
   void start_timeline(TimePoint now);

@@ -93,13 +93,19 @@ class SkipReportTest : public PlayoutTest {
 };
 
 TEST_F(SkipReportTest, ReportsEveryAnnouncedSegmentWithinASecondOfItsDeadline) {
-  add_edge(3500ms, 3, kOldEpoch + 3);
+  for (const int index : {1, 2, 3}) add_edge(500ms + 1s * index, index, kOldEpoch + index);
   EXPECT_THAT(list_reports_until(5s), IsEmpty());
   EXPECT_THAT(list_reports_until(5900ms), ElementsAre(kOldEpoch + 1));
   EXPECT_THAT(list_reports_until(6900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2));
   EXPECT_THAT(list_reports_until(7900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2, kOldEpoch + 3));
   announce_segment(8, kOldEpoch + 4, kOldEpoch);
   EXPECT_EQ(list_reports_until(10s).size(), 3);
+}
+
+TEST_F(SkipReportTest, ReportsShortSegmentsThatOnlyALaterEdgeShowsInTime) {
+  // The six segments before the edge last 0.5 s each, so the fourth is due at 6.5 s.
+  add_edge(4500ms, 4, kOldEpoch + 7);
+  EXPECT_THAT(list_reports_until(7400ms), testing::Contains(kOldEpoch + 4));
 }
 
 TEST_F(SkipReportTest, ReportsAnOverdueSegmentWithinASecondOfItsAnnouncement) {
