@@ -86,6 +86,11 @@ int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
   return slack < 0ms ? 0 : 1 + static_cast<int>(slack / std::max<Duration>(round_duration, 1ms));
 }
 
+bool FetchState::is_pool_backlogged() const {
+  return !is_replica &&
+         2 * std::ranges::count_if(senders, &Path::is_backlogged) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
+}
+
 double FetchState::estimate_loss(const Path& path) const {
   const PathEstimates& estimates = path.get_estimates();
   const double recent_loss = estimates.get_recent_loss().get_loss();
@@ -116,7 +121,8 @@ void FetchState::abandon_download(TimePoint now, Download& download) {
   DataRate offered_rate;
   for (const Path* path : senders) {
     allowed_rate += path->get_allowed_rate();
-    offered_rate += path->is_grant_partial() ? path->get_committed_rate() : path->get_burst_rate();
+    offered_rate +=
+        path->is_grant_partial() || path->is_backlogged() ? path->get_committed_rate() : path->get_burst_rate();
   }
   const DataRate required_rate = profile.get_rate() * kSufficientRateFactor;
   if (std::min(allowed_rate, rate_controller.get_link_rate()) < required_rate) {

@@ -78,7 +78,7 @@ void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
 }
 
 void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const {
-  handshaker_.send_hello(now, endpoint, member_count);
+  handshaker_.send_hello(now, endpoint, member_count, is_playing_);
 }
 
 const Download* Fetcher::find_segment(SegmentNumber segment) const {
@@ -119,7 +119,9 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
       (is_complete || !download->is_backlog)) {
     state_.rate_controller.add_segment(now, is_complete, state_.timeout_margin);
     const double request_ratio = 1 + static_cast<double>(download->repeated_count) / download->get_packet_count();
-    if (is_complete) state_.request_ratio += (std::min(request_ratio, kMaxRequestRatio) - state_.request_ratio) / 8;
+    // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
+    const double max_ratio = state_.is_pool_backlogged() ? state_.request_ratio : kMaxRequestRatio;
+    if (is_complete) state_.request_ratio += (std::min(request_ratio, max_ratio) - state_.request_ratio) / 8;
   }
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
 }
@@ -180,8 +182,8 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
     ++packet_counts_.duplicate;
     return;
   }
-  // A packet after its job's timeout shows that the timeout is too short for this path.
-  if (job == nullptr && part.senders[header->packet_index] == path.get_id())
+  // A packet after its job's timeout shows that the timeout is too short for this path, unless it was queued.
+  if (job == nullptr && part.senders[header->packet_index] == path.get_id() && !path.is_near_capacity())
     path.get_estimates().add_spurious_timeout(now);
 
   part.senders[header->packet_index] = path.get_id();

@@ -27,10 +27,11 @@ std::uint64_t Handshaker::compute_nonce(const Endpoint& endpoint, std::int64_t t
   return static_cast<std::uint64_t>(tick) << kMacBitCount | compute_mac(nonce_key_, input) >> (64 - kMacBitCount);
 }
 
-void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count) const {
+void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const {
   const Hello hello{.nonce = compute_nonce(endpoint, now.time_since_epoch().count() >> kTickLog2),
                     .claims = claims_,
-                    .member_count = static_cast<std::uint8_t>(member_count)};
+                    .member_count = static_cast<std::uint8_t>(member_count),
+                    .is_playing = is_playing};
   MessageBuffer buffer;
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }

@@ -28,7 +28,7 @@ class Handshaker {
  public:
   Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output);
 
-  void send_hello(TimePoint now, const Endpoint& endpoint, int member_count) const;
+  void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const;
   [[nodiscard]] std::optional<Ticket> accept_welcome(TimePoint now, const Datagram& datagram,
                                                      const Welcome& welcome) const;
   // When the recent Hello with `nonce` was sent to `endpoint`, if there was one.

@@ -14,11 +14,15 @@ constexpr Duration kTolerableMargin = 100ms;
 // not help against the home link, and would add to the load of seeders that are merely late.
 constexpr Duration kMaxStallDuration = 600ms;
 constexpr int kStallRoundCount = 5;
-// A sender near its capacity that is heard this often is working through its queue. Repeating its jobs elsewhere would
-// lengthen the other senders' queues, so they wait while that leaves enough repair rounds. A lost burst is still
-// detected, because the next Status lists it as sent.
-constexpr Duration kMaxBurstInterval = 300ms;
+// A sender near its capacity reports a job that waits in its queue, so only missing notices show a failure. These
+// timeouts allow for the loss of one. A lost burst is detected earlier, because the next Status lists it as sent.
+constexpr Duration kFirstNoticeTimeout = kBacklogNoticeDelay + kBacklogNoticeInterval - 10ms;
+constexpr Duration kNoticeTimeout = 2 * kBacklogNoticeInterval + 40ms;
+// A queued job moves to a sender without a backlog after this delay, or when only this many rounds are left.
+constexpr Duration kMaxQueueDuration = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
+// A longer delay at a sender near its capacity is a backlog, which it reports, and which ends abruptly.
+constexpr Duration kMaxSchedulingDelay = 60ms;
 
 // The nofeedback timer of RFC 5348, Section 4.4, at no less than the interval between requests.
 Duration compute_nofeedback_timeout(const Path& path) { return std::max<Duration>(4 * path.get_rtt(), 1s); }
@@ -37,6 +41,19 @@ TimePoint JobMonitor::get_due_time(const Path& path, const PendingJob& job, cons
   return std::max(job.send_time + get_expected_rtt(path), available_time);
 }
 
+TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job, TimePoint expected_time) const {
+  const bool is_queued = path.get_backlog() > kMinBacklog;
+  if (job.received != 0 && !is_queued) return kDistantPast;
+  const TimePoint silence_timeout = is_queued ? std::max(expected_time, path.get_last_receive_time()) + kNoticeTimeout
+                                              : expected_time + kFirstNoticeTimeout;
+  const Duration round_duration = state_.rtt + kRepairMargin;
+  // Elsewhere the job would only wait again, and could be sent twice.
+  if (std::ranges::all_of(state_.senders, &Path::is_backlogged))
+    return std::min(silence_timeout, job.deadline - round_duration);
+  return std::min(
+      {silence_timeout, expected_time + kMaxQueueDuration, job.deadline - round_duration * kQueuedJobRoundCount});
+}
+
 TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const Download& download) const {
   if (job.sent_report_time != kNever) {
     return job.sent_report_time + (job.received == job.packets ? 0ms : kReorderingWindow);
@@ -47,11 +64,8 @@ TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const
   const TimePoint expected_time =
       job.received != 0 ? job.last_arrival_time : get_due_time(path, job, download) + link_lateness;
   TimePoint timeout = expected_time + path.get_estimates().get_timeout_margin() + transmission_time;
-  if (job.is_acknowledged && job.received == 0 && path.is_near_capacity() && !state_.is_replica) {
-    const TimePoint silence_timeout =
-        path.get_last_receive_time() + kMaxBurstInterval + path.get_estimates().get_timeout_margin();
-    const TimePoint repair_time = job.deadline - (state_.rtt + kRepairMargin) * kQueuedJobRoundCount;
-    timeout = std::max(timeout, std::min(silence_timeout, repair_time));
+  if (job.is_acknowledged && job.received != job.packets && path.is_near_capacity() && !state_.is_replica) {
+    timeout = std::max(timeout, get_queue_timeout(path, job, expected_time));
   }
   if (stall_time_ != kNever) {
     timeout = std::max(
@@ -78,6 +92,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
 
 // The sender is alive and had the job. That counts as loss only if the other senders are far earlier.
 void JobMonitor::record_lateness(TimePoint now, Path& path, int packet_count) {
+  if (path.is_backlogged() && state_.is_pool_backlogged()) return;
   PathEstimates& estimates = path.get_estimates();
   const Duration usual_margin = state_.timeout_margin * 3 / 2;
   if (estimates.get_timeout_margin() > std::max(usual_margin, kTolerableMargin))
@@ -122,7 +137,9 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
 
   const TimePoint due_time = get_due_time(path, job, *download);
   if (job.received != 0) {
-    const Duration lateness = job.first_arrival_time - due_time;
+    Duration lateness = job.first_arrival_time - due_time;
+    if (path.is_near_capacity())
+      lateness = std::min(lateness, kMaxSchedulingDelay + 2 * path.get_estimates().get_queue_delay());
     path.get_estimates().add_lateness(lateness);
     recent_lateness_ = {lateness, recent_lateness_[0]};
   }
@@ -149,7 +166,9 @@ void JobMonitor::update_stall(TimePoint now) {
     return now - path->get_creation_time() > duration && path->get_silence(now) < duration;
   };
   if (std::ranges::none_of(state_.paths, has_resumed)) return;
-  for (const auto& path : state_.paths) path->get_estimates().add_lateness(std::min(duration, kMaxStallDuration));
+  for (const auto& path : state_.paths) {
+    if (!path->is_near_capacity()) path->get_estimates().add_lateness(std::min(duration, kMaxStallDuration));
+  }
 }
 
 void JobMonitor::finish_jobs(TimePoint now) {

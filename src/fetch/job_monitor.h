@@ -22,6 +22,8 @@ class JobMonitor {
  private:
   [[nodiscard]] Duration get_expected_rtt(const Path& path) const { return std::min(path.get_rtt(), state_.max_rtt); }
   [[nodiscard]] TimePoint get_due_time(const Path& path, const PendingJob& job, const Download& download) const;
+  // How long a job may wait in the queue of a sender near its capacity.
+  [[nodiscard]] TimePoint get_queue_timeout(const Path& path, const PendingJob& job, TimePoint expected_time) const;
   [[nodiscard]] TimePoint get_timeout(const Path& path, const PendingJob& job, const Download& download) const;
   // Returns whether the job is over.
   bool try_finish_job(TimePoint now, Path& path, PendingJob& job);

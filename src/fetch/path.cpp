@@ -43,7 +43,7 @@ bool Path::holds_part(SegmentNumber segment, int part_index) const {
   return is_origin_ && segment >= status_.edge.segment;
 }
 
-bool Path::is_near_capacity() const { return status_.load.utilization > kQueueingUtilization; }
+bool Path::is_near_capacity() const { return is_backlogged() || status_.load.utilization > kQueueingUtilization; }
 
 DataRate Path::get_request_limit() const { return std::min(burst_rate_, allowed_rate_ / RequestBudget::kEfficiency); }
 
@@ -220,7 +220,7 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
   if (is_poll) unanswered_time_ = std::min(unanswered_time_, now);
   last_send_time_ = now;
   if (!connection_) {
-    handshaker.send_hello(now, endpoint_, 0);
+    handshaker.send_hello(now, endpoint_, 0, state.is_playing);
     return;
   }
   if (rate_sequence_ == 0 || std::abs((desired_rate_ - requested_rate_) / requested_rate_) > kRateTolerance) {

@@ -11,30 +11,34 @@ namespace {
 constexpr Duration kRoundDuration = 250ms;
 constexpr int kMinBurstSize = 6;
 
-constexpr double kFirstTransmissionShare = 0.85;       // Of a path's limit. The rest is kept for repairs.
-constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite.
-constexpr double kFullSenderFactor = 1.4;
+constexpr Duration kTolerableBacklog = 100ms;
+constexpr double kAmpleRateFactor = 1.2;  // Of the stream's rate. With less, a delay takes long to make up.
 constexpr double kCatchUpFactor = 1.35;   // Of the stream's rate, while there is a backlog.
 constexpr double kMaxRateFactor = 4;      // Of the stream's rate, when the deadline requires it.
 constexpr int kSufficientRoundCount = 6;  // Repair rounds with which duplicate requests are rarely needed.
+constexpr int kOverloadRoundCount = 3;    // With fewer, repairs need copies, which add to the load.
 constexpr int kStandingPartCount = 8;     // How far a seeder's jobs at the origin run ahead.
 
 }  // namespace
 
 RangeAllocator::RangeAllocator(FetchState& state) : state_(state), phase_(state.random.draw_fraction()) {}
 
-DataRate RangeAllocator::get_max_rate() const {
-  DataRate total_rate;
-  for (const Path* path : state_.senders) {
-    // A sender that could not grant in full has no spare capacity for anything but repairs.
-    const bool is_full = state_.policy.grants && path->is_grant_partial();
-    total_rate += is_full ? std::min(path->get_usable_rate(), path->get_committed_rate() * kFullSenderFactor)
-                          : path->get_usable_rate();
+// The last plan may have assumed too low a rate or too large a segment, and a backlog delays its end. Waiting for the
+// work that is really left also drains the senders' queues.
+TimePoint RangeAllocator::estimate_idle_time(TimePoint now) const {
+  Duration backlog{};
+  for (const Path* path : state_.senders) backlog = std::max(backlog, path->get_backlog() - kTolerableBacklog);
+  if (planned_end_time_ + backlog <= now) return now;
+  int unsent_count = 0;
+  for (const auto& path : state_.paths) {
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.send_time <= now - path->get_backlog() || job.part_index == kCommitPartIndex) continue;
+      const int packet_count = find_download(state_.downloads, job.segment)->get_packet_count();
+      unsent_count += std::popcount(job.packets & make_position_mask(job.part_index, packet_count));
+    }
   }
-  const double delivery_ratio = std::clamp(1 - state_.rate_controller.get_link_loss(), 0.75, 0.94);
-  return std::max(std::min(total_rate * std::min(kFirstTransmissionShare, delivery_ratio),
-                           state_.rate_controller.get_link_rate() * delivery_ratio),
-                  kMinRate);
+  const DataRate rate = std::min(get_max_rate(), state_.profile.get_rate() * kAmpleRateFactor);
+  return std::min(planned_end_time_ + backlog, now + kMaxIpPacketSize * unsent_count / rate + kTolerableBacklog);
 }
 
 Duration RangeAllocator::get_remaining_time(const Download& download, TimePoint start_time,
@@ -46,8 +50,8 @@ bool RangeAllocator::needs_early_fetch(const Download& download) const {
   if (state_.policy.early_fetch != FetchPolicy::EarlyFetch::kAuto) {
     return state_.policy.early_fetch == FetchPolicy::EarlyFetch::kOn;
   }
-  // A rate below the stream's needs all the time that there is.
-  if (is_rate_limited()) return true;
+  // A rate that can hardly make up a delay needs all the time that there is.
+  if (get_max_rate() < state_.profile.get_rate() * kAmpleRateFactor) return true;
   // Ingest and transfer each take a segment's duration; the commit and the request take two round trips between them.
   const TimePoint whole_fetch_end =
       download.ingest_time + scale_duration(state_.profile.get_segment_duration(), 2.2) + 2 * state_.rtt;
@@ -63,7 +67,7 @@ RangeAllocator::Schedule RangeAllocator::schedule_whole_fetch(TimePoint now, con
   const TimePoint lagged_time =
       download.ingest_time + segment_duration + state_.rtt + scale_duration(kRoundDuration, 0.3 + phase_);
   const Duration slack = get_remaining_time(download, lagged_time + segment_duration, kSufficientRoundCount - 1);
-  const TimePoint start_time = std::max({now, idle_time_, lagged_time + std::min<Duration>(slack, 0ms)});
+  const TimePoint start_time = std::max(estimate_idle_time(now), lagged_time + std::min<Duration>(slack, 0ms));
 
   // At the stream's mean rate, large and small segments even out, and the seeders' load stays flat.
   // A small one is stretched, because a pause would delay the detection of a dead sender.
@@ -89,7 +93,7 @@ RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, con
       std::clamp<Duration>(slack, 0ms, scale_duration(segment_duration, is_rate_limited() ? 0.15 : 0.3 + 0.5 * phase_));
   const int packet_count = state_.profile.get_high_packet_count();
   const DataSize size = kMaxIpPacketSize * packet_count;
-  const TimePoint start_time = std::max({now, idle_time_, download.ingest_time + lag});
+  const TimePoint start_time = std::max(estimate_idle_time(now), download.ingest_time + lag);
   // A backlog is worked off gently unless that would cost repair rounds.
   const Duration min_duration = std::clamp(
       get_remaining_time(download, start_time, kSufficientRoundCount - 2),
@@ -133,7 +137,9 @@ TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
 bool RangeAllocator::is_feasible(const Download& download, const Schedule& schedule) const {
   // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
   const double loss = state_.rate_controller.get_link_loss();
-  const int repair_round_count = !is_rate_limited() ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
+  int repair_round_count = !is_rate_limited() ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
+  // The delay that a viewer builds up in an overload stays with it afterward, while the pool has little to spare.
+  if (has_insufficient_grants(state_)) repair_round_count = kOverloadRoundCount;
   return schedule.duration <= get_remaining_time(download, schedule.start_time, repair_round_count);
 }
 
@@ -142,11 +148,7 @@ void RangeAllocator::allocate_ranges(TimePoint now, Download& download, const Sc
   const PathList& senders = state_.senders;
   absl::InlinedVector<double, 13> boundaries{0};
   double largest_share = 0;
-  for (const Path* path : senders) {
-    const DataRate usable_rate = path->get_usable_rate() * kFirstTransmissionShare;
-    const DataRate rate = state_.policy.grants
-                              ? std::min({path->get_committed_rate(), path->get_desired_rate(), usable_rate})
-                              : usable_rate;
+  for (const DataRate rate : divide_fetch_rate(state_, kMaxIpPacketSize * schedule.packet_count / schedule.duration)) {
     largest_share = std::max(largest_share, rate.bytes_per_second);
     boundaries.push_back(boundaries.back() + rate.bytes_per_second);
   }
@@ -183,7 +185,7 @@ void RangeAllocator::allocate_ranges(TimePoint now, Download& download, const Sc
   download.planned_count = packet_count;
   download.is_backlog =
       schedule.start_time - download.ingest_time > state_.profile.get_segment_duration() * 8 / 5 + state_.rtt;
-  idle_time_ = std::min(schedule.start_time + schedule.duration, download.deadline);
+  planned_end_time_ = std::min(schedule.start_time + schedule.duration, download.deadline);
 }
 
 void RangeAllocator::request_range(Path& path, Download& download, int first_position, int end_position,

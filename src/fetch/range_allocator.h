@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetch_state.h"
+#include "fetch/sender_rates.h"
 
 namespace braidcast {
 
@@ -27,7 +27,9 @@ class RangeAllocator {
     bool is_urgent = false;  // Nearer senders are not delayed to space the arrivals evenly.
   };
 
-  [[nodiscard]] DataRate get_max_rate() const;
+  [[nodiscard]] DataRate get_max_rate() const { return compute_max_fetch_rate(state_); }
+  // When the senders can start on another segment: `now` or later.
+  [[nodiscard]] TimePoint estimate_idle_time(TimePoint now) const;
   [[nodiscard]] bool is_rate_limited() const { return get_max_rate() < state_.profile.get_rate() * 0.95; }
   // How long a first transmission from `start_time` may take and still leave the repair rounds.
   [[nodiscard]] Duration get_remaining_time(const Download& download, TimePoint start_time,
@@ -41,8 +43,8 @@ class RangeAllocator {
   void request_standing_jobs(TimePoint now, Path& origin, Download& download);
 
   FetchState& state_;
-  double phase_;                        // In [0, 1). Spreads the viewers' schedules over the slack that they have.
-  TimePoint idle_time_ = kDistantPast;  // When the planned transmissions end.
+  double phase_;  // In [0, 1). Spreads the viewers' schedules over the slack that they have.
+  TimePoint planned_end_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

@@ -8,6 +8,7 @@ namespace {
 
 constexpr int kMaxCopyCount = 9;
 constexpr int kMaxBatchPacketCount = 240;
+constexpr int kMaxBackloggedBatchPacketCount = 60;
 constexpr int kLargeBatchSize = 48;  // More packets than random loss takes from a few bursts.
 // Repairs wait, to share a request and a burst, as long as that leaves this many rounds or costs none.
 constexpr int kBatchingRoundCount = 6;
@@ -100,6 +101,7 @@ RepairPlanner::Ranking RepairPlanner::rank_senders(TimePoint now, const Download
     // The random term spreads repairs over senders that are about equally good.
     double cost = state_.estimate_loss(*path) + state_.random.draw_between(0.0, 0.03);
     cost += path->get_estimates().get_timeout_margin() / 1.0s + path->get_rtt() / (round_count <= 3 ? 1.0s : 10.0s);
+    cost += path->get_backlog() / 1.0s;
     if (state_.is_replica) cost += 0.03 * static_cast<double>(path->get_jobs().size());
     ranking.push_back({path, cost});
   }
@@ -156,7 +158,8 @@ TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
 
   const double loss = state_.rate_controller.get_link_loss();
   // Copies of a large batch would only add to the congestion or the outage that caused it.
-  const int max_copy_count = state_.policy.repair_copies ? std::max(kMaxBatchPacketCount / missing_count, 1) : 1;
+  const int max_packet_count = state_.is_pool_backlogged() ? kMaxBackloggedBatchPacketCount : kMaxBatchPacketCount;
+  const int max_copy_count = state_.policy.repair_copies ? std::max(max_packet_count / missing_count, 1) : 1;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     const PacketMask missing = download.get_missing_packets(part_index);
     if (missing == 0) continue;

@@ -9,9 +9,11 @@
 namespace braidcast {
 namespace {
 
+constexpr int kMaxBacklogMs = 16383;  // A varint of two bytes.
+
 constexpr int kLossScale = 1000;
 constexpr int kUtilizationScale = 255;
-constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 1 + kMacSize;
+constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 2 + kMacSize;
 constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + kCommitSize + 1 + kMacSize;
 constexpr std::size_t kAmplificationLimit = 3;
 
@@ -118,6 +120,7 @@ void read_message(WireReader& reader, Hello& hello) {
   }
   hello.claims = reader.read_claims();
   hello.member_count = reader.read_bounded<std::uint8_t>(kMaxWelcomeMemberCount);
+  reader.read_flags(hello.is_playing);
   reader.skip_zeros(compute_hello_padding_size(hello.member_count));
   reader.skip_mac();
 }
@@ -182,7 +185,8 @@ void read_message(WireReader& reader, Status& status) {
   status.burst_job_count = reader.read_u8();
   bool has_commit = false;
   bool has_holdings = false;
-  reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.edge.is_last_part);
+  reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_backlogged,
+                    status.edge.is_last_part);
   status.committed_rate = reader.read_varint_rate();
   status.burst_rate = reader.read_varint_rate();
   status.request_age = Duration{reader.read_varint(UINT32_MAX)};
@@ -190,6 +194,7 @@ void read_message(WireReader& reader, Status& status) {
   status.edge.part_index = reader.read_bounded<std::uint8_t>(kMaxPartCount - 1);
   status.edge.epoch = reader.read_delta(status.clock.epoch);
   status.edge.ingest_time = reader.read_time();
+  status.backlog = std::chrono::milliseconds{reader.read_varint(kMaxBacklogMs)};
   read_sent_jobs(reader, status.sent_jobs);
   reader.require_condition(status.burst_job_count <= status.sent_jobs.size());
   if (has_commit) status.commit = reader.read_commit();
@@ -226,6 +231,7 @@ ByteView encode_message(const Hello& hello, const MacKey& key, MessageBuffer& bu
   writer.write_u8(hello.version);
   writer.write_claims(hello.claims);
   write_count(writer, "member count", hello.member_count, kMaxWelcomeMemberCount);
+  writer.write_u8(pack_flags(hello.is_playing));
   writer.write_zeros(compute_hello_padding_size(hello.member_count));
   return writer.append_mac(key);
 }
@@ -300,7 +306,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   // A burst may complete more jobs than `sent_jobs` lists.
   writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size())));
   writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
-                             status.edge.is_last_part));
+                             status.load.is_backlogged, status.edge.is_last_part));
   writer.write_varint_rate(status.committed_rate);
   writer.write_varint_rate(status.burst_rate);
   writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));
@@ -308,6 +314,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   writer.write_u8(status.edge.part_index);
   writer.write_delta(status.edge.epoch, status.clock.epoch);
   writer.write_time(status.edge.ingest_time);
+  writer.write_varint(std::clamp<std::int64_t>(status.backlog / 1ms, 0, kMaxBacklogMs));
   write_sent_jobs(writer, status.sent_jobs);
   if (status.commit) writer.write_commit(*status.commit);
   if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);

@@ -38,6 +38,7 @@ struct Hello {
   std::uint8_t member_count = 0;  // Up to kMaxWelcomeMemberCount.
   // With any other value, only `nonce` is decoded, and the server answers with kUnsupportedVersion.
   std::uint8_t version = kProtocolVersion;
+  bool is_playing = false;  // As in a Request. The available rate then includes the failover reserve.
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.
@@ -53,6 +54,7 @@ struct ServerLoad {
   float utilization = 0;  // Committed rates over usable capacity: 0 to 1, in steps of 1/255.
   float excess_loss = 0;  // The loss that clients report beyond that of their other paths: 0 to 1, in steps of 1/1000.
   bool is_draining = false;
+  bool is_backlogged = false;  // See kMinBacklog. Only a Status carries it.
 };
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
@@ -159,6 +161,12 @@ struct Edge {
 
 inline constexpr int kStatusJobCount = 8;
 
+// A server counts as backlogged once its upload cap has delayed bursts for this long without a pause.
+inline constexpr Duration kMinBacklog = 30ms;
+// While the cap delays a viewer's job, the server sends it a Status after this delay, and then at this interval.
+inline constexpr Duration kBacklogNoticeDelay = 50ms;
+inline constexpr Duration kBacklogNoticeInterval = 100ms;
+
 // Authenticated with the connection key. It follows the last packet of each burst that completes a job, in the same
 // UDP_SEGMENT message, and is also sent alone. It is the only per-client data on the send path.
 struct Status {
@@ -167,6 +175,7 @@ struct Status {
   std::uint32_t request_sequence = 0;  // The highest received.
   std::uint32_t request_mask = 0;      // Bit i: `request_sequence` - 1 - i was received.
   Duration request_age{};              // Since `request_sequence` arrived.
+  Duration backlog{};                  // How long this client's oldest due job has waited, in whole milliseconds.
   ClockReading clock;
   Edge edge;
   DataRate committed_rate;  // Reserved for this client. It is 0 if the server is full; jobs are then discarded.

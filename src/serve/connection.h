@@ -19,7 +19,9 @@ struct Connection {
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   RequestReplayFilter requests;
   TimePoint open_time;
-  TimePoint request_time;  // Of the request with the highest sequence number.
+  TimePoint request_time;              // Of the request with the highest sequence number.
+  TimePoint status_time;               // When the latest Status was sent.
+  TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint token_expiry_time;
   SegmentNumber newest_sent_commit = 0;
   Grant grant;

@@ -48,6 +48,7 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
     const TimePoint due_time = get_due_time(job);
     if (due_time <= now) {
       schedule.due_deadline = std::min(schedule.due_deadline, get_priority(job));
+      schedule.oldest_due_time = std::min(schedule.oldest_due_time, due_time);
     } else {
       schedule.next_due_time = std::min(schedule.next_due_time, due_time);
     }

@@ -9,8 +9,9 @@
 namespace braidcast {
 
 struct JobSchedule {
-  TimePoint due_deadline = kNever;   // Of the most urgent due job. Orders the connections.
-  TimePoint next_due_time = kNever;  // Of the other jobs, except those that wait for content.
+  TimePoint due_deadline = kNever;     // Of the most urgent due job. Orders the connections.
+  TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
+  TimePoint next_due_time = kNever;    // Of the other jobs, except those that wait for content.
   bool is_waiting_for_content = false;
 };
 

@@ -16,6 +16,14 @@ DataSize get_allowance(TimePoint now, Connection& connection) {
          kMaxStatusSize;
 }
 
+// A viewer takes silence for a failure, so one whose job waits in the queue is told so.
+TimePoint compute_notice_time(const Connection& connection) {
+  const TimePoint first_time = connection.oldest_due_time + kBacklogNoticeDelay;
+  if (connection.status_time < connection.oldest_due_time + kMinBacklog)
+    return std::max(first_time, connection.status_time + kBacklogNoticeDelay);
+  return connection.status_time + kBacklogNoticeInterval;
+}
+
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
 
 }  // namespace
@@ -54,6 +62,12 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   TimePoint priority = kNever;
   bool can_send_status = false;
 
+  connection.oldest_due_time = schedule.oldest_due_time;
+  if (schedule.oldest_due_time != kNever && connection.role == Claims::Role::kViewer) {
+    const TimePoint notice_time = compute_notice_time(connection);
+    connection.needs_status |= notice_time <= now && is_rate_limited();
+    timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeInterval : notice_time);
+  }
   if (schedule.due_deadline != kNever || connection.needs_status) {
     const DataSize allowance = get_allowance(now, connection);
     can_send_status = connection.needs_status && allowance >= DataSize{};
@@ -93,10 +107,10 @@ void SendScheduler::send_due_messages(TimePoint now) {
   if (sent_content_ != content_) sent_content_ = content_;
   output_.flush_owner_messages(now);
   // Bursts go first while the rate suffices, because their Statuses make lone ones unnecessary.
-  if (was_rate_limited_) send_control_messages(now);
+  if (is_rate_limited()) send_control_messages(now);
   send_bursts(now);
-  was_rate_limited_ = !ready_.is_empty();
-  output_.set_media_backlog(was_rate_limited_);
+  rate_limit_time_ = ready_.is_empty() ? kNever : std::min(rate_limit_time_, now);
+  output_.set_media_backlog(is_rate_limited());
   send_control_messages(now);
 }
 
@@ -159,6 +173,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .request_sequence = connection.requests.get_highest(),
                 .request_mask = connection.requests.get_mask(),
                 .request_age = now - connection.request_time,
+                .backlog = now - std::min(now, connection.oldest_due_time),
                 .clock = content_->read_clock(now),
                 .edge = edge_,
                 .committed_rate = connection.grant.committed_rate,
@@ -167,12 +182,14 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .burst_packet_count = static_cast<std::uint8_t>(plan.packet_count),
                 .burst_job_count = static_cast<std::uint8_t>(plan.job_indexes.size()),
                 .sent_jobs = connection.jobs.get_sent_jobs()};
+  status.load.is_backlogged = now - rate_limit_time_ > kMinBacklog;
   const Commit* commit = plan.commit;
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;
   connection.newest_sent_commit = std::max(connection.newest_sent_commit, get_segment(commit));
   if (connection.role == Claims::Role::kSeeder) status.holdings = holdings_;
   connection.needs_status = false;
+  connection.status_time = now;
   return encode_message(status, connection.key, buffer);
 }
 

@@ -35,6 +35,7 @@ class SendScheduler {
   [[nodiscard]] TimePoint get_next_timeout() const;
 
  private:
+  [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
   void send_bursts(TimePoint now);
   void send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
@@ -58,8 +59,8 @@ class SendScheduler {
   IndexedHeap waiting_;      // Those with a job that waits for content.
   IndexedHeap subscribers_;  // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
-  TimePoint burst_time_ = kNever;  // When send_bursts can next make progress.
-  bool was_rate_limited_ = false;
+  TimePoint burst_time_ = kNever;       // When send_bursts can next make progress.
+  TimePoint rate_limit_time_ = kNever;  // Since when due bursts have been waiting for the rate limit.
 };
 
 }  // namespace braidcast

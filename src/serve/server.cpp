@@ -16,8 +16,10 @@ constexpr double kMaxConnectionLimit = 1 << 18;
 constexpr double kBusyCpuUtilization = 0.85;
 constexpr DataRate kBusyHelloRate = DataRate::from_mbps(2);
 
-// A client that takes a whole segment's share at once is still within its committed rate.
-constexpr Duration kCommittedBucketDuration = 1s;
+// A seeder that takes a whole segment's share at once is still within its committed rate. So is a viewer that works off
+// the backlog of a failover: one shared queue absorbs that best, and only a lasting excess loses priority.
+constexpr Duration kSeederBucketDuration = 1s;
+constexpr Duration kViewerBucketDuration = 4s;
 
 }  // namespace
 
@@ -102,7 +104,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const ServerContent& content = scheduler_.get_content();
   const Claims::Role role = hello->claims.role;
   // Clients compare seeders, not threads, and a thread's budget follows its demand.
-  const DataRate available_rate = ledger_.get_available_rate(role, false) * (upload_cap_ / upload_budget_);
+  const DataRate available_rate = ledger_.get_available_rate(role, hello->is_playing) * (upload_cap_ / upload_budget_);
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
@@ -128,7 +130,8 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     const Connection& connection = connections_[entry->second];
     connection.prefetch_state();
     if (!connection.requests.is_new(request->sequence) || !verify_mac(datagram.payload, connection.key)) return;
-    if (connection.token_expiry_time > now) index = entry->second;
+    // After a pause, the socket holds old requests of clients that have left. They must not renew their grants.
+    if (connection.get_expiry_time() > now) index = entry->second;
   }
   if (!index) {
     if (request->is_closing) return;
@@ -205,7 +208,8 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   const DataRate previous_rate = connection.grant.committed_rate;
   ledger_.update_grant(now, {connection.role, request.desired_rate, request.is_playing}, connection.grant);
   if (const DataRate rate = connection.grant.committed_rate; rate != previous_rate) {
-    connection.committed_bucket.set_rate(now, rate, rate * kCommittedBucketDuration);
+    const bool is_seeder = connection.role == Claims::Role::kSeeder;
+    connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : kViewerBucketDuration));
   }
 
   statistics_.reported_played_count += request.report.played_count;

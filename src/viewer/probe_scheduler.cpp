@@ -28,7 +28,7 @@ void ProbeScheduler::start_epoch_search(TimePoint now, SegmentNumber epoch) {
   probe_time_ = std::min(probe_time_, now + kEpochSearchInterval);
 }
 
-void ProbeScheduler::send_probes(TimePoint now, bool is_urgent) {
+void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grants) {
   const FetchState& state = senders_.get_state();
   urgency_start_time_ = is_urgent ? std::min(urgency_start_time_, now) : kNever;
   const Shortage shortage = senders_.get_shortage(now);
@@ -36,11 +36,14 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent) {
   if (is_urgent && shortage == Shortage::kRate && now - std::exchange(starvation_time_, now) > kStarvationMemory) {
     urgency_start_time_ = now;
   }
+  if (is_urgent && needs_grants && std::ranges::any_of(state.paths, &Path::is_suspected)) urgency_start_time_ = now;
   // Backs off, so that viewers who cannot be served do not become a load themselves.
-  const Duration urgent_interval = std::clamp<Duration>((now - urgency_start_time_) / 8, 120ms, 1s);
+  const Duration urgent_interval =
+      std::clamp<Duration>((now - urgency_start_time_) / (needs_grants ? 32 : 8), 120ms, 1s);
   if (is_urgent && now - urgent_probe_time_ >= urgent_interval) {
     urgent_probe_time_ = now;
-    senders_.get_pool().send_probes(now, senders_.get_fetcher(), shortage == Shortage::kNone ? 1 : 3, shortage);
+    senders_.get_pool().send_probes(now, senders_.get_fetcher(), shortage == Shortage::kNone && !needs_grants ? 1 : 3,
+                                    shortage);
   } else if (now >= probe_time_) {
     probe_time_ =
         now + scale_duration(kProbeInterval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));

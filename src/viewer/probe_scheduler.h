@@ -13,7 +13,8 @@ class ProbeScheduler {
 
   // Probes enough candidates for a first choice of senders.
   void send_survey(TimePoint now);
-  void send_probes(TimePoint now, bool is_urgent);
+  // `needs_grants` marks a playing viewer that must find the few seeders with spare capacity.
+  void send_probes(TimePoint now, bool is_urgent, bool needs_grants);
   // Since when probing has been urgent, or kNever.
   [[nodiscard]] TimePoint get_urgency_start_time() const { return urgency_start_time_; }
   // Probes more often for a while, to obtain a signed record of an `epoch` that a Welcome has named.

@@ -2,7 +2,24 @@
 
 #include <algorithm>
 
+#include "fetch/sender_rates.h"
+
 namespace braidcast {
+namespace {
+
+// Water-filling: every sender is asked for the same share, raised until the limited ones are made up for.
+DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
+  std::ranges::sort(ceilings);
+  DataRate share_rate = demand / kMinSenderCount;
+  for (std::size_t index = 0; index < ceilings.size(); ++index) {
+    share_rate = demand / static_cast<double>(ceilings.size() - index);
+    if (ceilings[index] >= share_rate) break;
+    demand -= ceilings[index];
+  }
+  return share_rate;
+}
+
+}  // namespace
 
 DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.profile.get_rate();
@@ -26,26 +43,26 @@ SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) 
 }
 
 DataRate assign_desired_rates(const FetchState& state, const PathList& paths, const SenderRanking& ranking) {
-  // Water-filling: every sender is asked for the same share, raised until the limited ones are made up for.
   const DataRate demand = compute_demand(state);
   const auto get_ceiling = [&](const Path& path) {
     const bool is_lossy = ranking.get_excess_loss(path) > kSevereExcessLoss;
     return is_lossy ? kTokenRate : std::max(path.is_open() ? path.get_usable_rate() : demand, kTokenRate);
   };
-  absl::InlinedVector<DataRate, 12> ceilings;
+  SenderRates ceilings;
+  SenderRates open_ceilings;
   for (const Path* path : paths) {
+    if (path->is_suspected()) continue;
     ceilings.push_back(std::min(get_ceiling(*path), path->is_grant_partial() ? path->get_committed_rate() : demand));
+    if (path->is_open()) open_ceilings.push_back(ceilings.back());
   }
-  std::ranges::sort(ceilings);
-  DataRate remaining_rate = demand;
-  DataRate share_rate = demand / kMinSenderCount;
-  for (std::size_t index = 0; index < ceilings.size(); ++index) {
-    share_rate = remaining_rate / static_cast<double>(ceilings.size() - index);
-    if (ceilings[index] >= share_rate) break;
-    remaining_rate -= ceilings[index];
-  }
+  const DataRate share_rate = compute_share_rate(demand, ceilings);
+  // In a full pool another viewer takes a released grant at once, so none is released for a sender that may refuse.
+  const DataRate max_kept_rate = std::max(share_rate, compute_share_rate(demand, open_ceilings));
   for (Path* path : paths) {
-    path->set_desired_rate(state.policy.grants ? std::min(share_rate, get_ceiling(*path)) : kTokenRate);
+    if (path->is_suspected()) continue;
+    const DataRate rate =
+        std::clamp(path->get_desired_rate(), share_rate, path->is_open() ? max_kept_rate : share_rate);
+    path->set_desired_rate(state.policy.grants ? std::min(rate, get_ceiling(*path)) : kTokenRate);
   }
   return std::min(share_rate, demand / kMinSenderCount);
 }

@@ -11,6 +11,7 @@ constexpr double kBurstMargin = 2;
 
 constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kUrgentUpdateInterval = 50ms;
+constexpr Duration kUrgencyDuration = 10s;  // The period of the recovery promise.
 
 constexpr double kReplacementScoreRatio = 2;
 constexpr double kReplacementProbability = 0.3;
@@ -64,8 +65,8 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
                                                    state_.profile.get_segment_duration() * 3 / 2;
   const bool is_urgent = !admission_.is_backing_off(now) && (!has_enough_senders || has_doubtful_sender ||
                                                              is_commit_overdue || evictor_.has_pending_eviction());
-  probes_.send_probes(now, is_urgent);
-  const bool is_recent = now - probes_.get_urgency_start_time() < 5s;
+  probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
+  const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
 }
 
@@ -85,14 +86,14 @@ bool SenderSelector::add_senders(TimePoint now, const SenderRanking& ranking) {
   while (true) {
     const PathList paths = senders_.list_active_paths();
     const SenderCapacity capacity = senders_.compute_capacity();
-    const bool has_rate = capacity.granted_rate >= demand * 0.97 &&
+    const bool has_rate = capacity.granted_rate >= demand * kSufficientGrantRatio &&
                           capacity.failover_rate >= demand * kFailoverMargin &&
                           capacity.burst_rate >= demand * kBurstMargin;
     if (paths.size() >= compute_min_sender_count(state_) && has_rate) return true;
     // A sender that is still opening may grant more than its Welcome suggested.
     const bool is_opening = !std::ranges::all_of(paths, &Path::is_open);
     if (paths.size() >= kMinSenderCount && is_opening && capacity.granted_rate >= demand * 0.9) return false;
-    if (paths.size() >= kMaxSenderCount) return capacity.granted_rate >= demand * 0.97;
+    if (paths.size() >= kMaxSenderCount) return capacity.granted_rate >= demand * kSufficientGrantRatio;
     Candidate* candidate = senders_.find_best_candidate(now, ranking);
     if (candidate == nullptr) return false;
     senders_.add_sender(now, *candidate, share_rate_);

@@ -10,6 +10,8 @@ constexpr double kRequiredBurstFactor = 1.3;
 constexpr double kMaxSoleSenderLoss = 0.05;
 // A trial lasts under a second, so a seeder that is still faulty gets under a tenth of its former traffic.
 constexpr Duration kRetrialDelay = 15s;
+// In a full pool, other viewers take the rate that a Welcome offers within about this time.
+constexpr Duration kOfferLifetime = 500ms;
 // A sender delivers packets for every segment, so one without a corrupt packet for this long has recovered.
 constexpr Duration kCorruptionRecency = 1500ms;
 
@@ -62,6 +64,11 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
   return offered_rate < compute_demand(get_state()) * kRequiredBurstFactor;
 }
 
+bool SenderSet::lacks_grants() const {
+  return compute_capacity().granted_rate < compute_demand(get_state()) * kSufficientGrantRatio &&
+         std::ranges::any_of(get_state().paths, &Path::is_grant_partial);
+}
+
 TimePoint SenderSet::find_failure_time(TimePoint now) const {
   TimePoint failure_time = kDistantPast;
   for (const auto& path : get_state().paths) {
@@ -79,6 +86,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   const Shortage shortage = get_shortage(now);
   // Seeders often fail together, so a ticket from before a sender fell silent may be that of a dead one.
   const TimePoint failure_time = find_failure_time(now);
+  const bool is_pool_full = lacks_grants();
   Candidate* best_candidate = nullptr;
   std::tuple<bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
@@ -87,8 +95,9 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
         fetcher_.find_path(candidate.get_endpoint()) != nullptr) {
       continue;
     }
-    const std::tuple score{shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time,
-                           now < candidate.avoided_until, ranking.compute_score(candidate)};
+    const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||
+                          (is_pool_full && now - candidate.ticket.hello_time > candidate.ticket.rtt + kOfferLifetime);
+    const std::tuple score{is_stale, now < candidate.avoided_until, ranking.compute_score(candidate)};
     if (best_candidate == nullptr || score < best_score) {
       best_candidate = &candidate;
       best_score = score;

@@ -29,6 +29,8 @@ class SenderSet {
   [[nodiscard]] SenderCapacity compute_capacity(const Path* excluded_path = nullptr) const;
   // Whether the senders that are not doubtful, except `excluded_path`, offer too little to carry the stream.
   [[nodiscard]] bool is_starved(TimePoint now, const Path* excluded_path = nullptr) const;
+  // Whether senders are full, and the others cannot make up for them.
+  [[nodiscard]] bool lacks_grants() const;
   // When a sender that is now doubtful was last heard, or kDistantPast.
   [[nodiscard]] TimePoint find_failure_time(TimePoint now) const;
   [[nodiscard]] Shortage get_shortage(TimePoint now) const;

@@ -22,6 +22,7 @@ struct Lie {
   bool replays_old_segments = false;
   Duration clock_error{};
   bool overstates_capacity = false;
+  bool claims_backlog = false;  // As the reason for sending no media.
   bool announces_future_parts = false;
   bool resets_connections = false;
   Duration live_delay = 4s;  // At 2 s, viewers fetch early and have little slack.
@@ -132,6 +133,12 @@ class LyingSeeder : public WrappedNode {
         status->committed_rate = client.desired_rate;
         status->burst_rate = upload_cap;
       }
+      if (lie_.claims_backlog) {
+        status->load = {.utilization = 0.9F, .is_backlogged = true};
+        status->backlog = 100ms;
+        status->burst_packet_count = status->burst_job_count = 0;
+        status->sent_jobs.clear();
+      }
       if (lie_.announces_future_parts) {
         status->holdings.emplace().partial = {{status->edge.segment, ~PacketMask{0}},
                                               {status->edge.segment + 1, ~PacketMask{0}}};
@@ -198,6 +205,7 @@ INSTANTIATE_TEST_SUITE_P(
         Lie{.name = "CorruptsSome", .fault_keys = "action = 'corrupt', corrupt_percent = 5"},
         Lie{.name = "WithholdsAll", .withheld_packets = ~PacketMask{0}},
         Lie{.name = "WithholdsHalf", .withheld_packets = 0x5555'5555'5555'5555},
+        Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
         Lie{.name = "ReplaysOldSegments", .replays_old_segments = true},
         Lie{.name = "ClaimsALaterTime", .clock_error = 60s}, Lie{.name = "ClaimsAnEarlierTime", .clock_error = -3s},
         Lie{.name = "AnnouncesFutureParts", .announces_future_parts = true, .live_delay = 2s},

@@ -43,7 +43,8 @@ TEST(MessageTest, WelcomeIsAtMostThreeTimesItsHello) {
                   {sample::kEpoch, StreamTime{9s}},
                   sample::seal_segment({}).commit};
   for (std::uint8_t count = 0; count <= kMaxWelcomeMemberCount; ++count) {
-    const Hello hello = transcode_message(Hello{5, kClaims, count});
+    const Hello hello = transcode_message(Hello{5, kClaims, count, kProtocolVersion, count % 2 == 0});
+    EXPECT_EQ(hello.is_playing, count % 2 == 0);
     EXPECT_EQ(std::tie(hello.nonce, hello.claims, hello.member_count), std::tuple(5, kClaims, count));
     EXPECT_LE(compute_size(welcome), 3 * compute_size(hello));
 
@@ -138,15 +139,16 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 3,
                 4,
                 300ms,
+                120ms,
                 {sample::kEpoch, StreamTime{5s}},
                 {sample::kEpoch + 5000, 6, true, sample::kEpoch, StreamTime{4s}},
                 DataRate::from_kbps(900),
                 DataRate::from_mbps(8),
-                {0.2F, 0.001F, false},
+                {0.2F, 0.001F, false, true},
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
-  EXPECT_LE(compute_size(status), 79);
+  EXPECT_LE(compute_size(status), 80);
 
   status.commit = sample::seal_segment({}).commit;
   status.holdings = Holdings{{{sample::kEpoch, 30}, {5, 1}}, {{UINT64_MAX, UINT64_MAX}}};
@@ -154,12 +156,12 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
   const auto get_fields = [](const Status& value) {
     const Holdings& holdings = value.holdings.value();
     return std::tie(value.sequence, value.send_time_us, value.request_sequence, value.request_mask, value.request_age,
-                    value.clock.epoch, value.clock.time, value.edge.segment, value.edge.part_index,
-                    value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time, value.committed_rate,
-                    value.burst_rate, value.load.utilization, value.load.excess_loss, value.load.is_draining,
-                    value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit,
-                    holdings.published.at(0).count, holdings.published.at(1).first, holdings.partial.at(0).segment,
-                    holdings.partial.at(0).part_mask);
+                    value.backlog, value.load.is_backlogged, value.clock.epoch, value.clock.time, value.edge.segment,
+                    value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
+                    value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
+                    value.load.is_draining, value.burst_packet_count, value.burst_job_count, value.sent_jobs,
+                    value.commit, holdings.published.at(0).count, holdings.published.at(1).first,
+                    holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));
 }

@@ -118,6 +118,58 @@ TEST(GrantTest, ReservesCapacityForPlayingViewersAndSeeders) {
   EXPECT_EQ(harness.request_status(refused).committed_rate, refused.desired_rate);
 }
 
+TEST(GrantTest, OffersTheFailoverReserveOnlyToPlayingViewers) {
+  ServerHarness harness(100);
+  harness.connect_client(90);
+  for (const bool is_playing : {false, true}) {
+    const TestClient client = harness.make_client();
+    MessageBuffer buffer;
+    const Hello hello{.nonce = client.nonce, .claims = client.claims, .is_playing = is_playing};
+    harness.deliver_datagram(
+        client.endpoint,
+        encode_message(hello, derive_handshake_key(ServerHarness::derive_client_secret(client)), buffer));
+    harness.advance_time(10ms);
+    EXPECT_NEAR(harness.get_messages<Welcome>(client).at(0).available_rate.to_mbps(), is_playing ? 6 : 0, 0.002);
+  }
+}
+
+TEST(GrantTest, RequestThatWaitedOutAPauseDoesNotRenewItsGrant) {
+  ServerHarness harness(100);
+  TestClient client = harness.connect_client(10);
+  harness.now += kConnectionIdleTimeout;
+  harness.send_request(client);
+  harness.advance_time(1ms);
+  EXPECT_EQ(harness.server.get_statistics().committed_rate, DataRate{});
+}
+
+TEST(BacklogTest, TellsAViewerThatItsJobIsWaiting) {
+  ServerHarness harness(4);
+  harness.add_all_parts();
+  TestClient first = harness.connect_client(1);
+  TestClient second = harness.connect_client(1);
+  const TimePoint request_time = harness.now;
+  // 128 packets take about 330 ms at this cap, and have the earlier deadline.
+  harness.send_request(
+      first, {.jobs = {first.make_job(0, ~PacketMask{0}, 0ms, 600ms), first.make_job(1, ~PacketMask{0}, 0ms, 600ms)}});
+  harness.send_request(second, {.jobs = {second.make_job(0, 0xFFFF, 10ms)}});
+  harness.advance_time(290ms);
+
+  ASSERT_EQ(harness.count_packets(second), 0);
+  const std::vector<SentBurst> notices = harness.get_bursts(second);
+  ASSERT_EQ(notices.size(), 3);
+  EXPECT_LT(notices[0].time - request_time, 10ms + kBacklogNoticeDelay + 10ms);
+  for (const SentBurst& notice : notices) {
+    const Status status = decode_message<Status>(notice.message).value();
+    EXPECT_TRUE(status.load.is_backlogged);
+    EXPECT_LT(abs(notice.time - request_time - 10ms - status.backlog), 1ms);
+  }
+  harness.advance_time(500ms);
+  EXPECT_EQ(harness.count_packets(second), 16);
+  const Status status = harness.request_status(second);
+  EXPECT_FALSE(status.load.is_backlogged);
+  EXPECT_EQ(status.backlog, 0ms);
+}
+
 TEST_F(ServerRatesTest, BusyThreadKeepsItsViewersAndRefusesNewOnes) {
   TestClient client = connect_client();
   server.set_cpu_utilization(now, 0.9);

@@ -1,0 +1,74 @@
+#include "fetch/sender_rates.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr double kFirstTransmissionShare = 0.85;       // Of a path's limit. The rest is kept for repairs.
+constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite.
+
+// Multiples of the committed rate. Few viewers exceed their grants at once, so each may take more than its share of the
+// uncommitted capacity; when many do, the sender's backlog returns them to their grants.
+constexpr double kFullSenderFactor = 1.25;
+constexpr double kSpareCapacityGain = 3;
+constexpr double kMaxFactor = 4;
+constexpr double kFullUtilization = 0.96;
+// Between these backlogs, the factor falls to 1.
+constexpr Duration kLowBacklog = 50ms;
+constexpr Duration kHighBacklog = 200ms;
+
+double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.rate_controller.get_link_loss(), 0.75); }
+
+// Repairs included.
+DataRate compute_sustainable_rate(const Path& path) {
+  const double utilization = std::clamp<double>(path.get_status().load.utilization, 0.01, kFullUtilization);
+  const double factor =
+      std::min(kFullSenderFactor + (kFullUtilization / utilization - 1) * kSpareCapacityGain, kMaxFactor);
+  const double backlog_fraction = to_seconds(path.get_backlog() - kLowBacklog) / to_seconds(kHighBacklog - kLowBacklog);
+  return path.get_committed_rate() * std::lerp(factor, 1.0, std::clamp(backlog_fraction, 0.0, 1.0));
+}
+
+DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
+  const DataRate usable_rate = path.get_usable_rate() * std::min(kFirstTransmissionShare, get_delivery_ratio(state));
+  return state.policy.grants ? std::min(usable_rate, compute_sustainable_rate(path) * get_delivery_ratio(state))
+                             : usable_rate;
+}
+
+}  // namespace
+
+DataRate compute_max_fetch_rate(const FetchState& state) {
+  constexpr double kMaxLinkShare = 0.94;
+  DataRate total_rate;
+  for (const Path* path : state.senders) total_rate += compute_max_path_rate(state, *path);
+  const DataRate link_rate = state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare);
+  return std::max(std::min(total_rate, link_rate), kMinRate);
+}
+
+SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {
+  SenderRates rates;
+  SenderRates spare_rates;
+  DataRate total_spare_rate;
+  for (const Path* path : state.senders) {
+    const DataRate max_rate = compute_max_path_rate(state, *path);
+    const DataRate granted_rate =
+        std::min(path->get_committed_rate(), path->get_desired_rate()) * get_delivery_ratio(state);
+    rates.push_back(state.policy.grants ? std::min(granted_rate, max_rate) : max_rate);
+    rate -= rates.back();
+    total_spare_rate += spare_rates.emplace_back(max_rate - rates.back());
+  }
+  if (rate <= DataRate{} || total_spare_rate <= DataRate{}) return rates;
+  for (std::size_t index = 0; index < rates.size(); ++index) {
+    rates[index] += spare_rates[index] * std::min(rate / total_spare_rate, 1.0);
+  }
+  return rates;
+}
+
+bool has_insufficient_grants(const FetchState& state) {
+  DataRate committed_rate;
+  for (const Path* path : state.senders) committed_rate += path->get_committed_rate();
+  return committed_rate < state.profile.get_rate() * 0.97 &&
+         std::ranges::any_of(state.senders, &Path::is_grant_partial);
+}
+
+}  // namespace braidcast

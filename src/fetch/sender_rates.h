@@ -1,0 +1,18 @@
+// What a viewer may plan to take from its senders without building a queue at any of them.
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+using SenderRates = absl::InlinedVector<DataRate, 12>;
+
+// The highest rate of first transmissions that leaves room for their repairs. Above 0.
+[[nodiscard]] DataRate compute_max_fetch_rate(const FetchState& state);
+// The weights of `state.senders` in a first transmission at `rate`. What exceeds the grants goes to those with spare
+// capacity.
+[[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);
+// Whether the senders are full, and have committed less than the stream's rate.
+[[nodiscard]] bool has_insufficient_grants(const FetchState& state);
+
+}  // namespace braidcast
