@@ -86,9 +86,9 @@ int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
   return slack < 0ms ? 0 : 1 + static_cast<int>(slack / std::max<Duration>(round_duration, 1ms));
 }
 
-bool FetchState::is_pool_backlogged() const {
+bool FetchState::is_pool_saturated() const {
   return !is_replica &&
-         2 * std::ranges::count_if(senders, &Path::is_backlogged) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
+         2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
 }
 
 double FetchState::estimate_loss(const Path& path) const {
@@ -122,7 +122,7 @@ void FetchState::abandon_download(TimePoint now, Download& download) {
   for (const Path* path : senders) {
     allowed_rate += path->get_allowed_rate();
     offered_rate +=
-        path->is_grant_partial() || path->is_backlogged() ? path->get_committed_rate() : path->get_burst_rate();
+        path->is_grant_partial() || path->is_saturated() ? path->get_committed_rate() : path->get_burst_rate();
   }
   const DataRate required_rate = profile.get_rate() * kSufficientRateFactor;
   if (std::min(allowed_rate, rate_controller.get_link_rate()) < required_rate) {

@@ -26,8 +26,8 @@ struct FetchState {
   [[nodiscard]] int compute_request_copy_count(double failure_probability, bool is_last_round = false) const;
   // How many requests in succession can still be answered by `deadline`.
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
-  // Whether at least half of the senders are backlogged, so that the pool is, and extra requests only add to that.
-  [[nodiscard]] bool is_pool_backlogged() const;
+  // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
+  [[nodiscard]] bool is_pool_saturated() const;
   // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.
   [[nodiscard]] double estimate_loss(const Path& path) const;
 

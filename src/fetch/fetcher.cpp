@@ -120,7 +120,7 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
     state_.rate_controller.add_segment(now, is_complete, state_.timeout_margin);
     const double request_ratio = 1 + static_cast<double>(download->repeated_count) / download->get_packet_count();
     // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
-    const double max_ratio = state_.is_pool_backlogged() ? state_.request_ratio : kMaxRequestRatio;
+    const double max_ratio = state_.is_pool_saturated() ? state_.request_ratio : kMaxRequestRatio;
     if (is_complete) state_.request_ratio += (std::min(request_ratio, max_ratio) - state_.request_ratio) / 8;
   }
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));

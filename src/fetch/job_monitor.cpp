@@ -48,7 +48,7 @@ TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job,
                                               : expected_time + kFirstNoticeTimeout;
   const Duration round_duration = state_.rtt + kRepairMargin;
   // Elsewhere the job would only wait again, and could be sent twice.
-  if (std::ranges::all_of(state_.senders, &Path::is_backlogged))
+  if (std::ranges::all_of(state_.senders, &Path::is_saturated))
     return std::min(silence_timeout, job.deadline - round_duration);
   return std::min(
       {silence_timeout, expected_time + kMaxQueueDuration, job.deadline - round_duration * kQueuedJobRoundCount});
@@ -92,7 +92,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
 
 // The sender is alive and had the job. That counts as loss only if the other senders are far earlier.
 void JobMonitor::record_lateness(TimePoint now, Path& path, int packet_count) {
-  if (path.is_backlogged() && state_.is_pool_backlogged()) return;
+  if (path.is_saturated() && state_.is_pool_saturated()) return;
   PathEstimates& estimates = path.get_estimates();
   const Duration usual_margin = state_.timeout_margin * 3 / 2;
   if (estimates.get_timeout_margin() > std::max(usual_margin, kTolerableMargin))

@@ -43,7 +43,9 @@ bool Path::holds_part(SegmentNumber segment, int part_index) const {
   return is_origin_ && segment >= status_.edge.segment;
 }
 
-bool Path::is_near_capacity() const { return is_backlogged() || status_.load.utilization > kQueueingUtilization; }
+bool Path::is_near_capacity() const {
+  return is_saturated() || get_backlog() > kMinBacklog || status_.load.utilization > kQueueingUtilization;
+}
 
 DataRate Path::get_request_limit() const { return std::min(burst_rate_, allowed_rate_ / RequestBudget::kEfficiency); }
 

@@ -64,9 +64,9 @@ class Path {
   [[nodiscard]] Duration get_silence(TimePoint now) const { return now - last_receive_time_; }
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
   // Whether the sender has no spare capacity at present, and how long this client's jobs wait in its queue.
-  [[nodiscard]] bool is_backlogged() const { return status_.load.is_backlogged; }
+  [[nodiscard]] bool is_saturated() const { return status_.load.is_saturated; }
   [[nodiscard]] Duration get_backlog() const { return status_.backlog; }
-  // Whether the sender is backlogged, or has committed so much of its capacity that it soon may be.
+  // Whether the sender is saturated, or has committed so much of its capacity that it soon may be.
   [[nodiscard]] bool is_near_capacity() const;
   // Since when the sender has owed an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }

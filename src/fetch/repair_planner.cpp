@@ -8,7 +8,7 @@ namespace {
 
 constexpr int kMaxCopyCount = 9;
 constexpr int kMaxBatchPacketCount = 240;
-constexpr int kMaxBackloggedBatchPacketCount = 60;
+constexpr int kMaxSaturatedBatchPacketCount = 60;
 constexpr int kLargeBatchSize = 48;  // More packets than random loss takes from a few bursts.
 // Repairs wait, to share a request and a burst, as long as that leaves this many rounds or costs none.
 constexpr int kBatchingRoundCount = 6;
@@ -158,7 +158,7 @@ TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
 
   const double loss = state_.rate_controller.get_link_loss();
   // Copies of a large batch would only add to the congestion or the outage that caused it.
-  const int max_packet_count = state_.is_pool_backlogged() ? kMaxBackloggedBatchPacketCount : kMaxBatchPacketCount;
+  const int max_packet_count = state_.is_pool_saturated() ? kMaxSaturatedBatchPacketCount : kMaxBatchPacketCount;
   const int max_copy_count = state_.policy.repair_copies ? std::max(max_packet_count / missing_count, 1) : 1;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     const PacketMask missing = download.get_missing_packets(part_index);

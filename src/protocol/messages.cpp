@@ -185,7 +185,7 @@ void read_message(WireReader& reader, Status& status) {
   status.burst_job_count = reader.read_u8();
   bool has_commit = false;
   bool has_holdings = false;
-  reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_backlogged,
+  reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_saturated,
                     status.edge.is_last_part);
   status.committed_rate = reader.read_varint_rate();
   status.burst_rate = reader.read_varint_rate();
@@ -306,7 +306,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   // A burst may complete more jobs than `sent_jobs` lists.
   writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size())));
   writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
-                             status.load.is_backlogged, status.edge.is_last_part));
+                             status.load.is_saturated, status.edge.is_last_part));
   writer.write_varint_rate(status.committed_rate);
   writer.write_varint_rate(status.burst_rate);
   writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));

@@ -54,7 +54,7 @@ struct ServerLoad {
   float utilization = 0;  // Committed rates over usable capacity: 0 to 1, in steps of 1/255.
   float excess_loss = 0;  // The loss that clients report beyond that of their other paths: 0 to 1, in steps of 1/1000.
   bool is_draining = false;
-  bool is_backlogged = false;  // See kMinBacklog. Only a Status carries it.
+  bool is_saturated = false;  // See kSaturationDuration. Only a Status carries it.
 };
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
@@ -161,7 +161,10 @@ struct Edge {
 
 inline constexpr int kStatusJobCount = 8;
 
-// A server counts as backlogged once its upload cap has delayed bursts for this long without a pause.
+// A server counts as saturated once its upload cap has delayed bursts for this long without a pause. The bursts that
+// one new part releases take less.
+inline constexpr Duration kSaturationDuration = 200ms;
+// A job that has waited this long is queued, and not merely behind a few bursts.
 inline constexpr Duration kMinBacklog = 30ms;
 // While the cap delays a viewer's job, the server sends it a Status after this delay, and then at this interval.
 inline constexpr Duration kBacklogNoticeDelay = 50ms;

@@ -182,7 +182,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .burst_packet_count = static_cast<std::uint8_t>(plan.packet_count),
                 .burst_job_count = static_cast<std::uint8_t>(plan.job_indexes.size()),
                 .sent_jobs = connection.jobs.get_sent_jobs()};
-  status.load.is_backlogged = now - rate_limit_time_ > kMinBacklog;
+  status.load.is_saturated = now - rate_limit_time_ > kSaturationDuration;
   const Commit* commit = plan.commit;
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;

@@ -134,7 +134,7 @@ class LyingSeeder : public WrappedNode {
         status->burst_rate = upload_cap;
       }
       if (lie_.claims_backlog) {
-        status->load = {.utilization = 0.9F, .is_backlogged = true};
+        status->load = {.utilization = 0.9F, .is_saturated = true};
         status->backlog = 100ms;
         status->burst_packet_count = status->burst_job_count = 0;
         status->sent_jobs.clear();

@@ -156,7 +156,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
   const auto get_fields = [](const Status& value) {
     const Holdings& holdings = value.holdings.value();
     return std::tie(value.sequence, value.send_time_us, value.request_sequence, value.request_mask, value.request_age,
-                    value.backlog, value.load.is_backlogged, value.clock.epoch, value.clock.time, value.edge.segment,
+                    value.backlog, value.load.is_saturated, value.clock.epoch, value.clock.time, value.edge.segment,
                     value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
                     value.load.is_draining, value.burst_packet_count, value.burst_job_count, value.sent_jobs,

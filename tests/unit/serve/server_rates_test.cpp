@@ -160,13 +160,13 @@ TEST(BacklogTest, TellsAViewerThatItsJobIsWaiting) {
   EXPECT_LT(notices[0].time - request_time, 10ms + kBacklogNoticeDelay + 10ms);
   for (const SentBurst& notice : notices) {
     const Status status = decode_message<Status>(notice.message).value();
-    EXPECT_TRUE(status.load.is_backlogged);
+    EXPECT_EQ(status.load.is_saturated, notice.time - request_time > kSaturationDuration);
     EXPECT_LT(abs(notice.time - request_time - 10ms - status.backlog), 1ms);
   }
   harness.advance_time(500ms);
   EXPECT_EQ(harness.count_packets(second), 16);
   const Status status = harness.request_status(second);
-  EXPECT_FALSE(status.load.is_backlogged);
+  EXPECT_FALSE(status.load.is_saturated);
   EXPECT_EQ(status.backlog, 0ms);
 }
 
