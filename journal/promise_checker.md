@@ -42,6 +42,7 @@ A line-by-line comparison with the six promises found these differences. Each ha
 | No report for an unpublished segment; a partition extended the limit like a pause. | Hid that a viewer reported only the first of several unpublished segments. Three tests failed at once, and 90 of 1,000 random scenarios. | Both removed. |
 | Media with a number in two epochs was one segment. | "Both played and skipped" on a correct viewer; playing it twice passed; the two numbers' holders added up. | Each number is checked alone, and played media must advance. |
 | Utilization in whole seconds, with viewers that were down. | Up to 1 s more exemption on each side, and a restarted seeder counted up to 1 s early. | An exact step function. |
+| Utilization at the nominal media rate. | With a size variation of 0.3, a real 98% counted as 89%, and a real 80% could be exempt. | At the real mean size of the segments within one live delay. |
 | Any outage within 1 s of a segment that was unpublished after 1.5 s exempted it. A dead standby, or a dead primary after the takeover, was an outage. | Hid the skip of a segment that is published 0.6 to 1.3 s before its deadline, when a pool of three resumes. | Only a segment that could not have arrived, and the report counts them. |
 | A narrow link anywhere in the 10 s exempted all of them. | Excused earlier skips. | From that moment on. |
 | A skip whose deadline followed the viewer's exit was ignored. | A viewer exits 15 ms before the last deadline, so the last segment was never checked. | A reported skip counts. |

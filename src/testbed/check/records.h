@@ -53,6 +53,7 @@ struct SourceSegmentRecord {
   RecordTime ingest_end_time = kNoRecordTime;
   SegmentNumber epoch = 0;
   SegmentNumber previous_epoch_last_segment = 0;
+  std::int64_t size_bytes = 0;
 };
 
 // One publisher process, from its start to its end.

@@ -41,6 +41,19 @@ std::vector<TimeInterval> list_publisher_outages(const RunTimeline& timeline) {
   return outages;
 }
 
+// Utilization follows the real sizes of the segments that viewers fetch together with `segment`.
+double compute_peak_utilization(const RunTimeline& timeline, const StreamSegment& segment) {
+  const RecordTime live_delay = segment.deadline - segment.ingest_time;
+  const std::size_t begin_index = timeline.find_first_deadline_after(segment.ingest_time);
+  const std::size_t end_index = timeline.find_first_deadline_after(segment.deadline + live_delay - 1ms);
+  DataSize size;
+  for (std::size_t index = begin_index; index < end_index; ++index)
+    size.bytes += timeline.get_segments()[index].size_bytes;
+  const DataRate media_rate = size / (kSegmentDuration * static_cast<std::int64_t>(end_index - begin_index));
+  return timeline.get_peak_utilization({segment.ingest_time, segment.deadline}) *
+         (media_rate / timeline.get_config().media_rate);
+}
+
 // Seeders that are isolated from the publisher reach it through any one that is not.
 bool is_pool_outage(const PoolState& pool) {
   return pool.live_count < kPromisedHolderCount || pool.connected_count == 0;
@@ -53,15 +66,15 @@ RecoveryChecker::RecoveryChecker(const RunTimeline& timeline, ViolationLog& viol
   for (const SeederRecord& seeder : timeline.get_records().seeders) {
     seeder_indexes_[seeder.profile.endpoint] = seeder.profile.index;
   }
+  if (seeder_indexes_.empty()) return;
   const std::vector<TimeInterval> publisher_outages = list_publisher_outages(timeline);
   for (const StreamSegment& segment : timeline.get_segments()) {
     const TimeInterval unpublished{segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s),
                                    std::min<RecordTime>(segment.deadline, segment.publish_time + 1ms)};
     const auto overlaps_segment = [&](TimeInterval outage) { return outage.overlaps_interval(unpublished); };
-    conditions_.push_back(
-        {.is_overloaded = timeline.get_peak_utilization({segment.ingest_time, segment.deadline}) > kMaxUtilization,
-         .has_outage = std::ranges::any_of(publisher_outages, overlaps_segment) ||
-                       std::ranges::any_of(timeline.get_pool_states(unpublished), is_pool_outage)});
+    conditions_.push_back({.is_overloaded = compute_peak_utilization(timeline, segment) > kMaxUtilization,
+                           .has_outage = std::ranges::any_of(publisher_outages, overlaps_segment) ||
+                                         std::ranges::any_of(timeline.get_pool_states(unpublished), is_pool_outage)});
   }
 }
 

@@ -33,7 +33,9 @@ DataSize compute_burst_ip_size(const Burst& burst) {
 }
 
 void PublisherRecorder::record_source_segment(TrueTime ingest_time, ByteView media) {
-  record_.segments.push_back({.ingest_time = to_record_time(ingest_time), .media_sha256 = compute_sha256(media)});
+  record_.segments.push_back({.ingest_time = to_record_time(ingest_time),
+                              .media_sha256 = compute_sha256(media),
+                              .size_bytes = std::ssize(media)});
 }
 
 void PublisherRecorder::record_event(TrueTime time, const Event& event) {

@@ -26,7 +26,7 @@ BRAIDCAST_SERIALIZE(Endpoint, address, port)
 BRAIDCAST_SERIALIZE(Violation, time, promise, detail)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, examples)
 BRAIDCAST_SERIALIZE(SourceSegmentRecord, ingest_time, media_sha256, segment, publish_time, ingest_end_time, epoch,
-                    previous_epoch_last_segment)
+                    previous_epoch_last_segment, size_bytes)
 BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)

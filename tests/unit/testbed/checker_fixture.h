@@ -9,6 +9,7 @@ namespace braidcast {
 
 inline constexpr SegmentNumber kFirstNumber = 1000;
 inline constexpr SegmentNumber kSecondEpoch = 500'000;
+inline constexpr int kSegmentSize = 500'000;
 inline constexpr int kSegmentCount = 40;
 inline constexpr RecordTime kEndTime = 46s;
 
@@ -25,7 +26,7 @@ class PromiseCheckerTest : public testing::Test {
       const RecordTime time = index * 1s;
       const Sha256Digest digest{static_cast<std::uint8_t>(index)};
       records.publishers[0].segments.push_back(
-          {time, digest, kFirstNumber + index, time + 1100ms, time + 1s, kFirstNumber});
+          {time, digest, kFirstNumber + index, time + 1100ms, time + 1s, kFirstNumber, 0, kSegmentSize});
       for (SeederRecord& seeder : records.seeders)
         seeder.holdings.push_back({kFirstNumber + index, time + 1050ms, time + 32s});
     }
@@ -55,8 +56,14 @@ class PromiseCheckerTest : public testing::Test {
     for (int index = first_index; index < end_index; ++index) {
       const RecordTime time = index * 1s;
       const SegmentNumber number = epoch + index - first_index;
-      publisher.segments.push_back(
-          {time, {static_cast<std::uint8_t>(index)}, number, time + 1100ms, time + 1s, epoch, predecessor});
+      publisher.segments.push_back({time,
+                                    {static_cast<std::uint8_t>(index)},
+                                    number,
+                                    time + 1100ms,
+                                    time + 1s,
+                                    epoch,
+                                    predecessor,
+                                    kSegmentSize});
       for (SeederRecord& seeder : records.seeders) seeder.holdings.push_back({number, time + 1050ms, time + 32s});
     }
   }

@@ -82,6 +82,22 @@ TEST_F(RecoveryCheckTest, OverloadExemptsOnlyTheSegmentsThatItOverlaps) {
   EXPECT_EQ(count_exempt_skips("utilization"), 1);
 }
 
+TEST_F(RecoveryCheckTest, UtilizationFollowsTheSizesOfTheSegmentsWithinOneLiveDelay) {
+  skip_segment(12);
+  std::vector<SourceSegmentRecord>& segments = records.publishers[0].segments;
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.95);  // 88%.
+  segments[8].size_bytes = segments[16].size_bytes = kSegmentSize * 2;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  segments[15].size_bytes = kSegmentSize * 1.3;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.92);  // 91%.
+  segments[9].size_bytes = kSegmentSize * 0.7;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  segments[15].size_bytes = kSegmentSize;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
 TEST_F(RecoveryCheckTest, PausedViewerAddsNoUtilization) {
   skip_segment(12);
   for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.5);
