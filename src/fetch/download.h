@@ -52,6 +52,7 @@ class Download {
 
   [[nodiscard]] bool has_commit() const { return has_commit_; }
   [[nodiscard]] bool has_end() const { return has_end_; }
+  [[nodiscard]] bool has_verified_end() const { return is_end_verified_; }
   // The segment's packet count, or kMaxPacketCount while its end is unknown.
   [[nodiscard]] int get_packet_count() const { return packet_count_; }
   [[nodiscard]] bool has_all_parts() const;
@@ -66,6 +67,7 @@ class Download {
   bool is_backlog = false;    // Its fetch began late, so that a failure says nothing about congestion.
   bool is_abandoned = false;  // It cannot arrive in time.
   SkipReason abandonment_reason = SkipReason::kLate;
+  bool is_backfill = false;  // The BackfillScheduler requests its packets.
   bool has_final_requests = false;
   TimePoint repair_time = kNever;
   TimePoint commit_request_time = kDistantPast;

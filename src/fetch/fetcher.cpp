@@ -77,6 +77,11 @@ void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
   schedule_timeout(now);
 }
 
+void Fetcher::poll_sender(TimePoint now, const Endpoint& endpoint) {
+  find_path(endpoint)->schedule_poll();
+  schedule_timeout(now);
+}
+
 void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const {
   handshaker_.send_hello(now, endpoint, member_count, is_playing_);
 }
@@ -96,6 +101,7 @@ void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadli
     for (const auto& path : state_.paths) mark_announced_parts(now, *path, *download);
     schedule_timeout(now);
   }
+  download->is_backfill = false;
   if (download->deadline <= now && deadline > now) schedule_timeout(now);
   if (!state_.is_replica && download->planned_count > 0 && download->get_known_time(0) == kNever &&
       deadline - download->deadline > state_.profile.get_segment_duration() / 2) {
@@ -124,6 +130,10 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
     if (is_complete) state_.request_ratio += (std::min(request_ratio, max_ratio) - state_.request_ratio) / 8;
   }
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
+}
+
+void Fetcher::set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments) {
+  if (backfill_scheduler_.set_segments(std::move(segments))) schedule_timeout(now);
 }
 
 void Fetcher::report_segment(bool is_played) {
@@ -297,6 +307,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
   next_timeout_ = range_allocator_.allocate_downloads(now);
+  schedule_timeout(backfill_scheduler_.update_jobs(now));
   schedule_timeout(repair_planner_.request_repairs(now));
   send_requests(now);
   schedule_timeout(job_monitor_.get_next_timeout());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/backfill_scheduler.h"
 #include "fetch/clock_estimator.h"
 #include "fetch/job_monitor.h"
 #include "fetch/range_allocator.h"
@@ -50,6 +51,8 @@ class Fetcher {
   void remove_sender(TimePoint now, const Endpoint& endpoint);
   [[nodiscard]] const Paths& get_paths() const { return state_.paths; }
   [[nodiscard]] Path* find_path(const Endpoint& endpoint) const;
+  // Contacts a present sender now, instead of at its next keep-alive or retry.
+  void poll_sender(TimePoint now, const Endpoint& endpoint);
   // The reply goes to FetchObserver::handle_welcome.
   void send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const;
 
@@ -57,6 +60,8 @@ class Fetcher {
   // present segment, updates the times. Only viewers need `ingest_time`, to schedule an early fetch.
   void add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time = {});
   void remove_segment(TimePoint now, SegmentNumber segment);
+  // For a seeder: replaces the segments that it fetches in the background. They are newest first, and none is added.
+  void set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments);
   [[nodiscard]] bool has_segment(SegmentNumber segment) const { return find_segment(segment) != nullptr; }
   [[nodiscard]] const Download* find_segment(SegmentNumber segment) const;
 
@@ -117,6 +122,7 @@ class Fetcher {
   JobMonitor job_monitor_;
   RangeAllocator range_allocator_;
   RepairPlanner repair_planner_;
+  BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};

@@ -126,7 +126,7 @@ void JobMonitor::record_silence(TimePoint now, Path& path, const PendingJob& job
 }
 
 bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
-  if (now < get_earliest_timeout(get_expected_rtt(path), job)) return false;
+  if (job.backfill_priority || now < get_earliest_timeout(get_expected_rtt(path), job)) return false;
   Download* download = find_download(state_.downloads, job.segment);
   if (job.part_index == kCommitPartIndex) return download->has_commit() || now >= job.deadline;
   job.packets &= make_position_mask(job.part_index, download->get_packet_count());
@@ -230,6 +230,7 @@ TimePoint JobMonitor::get_next_timeout() {
   TimePoint timeout = kNever;
   for (const auto& path : state_.paths) {
     for (const PendingJob& job : path->get_jobs()) {
+      if (job.backfill_priority) continue;
       if (job.part_index == kCommitPartIndex || get_earliest_timeout(get_expected_rtt(*path), job) > timeout) continue;
       timeout = std::min(timeout, get_timeout(*path, job, *find_download(state_.downloads, job.segment)));
     }

@@ -31,16 +31,18 @@ Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, c
       creation_time_(now),
       budget_(budget) {}
 
+bool Path::announces_part(SegmentNumber segment, int part_index) const {
+  if (!status_.holdings) return false;
+  if (status_.holdings->published.has_segment(segment)) return true;
+  return part_index != kCommitPartIndex && std::ranges::any_of(status_.holdings->partial, [&](const auto& partial) {
+           return partial.segment == segment && (partial.part_mask >> part_index & 1) != 0;
+         });
+}
+
 bool Path::holds_part(SegmentNumber segment, int part_index) const {
-  if (!status_.holdings) return true;
-  for (const Holdings::Range& range : status_.holdings->published) {
-    if (segment - range.first < range.count) return true;
-  }
-  if (part_index == kCommitPartIndex) return is_origin_;
-  for (const Holdings::Partial& partial : status_.holdings->partial) {
-    if (partial.segment == segment && (partial.part_mask >> part_index & 1) != 0) return true;
-  }
-  return is_origin_ && segment >= status_.edge.segment;
+  return !status_.holdings || announces_part(segment, part_index) ||
+         (is_origin_ &&
+          segment >= std::max(status_.clock.epoch, part_index == kCommitPartIndex ? 0 : status_.edge.segment));
 }
 
 bool Path::is_near_capacity() const {
@@ -63,7 +65,8 @@ int Path::get_available_count(TimePoint send_time, double share) const {
 void Path::add_job(PendingJob job, int request_copy_count) {
   job.id = next_job_id_++;
   job.request_sequence = connection_->get_next_sequence();
-  budget_.add_packets(job.send_time, std::popcount(job.packets));
+  // The sender paces background jobs, many of which are canceled unsent.
+  if (!job.backfill_priority) budget_.add_packets(job.send_time, std::popcount(job.packets));
   jobs_.push_back(job);
   request_copy_count_ = std::max(request_copy_count_, request_copy_count);
 }
@@ -202,6 +205,7 @@ void Path::record_pause(TimePoint now) {
 }
 
 TimePoint Path::get_poll_time() const {
+  if (needs_poll_) return kDistantPast;
   if (unanswered_time_ != kNever) {
     return last_send_time_ + std::clamp((last_send_time_ - unanswered_time_) / 4, kMinPollInterval, kMaxPollInterval) +
            (is_suspected_ ? 0ms : get_rtt() / 4);
@@ -221,6 +225,7 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
   const bool is_poll = unanswered_time_ != kNever || now >= get_poll_time();
   if (is_poll) unanswered_time_ = std::min(unanswered_time_, now);
   last_send_time_ = now;
+  needs_poll_ = false;
   if (!connection_) {
     handshaker.send_hello(now, endpoint_, 0, state.is_playing);
     return;

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "fetch/backfill_segment.h"
 #include "fetch/client_connection.h"
 #include "fetch/path_estimates.h"
 #include "fetch/request_budget.h"
@@ -21,6 +22,7 @@ struct PendingJob {
   PacketMask packets = 0;
   TimePoint send_time{};  // When a request would have to leave for the sender to send at once.
   TimePoint deadline{};
+  std::optional<BackfillPriority> backfill_priority;  // Of a job that the BackfillScheduler manages.
 
   JobId id = 0;
   std::uint32_t request_sequence = 0;  // Of the first request that carries it.
@@ -57,6 +59,9 @@ class Path {
   [[nodiscard]] bool is_open() const { return connection_ && connection_->is_open(); }
   // The newest Status, with the newest holdings.
   [[nodiscard]] const Status& get_status() const { return status_; }
+  // With kCommitPartIndex, whether it announces the whole segment as published.
+  [[nodiscard]] bool announces_part(SegmentNumber segment, int part_index) const;
+  // Whether it may be asked: the origin also for what it has yet to ingest.
   [[nodiscard]] bool holds_part(SegmentNumber segment, int part_index) const;
   // Whether the sender lacks the newest published segment, as when it follows a superseded publisher.
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
@@ -74,7 +79,10 @@ class Path {
   [[nodiscard]] bool is_corrupt() const { return is_corrupt_; }
   // Whether the sender is used despite earlier loss or corruption. Corrupt packets then count only as lost.
   [[nodiscard]] bool is_last_resort() const { return is_last_resort_; }
-  void mark_last_resort() { is_last_resort_ = true; }
+  void mark_last_resort() {
+    is_last_resort_ = true;
+    is_corrupt_ = false;
+  }
   [[nodiscard]] TimePoint get_corruption_time() const { return last_corruption_time_; }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
@@ -106,6 +114,18 @@ class Path {
   void add_job(PendingJob job, int request_copy_count);
   // Tells the sender to discard a job that the caller removes from get_jobs().
   void cancel_job(const PendingJob& job);
+  // Removes the jobs for which `predicate` holds, and tells the sender at once.
+  template <typename Predicate>
+  void cancel_jobs(const Predicate& predicate) {
+    for (std::size_t index = jobs_.size(); index-- > 0;) {
+      if (!predicate(jobs_[index])) continue;
+      if (jobs_[index].received != jobs_[index].packets && jobs_[index].sent_report_time == kNever) {
+        cancel_job(jobs_[index]);
+        schedule_request();
+      }
+      jobs_.erase(jobs_.begin() + static_cast<std::ptrdiff_t>(index));
+    }
+  }
 
   void open_connection(TimePoint now, const Ticket& ticket, const Credential& credential);
   // Returns the packet's job, or null if none is waiting for it.
@@ -136,6 +156,8 @@ class Path {
   void send_message(TimePoint now, const ClientState& state, const Handshaker& handshaker, NodeOutput& output);
   void send_close(TimePoint now, NodeOutput& output);
   [[nodiscard]] bool has_announcements() const { return has_announcements_; }
+  // Asks for a Status now, or repeats the Hello.
+  void schedule_poll() { needs_poll_ = true; }
   void schedule_request() { request_copy_count_ = std::max(request_copy_count_, 1); }
 
  private:
@@ -156,6 +178,7 @@ class Path {
   bool has_failed_opening_ = false;
   bool is_grant_partial_ = false;
   bool has_announcements_ = false;
+  bool needs_poll_ = false;
   int silent_packet_count_ = 0;
   int overdue_count_ = 0;
   int request_copy_count_ = 0;

@@ -107,6 +107,7 @@ RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, con
 TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
   if (state_.senders.empty()) return kNever;
   for (Download& download : state_.downloads) {
+    if (download.is_backfill) continue;
     if (state_.is_replica) {
       download.planned_count = kMaxPacketCount;
       const auto origin = std::ranges::find_if(state_.senders, &Path::is_origin);

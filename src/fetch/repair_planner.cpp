@@ -184,11 +184,11 @@ void RepairPlanner::request_copies(Batch& batch, Download& download, int part_in
   const PartDownload& part = download.get_part(part_index);
   const std::size_t sender_count = batch.ranking.size();
   const int max_burst_size = state_.is_replica ? kPacketsPerPart : state_.rate_controller.get_max_burst_size();
-  // A seeder that catches up leaves its peers' capacity to the segments that the origin lacks.
-  const bool prefers_origin = download.get_segment() < state_.newest_segment && (part.requested & packets) == 0 &&
-                              std::ranges::any_of(state_.senders, [&](const Path* path) {
-                                return path->is_origin() && path->holds_part(download.get_segment(), part_index);
-                              });
+  // A seeder leaves its peers' capacity to the segments that the origin lacks.
+  const bool prefers_origin =
+      (part.requested & packets) == 0 && std::ranges::any_of(state_.senders, [&](const Path* path) {
+        return path->is_origin() && path->holds_part(download.get_segment(), part_index);
+      });
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     PacketMask remaining = packets;
     // The first pass over the senders honors the preference about who lost a packet; the second takes anyone.

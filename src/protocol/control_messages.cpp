@@ -119,7 +119,10 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
     DirectoryUpdate& update = reply.directory_update.emplace(DirectoryUpdate{read_version(reader)});
     update.changes.resize(reader.read_bounded(kMaxDirectoryChangeCount));
     for (DirectoryChange& change : update.changes) {
-      change = {reader.read_bounded<std::uint8_t>(kDirectoryBucketCount - 1), read_optional_member(reader)};
+      change.bucket_index = reader.read_bounded<std::uint8_t>(kDirectoryBucketCount - 1);
+      bool has_member = false;
+      reader.read_flags(has_member, change.has_left);
+      if (has_member) change.member = reader.read_member_record();
     }
   }
   reader.skip_mac();
@@ -144,6 +147,22 @@ void read_fields(WireReader& reader, Relay& relay) {
   reader.require_condition(message.size() + kRelayOverheadSize + (relay.seeder_record ? kMemberRecordSize : 0) <=
                            kPacketSize);
   relay.message.assign(message.begin(), message.end());
+  reader.skip_mac();
+}
+
+void read_fields(WireReader& reader, Inventory& inventory) {
+  require_type(reader, ControlType::kInventory);
+  inventory.sender = reader.read_endpoint();
+  inventory.recipient = reader.read_endpoint();
+  bool has_echo = false;
+  reader.read_flags(inventory.is_reply, has_echo);
+  inventory.send_time = TimePoint{reader.read_duration()};
+  if (has_echo) inventory.echo_time = TimePoint{reader.read_duration()};
+  inventory.segments = reader.read_segment_set(0);
+  inventory.scarce_segments = reader.read_segment_set(0);
+  inventory.members.resize(reader.read_bounded(Inventory::kMaxMemberCount));
+  inventory.group_size = reader.read_bounded(static_cast<std::uint8_t>(inventory.members.size()));
+  for (MemberRecord& member : inventory.members) member = reader.read_member_record();
   reader.skip_mac();
 }
 
@@ -209,7 +228,8 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
     writer.write_u8(static_cast<std::uint8_t>(reply.directory_update->changes.size()));
     for (const DirectoryChange& change : reply.directory_update->changes) {
       writer.write_u8(change.bucket_index);
-      write_optional_member(writer, change.member);
+      writer.write_u8(pack_flags(change.member.has_value(), change.has_left));
+      if (change.member) writer.write_member_record(*change.member);
     }
   }
   return writer.append_mac(key);
@@ -235,6 +255,21 @@ ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& bu
   return writer.append_mac(key);
 }
 
+ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kInventory, buffer);
+  writer.write_endpoint(inventory.sender);
+  writer.write_endpoint(inventory.recipient);
+  writer.write_u8(pack_flags(inventory.is_reply, inventory.echo_time.has_value()));
+  writer.write_duration(inventory.send_time.time_since_epoch());
+  if (inventory.echo_time) writer.write_duration(inventory.echo_time->time_since_epoch());
+  writer.write_segment_set(inventory.segments, 0);
+  writer.write_segment_set(inventory.scarce_segments, 0);
+  writer.write_u8(static_cast<std::uint8_t>(inventory.members.size()));
+  writer.write_u8(inventory.group_size);
+  for (const MemberRecord& member : inventory.members) writer.write_member_record(member);
+  return writer.append_mac(key);
+}
+
 template <typename Message>
 std::optional<Message> decode_control_message(ByteView payload) {
   WireReader reader(payload);
@@ -248,5 +283,6 @@ template std::optional<HeartbeatReply> decode_control_message(ByteView);
 template std::optional<HeartbeatRefusal> decode_control_message(ByteView);
 template std::optional<Notice> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
+template std::optional<Inventory> decode_control_message(ByteView);
 
 }  // namespace braidcast

@@ -13,14 +13,18 @@ enum class ControlType : std::uint8_t {
   kHeartbeatRefusal,
   kNotice,
   kRelay,
+  kInventory,
 };
 
 constexpr bool is_control_message(ByteView payload) {
   return !payload.empty() && payload[0] >= static_cast<std::uint8_t>(MessageType::kFirstControl);
 }
 
+// The live seeders that hold each published segment, and that any publication needs.
+inline constexpr int kMinHolderCount = 3;
 // The 30 s of the replication promise, and a margin for the error of the clocks that measure it.
-inline constexpr Duration kRetentionDuration = 30'500ms;
+inline constexpr Duration kRetentionMargin = 500ms;
+inline constexpr Duration kRetentionDuration = 30s + kRetentionMargin;
 // A segment without a quorum this long after its end is past the default play deadline, and is never published.
 inline constexpr Duration kMaxCommitDelay = 3s;
 // The period of heartbeats from seeders whose failure matters to a quorum, and of all unanswered heartbeats.
@@ -102,7 +106,8 @@ inline constexpr int kMaxDirectoryChangeCount = 9;  // A relayed reply with this
 
 struct DirectoryChange {
   std::uint8_t bucket_index = 0;
-  std::optional<MemberRecord> member;  // Absent if the bucket is empty.
+  std::optional<MemberRecord> member;
+  bool has_left = false;  // The bucket is empty, and `member` was its last. It may return without reaching a publisher.
 
   bool operator==(const DirectoryChange&) const = default;
 };
@@ -126,7 +131,8 @@ struct HeartbeatReply {
   Endpoint member_endpoint;  // The address under which the seeder is listed.
   ClockReading clock;        // Its epoch is 0 unless this publisher is active.
   PublisherActivity activity = PublisherActivity::kNone;
-  // Segments from `first_pending_segment` to before `next_segment` have begun, and may still be published.
+  // Segments from `first_pending_segment` to before `next_segment` have begun, and may still be published. A publisher
+  // that has stepped down gives the successor of the newest segment that it still holds, or 0, as `next_segment`.
   SegmentNumber first_pending_segment = 0;
   SegmentNumber next_segment = 0;
   std::optional<EpochRecord> epoch_record;  // These two only if the seeder lacks them.
@@ -160,6 +166,23 @@ struct Relay {
   bool operator==(const Relay&) const = default;
 };
 
+// From one seeder to another: what it holds, and which of that has under three live holders.
+struct Inventory {
+  static constexpr int kMaxMemberCount = 8;  // With full segment sets, this many fit one datagram.
+
+  Endpoint sender;  // Both as a publisher lists them.
+  Endpoint recipient;
+  bool is_reply = false;  // Any other Inventory gets one.
+  TimePoint send_time{};
+  std::optional<TimePoint> echo_time;  // The recipient's latest `send_time`. It shows that this one is no replay.
+  SegmentSet segments;                 // Of which it has all parts.
+  SegmentSet scarce_segments;
+  std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
+  std::vector<MemberRecord> members;
+
+  bool operator==(const Inventory&) const = default;
+};
+
 MacKey derive_control_key(const SeederKey& key);
 
 ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer);
@@ -167,8 +190,9 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
 
-// As decode_message, for the five messages above.
+// As decode_message, for the messages above.
 template <typename Message>
 std::optional<Message> decode_control_message(ByteView payload);
 

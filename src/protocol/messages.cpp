@@ -72,12 +72,8 @@ void write_clock(WireWriter& writer, const ClockReading& clock) {
 ClockReading read_clock(WireReader& reader) { return {reader.read_u64(), reader.read_time()}; }
 
 void write_holdings(WireWriter& writer, const Holdings& holdings, SegmentNumber base) {
-  write_count(writer, "published range count", holdings.published.size(), Holdings::kMaxEntryCount);
-  for (const Holdings::Range& range : holdings.published) {
-    writer.write_delta(range.first, base);
-    writer.write_u16(range.count);
-  }
-  write_count(writer, "partial segment count", holdings.partial.size(), Holdings::kMaxEntryCount);
+  writer.write_segment_set(holdings.published, base);
+  write_count(writer, "partial segment count", holdings.partial.size(), Holdings::kMaxPartialCount);
   for (const Holdings::Partial& partial : holdings.partial) {
     writer.write_delta(partial.segment, base);
     writer.write_varint(partial.part_mask);
@@ -85,9 +81,8 @@ void write_holdings(WireWriter& writer, const Holdings& holdings, SegmentNumber 
 }
 
 void read_holdings(WireReader& reader, Holdings& holdings, SegmentNumber base) {
-  holdings.published.resize(reader.read_bounded(Holdings::kMaxEntryCount));
-  for (Holdings::Range& range : holdings.published) range = {reader.read_delta(base), reader.read_u16()};
-  holdings.partial.resize(reader.read_bounded(Holdings::kMaxEntryCount));
+  holdings.published = reader.read_segment_set(base);
+  holdings.partial.resize(reader.read_bounded(Holdings::kMaxPartialCount));
   for (Holdings::Partial& partial : holdings.partial) partial = {reader.read_delta(base), reader.read_varint()};
 }
 

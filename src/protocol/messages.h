@@ -8,6 +8,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/records.h"
+#include "protocol/segment_set.h"
 
 namespace braidcast {
 
@@ -88,6 +89,11 @@ inline constexpr int kMaxPendingJobCount = 64;  // Per connection. The server di
 inline constexpr int kMaxRequestJobCount = 40;
 inline constexpr int kJobIdWindow = 1024;  // The server ignores an ID that it has seen, or that is this far behind.
 
+// A seeder's job with a later deadline is a background job, which is ordered by that deadline less this delay.
+inline constexpr Duration kBackgroundDeadlineDelay = 30s;
+// One with a later deadline than this also yields to all viewer traffic.
+inline constexpr Duration kSpareDeadlineDelay = 45s;
+
 // Asks for packets of one part, as one burst. If the server lacks the part, the job waits for it. Packets past the end
 // of the segment are ignored. With kCommitPartIndex, it asks for the segment's commit and `packets` is 0.
 struct Job {
@@ -136,17 +142,13 @@ struct Request {
 
 // What a server holds, newest first. Only clients with the seeder role receive it.
 struct Holdings {
-  struct Range {
-    SegmentNumber first = 0;
-    std::uint16_t count = 0;
-  };
   struct Partial {
     SegmentNumber segment = 0;
     std::uint64_t part_mask = 0;
   };
-  static constexpr int kMaxEntryCount = 8;  // Of each list.
+  static constexpr int kMaxPartialCount = 8;
 
-  absl::InlinedVector<Range, 2> published;  // All parts and the commit.
+  SegmentSet published;                     // All parts and the commit.
   absl::InlinedVector<Partial, 3> partial;  // Any other segment of which it has a part.
 };
 

@@ -9,6 +9,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/records.h"
+#include "protocol/segment_set.h"
 
 namespace braidcast {
 
@@ -76,6 +77,8 @@ class WireWriter {
   void write_claims(const Claims& claims);
   void write_commit(const Commit& commit);
   void write_member_record(const MemberRecord& member);
+  // Segment numbers are deltas from `base`.
+  void write_segment_set(const SegmentSet& segments, SegmentNumber base);
 
   [[nodiscard]] ByteView get_written() const { return {begin_, position_}; }
   // Appends the MAC of everything written, and returns the whole message. verify_mac checks it.
@@ -174,6 +177,7 @@ class WireReader {
   Claims read_claims();
   Commit read_commit();
   MemberRecord read_member_record();
+  SegmentSet read_segment_set(SegmentNumber base);
 
   // Marks the reader as failed unless `condition` holds, and returns `condition`.
   bool require_condition(bool condition) {

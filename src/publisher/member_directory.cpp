@@ -5,9 +5,20 @@
 #include "common/random.h"
 
 namespace braidcast {
+namespace {
+
+// A new member spares the records of former ones in this many buckets, which a restarted seeder gets in two replies.
+constexpr int kFormerMemberBucketCount = 2 * kMaxDirectoryChangeCount;
+
+}  // namespace
 
 int MemberDirectory::add_member(const MemberRecord& member) {
-  const auto bucket = std::ranges::min_element(buckets_, {}, [](const Bucket& each) { return each.members.size(); });
+  const auto bucket = std::ranges::min_element(buckets_, {}, [&](const Bucket& each) {
+    const bool is_new_member = !each.former_member || each.former_member->endpoint != member.endpoint;
+    return std::tuple(each.members.size(), is_new_member, &each - buckets_.data() >= kFormerMemberBucketCount,
+                      each.former_member ? each.change_count : 0);
+  });
+  bucket->former_member.reset();
   bucket->members.push_back(member);
   bucket->change_count = ++version_.change_count;
   return static_cast<int>(bucket - buckets_.begin());
@@ -16,6 +27,7 @@ int MemberDirectory::add_member(const MemberRecord& member) {
 void MemberDirectory::remove_member(int bucket_index, const MemberRecord& member) {
   Bucket& bucket = buckets_.at(bucket_index);
   std::erase(bucket.members, member);
+  if (bucket.members.empty()) bucket.former_member = member;
   bucket.change_count = ++version_.change_count;
 }
 
@@ -43,6 +55,9 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
       change.member = *own_record;
     } else if (!members.empty()) {
       change.member = members[Random(session_id + index).draw_index(members.size())];
+    } else {
+      change.member = buckets_[index].former_member;
+      change.has_left = true;
     }
   }
   return update;

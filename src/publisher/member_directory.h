@@ -27,6 +27,7 @@ class MemberDirectory {
  private:
   struct Bucket {
     std::vector<MemberRecord> members;
+    std::optional<MemberRecord> former_member;
     std::uint32_t change_count = 0;  // Of the directory, when this bucket last changed.
   };
 

@@ -134,7 +134,11 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   }
 
   reply.clock = read_clock(now);
-  if (get_epoch() == 0) return reply;
+  const Commit* commit = pipeline_.get_window().get_newest_commit();
+  if (get_epoch() == 0) {
+    if (commit != nullptr) reply.next_segment = commit->descriptor.segment + 1;
+    return reply;
+  }
   if (registry_.get_live_count() >= kMinHolderCount) {
     reply.activity = has_input(now) ? PublisherActivity::kIngesting : PublisherActivity::kIdle;
   }
@@ -142,7 +146,6 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   reply.next_segment = pipeline_.get_next_segment();
   if (!reply.is_registered) return reply;
   if (heartbeat.epoch < get_epoch()) reply.epoch_record = epoch_controller_.get_epoch_record();
-  const Commit* commit = pipeline_.get_window().get_newest_commit();
   if (commit != nullptr && heartbeat.newest_commit_segment < commit->descriptor.segment) reply.newest_commit = *commit;
   return reply;
 }

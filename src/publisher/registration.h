@@ -6,9 +6,6 @@
 
 namespace braidcast {
 
-// No segment is published with fewer holders.
-inline constexpr int kMinHolderCount = 3;
-
 // What a publisher knows of one seeder.
 struct Registration {
   Heartbeat heartbeat;  // The latest that was accepted.

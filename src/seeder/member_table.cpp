@@ -7,10 +7,10 @@ namespace {
 
 // A new publisher fills the tables of thousands of seeders within this time.
 constexpr Duration kProvisionalLifetime = 3s;
-// Enough to restore three holders.
-constexpr std::ptrdiff_t kMaxFormerMemberCount = 4;
+// After a failure of most of the pool, any of them may be the first to return.
+constexpr std::size_t kMaxUnlistedMemberCount = 64;
 // Longer than a reboot.
-constexpr Duration kFormerMemberLifetime = 10min;
+constexpr Duration kUnlistedMemberLifetime = 10min;
 
 }  // namespace
 
@@ -22,9 +22,14 @@ void MemberTable::apply_update(TimePoint now, const DirectoryUpdate& update) {
     buckets_ = {};
   }
   version_ = update.version;
-  for (const auto& [bucket_index, member] : update.changes) {
+  for (const auto& [bucket_index, member, has_left] : update.changes) {
     std::optional<MemberRecord>& bucket = buckets_.at(bucket_index);
-    if (member != bucket && (!member || verify_record(*member, verifier_))) bucket = member;
+    if (!member || has_left) {
+      bucket.reset();
+      if (member) add_unlisted_member(now, *member);
+    } else if (member != bucket && verify_record(*member, verifier_)) {
+      bucket = member;
+    }
   }
   rebuild_members(now);
 }
@@ -44,8 +49,18 @@ const MemberRecord* MemberTable::find_member(const Endpoint& endpoint) const {
   return member == members_->end() ? nullptr : &*member;
 }
 
-std::span<const Endpoint> MemberTable::get_former_members(TimePoint now) const {
-  return std::span(former_members_).first(now - departure_time_ < kFormerMemberLifetime ? former_members_.size() : 0);
+void MemberTable::add_unlisted_member(TimePoint now, const MemberRecord& member) {
+  if (find_record(member.endpoint) == nullptr && verify_record(member, verifier_)) append_unlisted_member(now, member);
+}
+
+std::span<const MemberRecord> MemberTable::get_unlisted_members(TimePoint now) const {
+  return now - unlisting_time_ < kUnlistedMemberLifetime ? unlisted_members_ : std::span<const MemberRecord>{};
+}
+
+const MemberRecord* MemberTable::find_record(const Endpoint& endpoint) const {
+  if (const MemberRecord* member = find_member(endpoint)) return member;
+  const auto member = std::ranges::find(unlisted_members_, endpoint, &MemberRecord::endpoint);
+  return member == unlisted_members_.end() ? nullptr : &*member;
 }
 
 void MemberTable::expire_provisional_members(TimePoint now) {
@@ -66,15 +81,17 @@ void MemberTable::rebuild_members(TimePoint now) {
     if (member) add_member(*member);
   }
   std::ranges::for_each(provisional_members_, add_member);
+  std::erase_if(unlisted_members_, [&](const MemberRecord& member) { return endpoints.contains(member.endpoint); });
   for (const MemberRecord& member : *members_) {
-    if (endpoints.contains(member.endpoint)) continue;
-    former_members_.push_back(member.endpoint);
-    departure_time_ = now;
+    if (!endpoints.contains(member.endpoint)) append_unlisted_member(now, member);
   }
-  std::erase_if(former_members_, [&](const Endpoint& endpoint) { return endpoints.contains(endpoint); });
-  former_members_.erase(former_members_.begin(),
-                        former_members_.end() - std::min(std::ssize(former_members_), kMaxFormerMemberCount));
   members_ = std::make_shared<const std::vector<MemberRecord>>(std::move(members));
+}
+
+void MemberTable::append_unlisted_member(TimePoint now, const MemberRecord& member) {
+  if (now - std::exchange(unlisting_time_, now) >= kUnlistedMemberLifetime) unlisted_members_.clear();
+  if (unlisted_members_.size() == kMaxUnlistedMemberCount) unlisted_members_.erase(unlisted_members_.begin());
+  unlisted_members_.push_back(member);
 }
 
 }  // namespace braidcast

@@ -16,8 +16,6 @@ constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
 constexpr std::size_t kRelayCandidateCount = 4;
-// A larger pool keeps three holders without its former members.
-constexpr std::size_t kSmallPoolSize = 6;
 // Relaying may take about this share of the upload cap, averaged over kRelayBudgetDuration.
 constexpr double kRelayShare = 0.1;
 constexpr Duration kRelayBudgetDuration = 1s;
@@ -117,7 +115,6 @@ void PublisherClient::process_timeouts(TimePoint now) {
     if (now < route.session.get_next_send_time() || !is_in_use(now, route)) continue;
     send_heartbeat(now, route);
     report_silence(now, route);
-    send_record_to_former_members(now);
   }
   update_next_timeout(now);
 }
@@ -173,6 +170,17 @@ std::optional<Endpoint> PublisherClient::get_origin(TimePoint now) const {
   return std::nullopt;
 }
 
+std::optional<Endpoint> PublisherClient::find_former_owner(TimePoint now) const {
+  for (const Route& route : routes_) {
+    const HeartbeatReply& reply = route.session.get_reply();
+    if (route.publisher && reply.clock.epoch == 0 && reply.next_segment != 0 && reply.is_fed &&
+        route.session.is_responsive(now)) {
+      return route.publisher;
+    }
+  }
+  return std::nullopt;
+}
+
 bool PublisherClient::is_origin_responsive(TimePoint now) const {
   const Route* owner = find_responsive_owner(now);
   return owner != nullptr && owner->publisher && owner->session.get_reply().is_fed;
@@ -218,13 +226,6 @@ void PublisherClient::send_relay(const Endpoint& peer, ByteView message) {
                     .message = {message.begin(), message.end()}};
   MessageBuffer buffer;
   output_.send_message(peer, encode_message(relay, control_key_, buffer));
-}
-
-// A seeder that restarts without reaching a publisher knows no peer, and a small pool needs it as a holder.
-void PublisherClient::send_record_to_former_members(TimePoint now) {
-  if (now < next_record_send_time_ || members_.get_members()->size() > kSmallPoolSize) return;
-  next_record_send_time_ = now + kFastHeartbeatInterval / 2;
-  for (const Endpoint& peer : members_.get_former_members(now)) send_relay(peer, {});
 }
 
 void PublisherClient::update_activity(TimePoint now, PublisherActivity activity) {

@@ -42,6 +42,8 @@ class PublisherClient {
 
   // The owner's address, while it feeds this seeder.
   [[nodiscard]] std::optional<Endpoint> get_origin(TimePoint now) const;
+  // A publisher that is no longer active, still holds published segments, and would feed this seeder.
+  [[nodiscard]] std::optional<Endpoint> find_former_owner(TimePoint now) const;
   [[nodiscard]] bool is_origin_responsive(TimePoint now) const;
   // The owner's latest reply, if it is responsive by either route.
   [[nodiscard]] const HeartbeatReply* get_owner_reply(TimePoint now) const;
@@ -62,7 +64,6 @@ class PublisherClient {
   void send_heartbeat(TimePoint now, Route& route);
   void send_through_peers(ByteView message, bool needs_new_peer);
   void send_relay(const Endpoint& peer, ByteView message);
-  void send_record_to_former_members(TimePoint now);
   void update_activity(TimePoint now, PublisherActivity activity);
   void report_silence(TimePoint now, Route& route);
   void update_next_timeout(TimePoint now);
@@ -84,7 +85,6 @@ class PublisherClient {
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
-  TimePoint next_record_send_time_ = kDistantPast;
   TimePoint next_timeout_ = kDistantPast;
 };
 

@@ -7,6 +7,11 @@ namespace {
 
 // More epochs than can begin while any peer still announces the oldest.
 constexpr std::size_t kMaxEpochCount = 256;
+constexpr std::size_t kMaxExpiredUncommittedCount = 256;
+// Longer than a segment takes to reach the last seeder of a large pool.
+constexpr Duration kSpreadDuration = 1s;
+// A commit can be missed for each segment that awaited its quorum when this seeder lost contact.
+constexpr int kMaxMissedCommitCount = 3;
 
 }  // namespace
 
@@ -17,8 +22,8 @@ bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
   // An acknowledged segment may be published without this seeder learning of it.
   if (window_.find_commit(segment) == nullptr) entry.eviction_time = now + kMaxCommitDelay + kRetentionDuration;
   window_.add_part(part);
-  if (entry.is_stored || !window_.has_all_parts(segment)) return false;
-  entry.is_stored = true;
+  if (entry.is_stored() || !window_.has_all_parts(segment)) return false;
+  entry.store_time = now;
   ++stored_count_;
   output_.emit_event(StoredEvent{segment});
   return true;
@@ -27,13 +32,18 @@ bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
 void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset) {
   const SegmentNumber segment = commit.descriptor.segment;
   if (has_expired(segment) || window_.find_commit(segment) != nullptr) return;
-  TimePoint latest_publication_time = now;
-  if (clock_offset && !commit.flags.is_end_of_stream) {
-    const TimePoint finish_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration -
-                                *clock_offset};
-    latest_publication_time = std::min(now, finish_time + kMaxCommitDelay);
+  const TimePoint finish_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration};
+  Entry& entry = entries_[segment];
+  entry.commit_epoch = commit.descriptor.epoch;
+  entry.min_clock_offset = finish_time - now;
+  // Without the clock, the newer commits date the older ones that a restarted seeder fetches after them.
+  Duration offset = clock_offset.value_or(entry.min_clock_offset);
+  for (auto other = entries_.upper_bound(segment); !clock_offset && other != entries_.end(); ++other) {
+    if (other->second.commit_epoch == entry.commit_epoch) offset = std::max(offset, other->second.min_clock_offset);
   }
-  entries_[segment].eviction_time = latest_publication_time + kRetentionDuration;
+  const TimePoint latest_publication_time =
+      commit.flags.is_end_of_stream ? now : std::min(now, finish_time - offset + kMaxCommitDelay);
+  entry.eviction_time = latest_publication_time + kRetentionDuration;
   window_.add_commit(commit);
 }
 
@@ -41,19 +51,21 @@ void ReplicaStore::evict_segments(TimePoint now) {
   // One epoch's segments are published in order, so all that precede an expired one have expired too. That does not
   // hold across epochs, which overlap in a split network.
   for (const auto& [segment, entry] : entries_) {
-    const Commit* commit = entry.eviction_time <= now ? window_.find_commit(segment) : nullptr;
-    if (commit != nullptr) newest_expired_segments_[commit->descriptor.epoch] = segment;
+    if (entry.eviction_time <= now && entry.commit_epoch != 0) newest_expired_segments_[entry.commit_epoch] = segment;
   }
   std::erase_if(entries_, [&](const auto& item) {
     const auto& [segment, entry] = item;
     if (!has_expired(segment) && entry.eviction_time > now) return false;
+    if (entry.is_stored() && !has_expired(segment)) expired_uncommitted_segments_.insert(segment);
     window_.remove_segment(segment);
-    stored_count_ -= entry.is_stored;
-    if (entry.is_stored) output_.emit_event(EvictedEvent{segment});
+    stored_count_ -= entry.is_stored();
+    if (entry.is_stored()) output_.emit_event(EvictedEvent{segment});
     return true;
   });
   while (newest_expired_segments_.size() > kMaxEpochCount)
     newest_expired_segments_.erase(newest_expired_segments_.begin());
+  while (expired_uncommitted_segments_.size() > kMaxExpiredUncommittedCount)
+    expired_uncommitted_segments_.erase(expired_uncommitted_segments_.begin());
 }
 
 bool ReplicaStore::is_settled(SegmentNumber segment) const {
@@ -66,9 +78,31 @@ bool ReplicaStore::has_expired(SegmentNumber segment) const {
   return next_epoch != newest_expired_segments_.begin() && segment <= std::prev(next_epoch)->second;
 }
 
-bool ReplicaStore::has_neighbor(SegmentNumber segment, SegmentNumber distance) const {
-  const auto entry = entries_.lower_bound(segment - std::min(segment, distance));
-  return entry != entries_.end() && entry->first <= segment + distance;
+bool ReplicaStore::has_stored_segment(SegmentNumber segment) const {
+  return has_expired(segment) || window_.has_all_parts(segment) || expired_uncommitted_segments_.contains(segment);
+}
+
+SegmentSet ReplicaStore::get_stored_segments() const {
+  SegmentSet segments;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    if (entry->second.is_stored()) segments.append_segment(entry->first);
+  }
+  return segments;
+}
+
+std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(TimePoint now, TimePoint time) const {
+  std::vector<PromisedSegment> segments;
+  int commit_count = 0;
+  int uncommitted_count = 0;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    const auto& [segment, state] = *entry;
+    const bool has_commit = state.commit_epoch != 0;
+    commit_count += has_commit;
+    if (!state.is_stored() || state.eviction_time - kRetentionMargin < time) continue;
+    if (!has_commit && ++uncommitted_count > kMaxMissedCommitCount) continue;
+    segments.push_back({segment, commit_count <= 2 && now - state.store_time < kSpreadDuration});
+  }
+  return segments;
 }
 
 }  // namespace braidcast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/control_messages.h"
 #include "protocol/node.h"
@@ -11,6 +12,12 @@ namespace braidcast {
 // A seeder's verified parts and commits, and when each segment leaves the window.
 class ReplicaStore {
  public:
+  // A segment that must have three live holders.
+  struct PromisedSegment {
+    SegmentNumber segment = 0;
+    bool is_spreading = false;  // It is so new that other seeders may not have it yet.
+  };
+
   // `output` receives the StoredEvents and EvictedEvents.
   explicit ReplicaStore(NodeOutput& output) : output_(output) {}
 
@@ -24,14 +31,21 @@ class ReplicaStore {
   // Whether there is nothing to fetch: it holds all parts and the commit, the segment has left the window, or `segment`
   // is 0.
   [[nodiscard]] bool is_settled(SegmentNumber segment) const;
-  // Whether it holds anything of a segment whose number is within `distance` of `segment`.
-  [[nodiscard]] bool has_neighbor(SegmentNumber segment, SegmentNumber distance) const;
+  // Whether it holds all parts of `segment`, or has held them for the whole window.
+  [[nodiscard]] bool has_stored_segment(SegmentNumber segment) const;
+  [[nodiscard]] SegmentSet get_stored_segments() const;
+  // The stored segments that are or may be published, and are still in their window at `time`. Newest first.
+  [[nodiscard]] std::vector<PromisedSegment> find_promised_segments(TimePoint now, TimePoint time) const;
   [[nodiscard]] int get_stored_count() const { return stored_count_; }
 
  private:
   struct Entry {
     TimePoint eviction_time{};
-    bool is_stored = false;
+    TimePoint store_time = kNever;
+    SegmentNumber commit_epoch = 0;  // 0 without a commit.
+    Duration min_clock_offset{};     // What the arrival time of its commit shows of the publisher's clock.
+
+    [[nodiscard]] bool is_stored() const { return store_time != kNever; }
   };
 
   [[nodiscard]] bool has_expired(SegmentNumber segment) const;
@@ -40,6 +54,7 @@ class ReplicaStore {
   SegmentWindow window_;
   std::map<SegmentNumber, Entry> entries_;
   std::map<SegmentNumber, SegmentNumber> newest_expired_segments_;  // By epoch.
+  std::set<SegmentNumber> expired_uncommitted_segments_;
   int stored_count_ = 0;
 };
 

@@ -20,9 +20,8 @@ constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
-// In a larger pool, the few random peers of a seeder would rarely include a member that has just returned.
-constexpr std::size_t kMaxSurveyedMemberCount = 10;
-constexpr SegmentNumber kWindowSegmentCount = 32;  // At the usual segment duration of 1 s.
+// Two holders and one group. It bounds the connections that false invitations can cause.
+constexpr std::size_t kMaxInvitedPeerCount = 12;
 
 }  // namespace
 
@@ -44,7 +43,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       publisher_client_(
           {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap}, position_,
           members_, capped_output_),
-      planner_(position_, store_, fetcher_, derive_random_seed(config.entropy, "catch-up order")),
+      monitor_(control_key_, config.upload_cap, derive_random_seed(config.entropy, "holder search"), store_, members_,
+               capped_output_),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")) {}
 
 SeederStatistics Seeder::get_statistics() const {
@@ -70,6 +70,9 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   } else {
     if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
     fetcher_.receive_datagram(now, datagram);
+    // While it catches up, any announcement may bring new work.
+    has_changes_ |=
+        type == MessageType::kStatus && (!is_accepting_ || backfill_planner_.get_newest_missing_segment() != 0);
   }
   apply_changes(now);
 }
@@ -83,6 +86,7 @@ void Seeder::process_timeouts(TimePoint now) {
     finish_drain(now);
   }
   if (now >= publisher_client_.get_next_timeout()) publisher_client_.process_timeouts(now);
+  if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
   apply_changes(now);
   while (now >= fetcher_.get_next_timeout()) {
     fetcher_.process_timeouts(now);
@@ -93,7 +97,12 @@ void Seeder::process_timeouts(TimePoint now) {
 
 TimePoint Seeder::get_next_timeout() const {
   return std::min({next_update_time_, server_.get_next_timeout(), fetcher_.get_next_timeout(),
-                   publisher_client_.get_next_timeout()});
+                   publisher_client_.get_next_timeout(), get_monitor_timeout()});
+}
+
+// A seeder that is about to exit must not count as a holder.
+TimePoint Seeder::get_monitor_timeout() const {
+  return drain_end_time_ == kNever ? monitor_.get_next_timeout() : kNever;
 }
 
 void Seeder::begin_shutdown(TimePoint now) {
@@ -114,7 +123,7 @@ void Seeder::handle_part(TimePoint now, const PartPointer& part) {
   const SegmentDescriptor& descriptor = part->get_manifest().descriptor;
   position_.observe_descriptor(descriptor);
   if (store_.add_part(now, part)) completed_segments_.push_back(descriptor.segment);
-  planner_.record_progress(now, descriptor.segment);
+  live_planner_.record_progress(now, descriptor.segment);
   part_time_ = now;
   has_changes_ = true;
 }
@@ -129,14 +138,28 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   if (const auto reply = authenticate_control_message<HeartbeatReply>(datagram.payload, control_key_)) {
     receive_records(now, reply->epoch_record, reply->newest_commit);
     publisher_client_.receive_reply(now, datagram.source, *reply);
+    if (reply->is_registered) monitor_.set_own_endpoint(publisher_client_.get_member_endpoint());
     has_changes_ = are_sources_due_ = true;
   } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {
     receive_records(now, notice->epoch_record, notice->commit);
   } else if (const auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     publisher_client_.receive_relay(now, datagram.source, *relay);
+  } else if (const auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
+    receive_inventory(now, *inventory);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   }
+}
+
+void Seeder::receive_inventory(TimePoint now, const Inventory& inventory) {
+  if (drain_end_time_ != kNever) return;
+  const auto members = members_.get_members();
+  const bool is_invitation = monitor_.receive_inventory(now, inventory);
+  if (is_invitation || members != members_.get_members()) has_changes_ = are_sources_due_ = true;
+  // The holder is reachable again, whatever the connection's retries have shown.
+  const Path* path = fetcher_.find_path(inventory.sender);
+  if (is_invitation && path != nullptr && path->get_silence(now) > kPauseThreshold / 4)
+    fetcher_.poll_sender(now, inventory.sender);
 }
 
 void Seeder::receive_records(TimePoint now, const std::optional<EpochRecord>& record,
@@ -169,23 +192,29 @@ void Seeder::apply_changes(TimePoint now) {
   for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
   completed_segments_.clear();
   if (std::exchange(are_sources_due_, false)) update_sources(now);
-  planner_.update_plan(now, publisher_client_.get_owner_reply(now), publisher_client_.is_origin_responsive(now));
+  update_plans(now);
   update_currency(now);
   update_content(now);
+}
+
+void Seeder::update_plans(TimePoint now) {
+  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
+  const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
+  // A live fetch takes each segment from a scarce holder once for every seeder, which only a quorum is worth.
+  const bool fetches_live = (owner_reply != nullptr && !awaits_origin) || monitor_.find_invitations(now).empty();
+  const SegmentNumber first_live_segment = live_planner_.update_plan(now, owner_reply, fetches_live);
+  const SegmentNumber end_segment = awaits_origin ? position_.epoch : fetches_live ? first_live_segment : UINT64_MAX;
+  backfill_planner_.update_plan(now, end_segment, position_.get_newest_published_segment());
 }
 
 void Seeder::update_sources(TimePoint now) {
   // The origin holds nothing from before its epoch.
   const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
-  const SegmentNumber missing_segment = planner_.get_newest_missing_segment();
-  // A member that returns early in an epoch may hold earlier segments of which the publisher has never learned.
-  const std::size_t member_count = members_.get_members()->size();
-  const bool has_new_member = member_count > std::exchange(member_count_, member_count) &&
-                              member_count <= kMaxSurveyedMemberCount &&
-                              position_.next_segment - position_.epoch < kWindowSegmentCount;
+  const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
   const bool lacks_previous_epoch =
-      now - epoch_time_ < kRetentionDuration && (has_new_member || !store_.is_settled(previous_segment) ||
-                                                 (missing_segment != 0 && missing_segment < position_.epoch));
+      now - epoch_time_ < kRetentionDuration &&
+      (!store_.is_settled(previous_segment) || (missing_segment != 0 && missing_segment < position_.epoch));
   const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
   const bool is_starved = is_stream_running && now - std::max(part_time_, epoch_time_) > kStarvationTimeout;
   // Peers that have evicted the last segments of a stream that stopped are not lagging.
@@ -195,12 +224,30 @@ void Seeder::update_sources(TimePoint now) {
             .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
-            .own_endpoint = publisher_client_.get_member_endpoint()});
+            .own_endpoint = monitor_.get_own_endpoint().value_or(publisher_client_.get_member_endpoint()),
+            .invited_peers = find_invited_peers(now)});
+}
+
+std::vector<Endpoint> Seeder::find_invited_peers(TimePoint now) const {
+  std::vector<Endpoint> peers;
+  const auto add_peer = [&](const Endpoint& endpoint) {
+    if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
+        std::ranges::find(peers, endpoint) == peers.end()) {
+      peers.push_back(endpoint);
+    }
+  };
+  for (const Invitation* invitation : monitor_.find_invitations(now)) {
+    add_peer(invitation->holder);
+    for (const MemberRecord& member : invitation->group) add_peer(member.endpoint);
+  }
+  // A publisher that has stepped down still has its window.
+  if (const std::optional<Endpoint> publisher = publisher_client_.find_former_owner(now)) add_peer(*publisher);
+  return peers;
 }
 
 void Seeder::update_currency(TimePoint now) {
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
-  const SegmentNumber missing_segment = planner_.get_newest_missing_segment();
+  const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
   // Without a publisher, a second of contact with peers has shown whatever they hold.
   const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ ||
                            (now - resume_time_ > kPauseThreshold && newest_segment != 0);

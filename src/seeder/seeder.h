@@ -4,7 +4,8 @@
 
 #include "protocol/keys.h"
 #include "protocol/node.h"
-#include "seeder/fetch_planner.h"
+#include "seeder/backfill_planner.h"
+#include "seeder/live_planner.h"
 #include "seeder/publisher_client.h"
 #include "seeder/source_selector.h"
 #include "serve/server.h"
@@ -66,14 +67,18 @@ class Seeder : public Node, private FetchObserver {
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
   void receive_control_message(TimePoint now, const Datagram& datagram);
+  void receive_inventory(TimePoint now, const Inventory& inventory);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
   void advance_time(TimePoint now);
   // Acts on what the last input changed.
   void apply_changes(TimePoint now);
+  void update_plans(TimePoint now);
   void update_sources(TimePoint now);
+  [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now) const;
   void update_currency(TimePoint now);
   void update_content(TimePoint now);
   void finish_drain(TimePoint now);
+  [[nodiscard]] TimePoint get_monitor_timeout() const;
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const;
 
   NodeOutput& output_;
@@ -86,7 +91,9 @@ class Seeder : public Node, private FetchObserver {
   MemberTable members_;
   ReplicaStore store_;
   PublisherClient publisher_client_;
-  FetchPlanner planner_;
+  HolderMonitor monitor_;
+  LivePlanner live_planner_{position_, store_, fetcher_};
+  BackfillPlanner backfill_planner_{store_, members_, monitor_, fetcher_};
   SourceSelector selector_;
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
 
@@ -99,7 +106,6 @@ class Seeder : public Node, private FetchObserver {
   TimePoint current_time_ = kDistantPast;       // When it last held the newest published segments.
   TimePoint drain_end_time_ = kNever;
   SegmentNumber applied_epoch_ = 0;
-  std::size_t member_count_ = 0;                   // At the last update of the sources.
   std::vector<SegmentNumber> completed_segments_;  // Not yet acknowledged.
   bool has_changes_ = false;
   bool are_sources_due_ = false;  // Parts and commits do not change the choice of senders.

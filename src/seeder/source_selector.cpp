@@ -27,6 +27,7 @@ constexpr Duration kPeerReleaseDelay = 2s;
 constexpr Duration kPeerSilenceTimeout = 1500ms;
 // A peer that is one hop behind lags by a few round trips, which is less than this.
 constexpr Duration kPeerLagTimeout = 1500ms;
+constexpr Duration kOriginHandshakeTimeout = 400ms;
 constexpr Duration kRotationInterval = 2s;
 constexpr Duration kStarvedRotationInterval = 1s;
 constexpr Duration kExclusionDuration = 1s;
@@ -42,44 +43,62 @@ bool is_overloaded(const Path& path) {
 
 bool announces_segment(const Path& path, SegmentNumber segment) {
   const std::optional<Holdings>& holdings = path.get_status().holdings;
-  return holdings && !holdings->published.empty() &&
-         holdings->published.front().first + holdings->published.front().count > segment;
+  return holdings && !holdings->published.is_empty() &&
+         holdings->published.ranges.front().first + holdings->published.ranges.front().count > segment;
+}
+
+bool has_corrupted_packets(TimePoint now, const Path& path) {
+  return path.is_corrupt() || (path.is_last_resort() && now - path.get_corruption_time() < kExclusionDuration);
+}
+
+bool is_invited(const SourceDemand& demand, const Endpoint& endpoint) {
+  return std::ranges::find(demand.invited_peers, endpoint) != demand.invited_peers.end();
 }
 
 }  // namespace
 
 void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
-  if (origin_ && fetcher_.find_path(*origin_)->is_corrupt()) {
-    exclusion_end_times_[*origin_] = now + kExclusionDuration;
-  }
-  const bool is_origin_excluded = demand.origin && exclusion_end_times_.contains(*demand.origin);
-  if (const auto origin = is_origin_excluded ? std::nullopt : demand.origin; origin_ != origin) {
+  if (origin_ != demand.origin) {
     remove_origin(now);
-    origin_ = origin;
-    if (origin_) fetcher_.add_sender(now, *origin_, kOriginRate, true);
+    origin_ = demand.origin;
+    if (origin_) {
+      if (peers_.contains(*origin_)) remove_peer(now, *origin_, {});  // A former owner has taken over again.
+      fetcher_.add_sender(now, *origin_, kOriginRate, true);
+      // It may have the only copy, and a corrupt packet costs one repair.
+      fetcher_.find_path(*origin_)->mark_last_resort();
+    }
   }
-  const bool needs_peers = demand.needs_peers || is_origin_excluded;
-  if (needs_peers) peer_release_time_ = now + kPeerReleaseDelay;
+  const bool needs_peers = demand.needs_peers || (origin_ && has_corrupted_packets(now, *fetcher_.find_path(*origin_)));
+  if (needs_peers || !demand.invited_peers.empty()) peer_release_time_ = now + kPeerReleaseDelay;
+  for (const Endpoint& endpoint : demand.invited_peers) {
+    if (endpoint == origin_) continue;
+    if (!peers_.contains(endpoint)) add_peer(now, endpoint);
+    fetcher_.find_path(endpoint)->mark_last_resort();
+  }
   // A starved seeder takes any sender but a corrupt one.
   const TimePoint expiry_time = now + (demand.is_starved ? kOverloadExclusionDuration - kExclusionDuration : 0s);
   std::erase_if(exclusion_end_times_, [&](const auto& entry) { return entry.second <= expiry_time; });
 
   std::vector<std::pair<Endpoint, Duration>> removals;
   for (const auto& path : fetcher_.get_paths()) {
-    if (path->get_endpoint() == origin_) continue;
+    if (path->get_endpoint() == origin_ || is_invited(demand, path->get_endpoint())) continue;
     if (const auto exclusion = assess_peer(now, *path, demand)) removals.emplace_back(path->get_endpoint(), *exclusion);
   }
   for (const auto& [endpoint, exclusion] : removals) remove_peer(now, endpoint, exclusion);
-  update_reservations(now);
+  update_reservations(now, demand);
   if (!needs_peers) return;
 
   rotate_peer(now, demand);
   while (peers_.size() < kPeerCount) {
     const MemberRecord* member = draw_candidate(demand);
     if (member == nullptr) break;
-    peers_[member->endpoint] = {now, now};
-    fetcher_.add_sender(now, member->endpoint, kMinPeerRate);
+    add_peer(now, member->endpoint);
   }
+}
+
+void SourceSelector::add_peer(TimePoint now, const Endpoint& endpoint) {
+  peers_[endpoint] = {now, now};
+  fetcher_.add_sender(now, endpoint, kMinPeerRate);
 }
 
 void SourceSelector::count_packet(const Endpoint& source) {
@@ -91,9 +110,14 @@ void SourceSelector::remove_origin(TimePoint now) {
   origin_.reset();
 }
 
+bool SourceSelector::is_connecting_to_origin(TimePoint now) const {
+  const Path* path = origin_ ? fetcher_.find_path(*origin_) : nullptr;
+  return path != nullptr && !path->is_open() && now - path->get_creation_time() < kOriginHandshakeTimeout;
+}
+
 std::optional<Duration> SourceSelector::assess_peer(TimePoint now, const Path& path, const SourceDemand& demand) {
   const bool has_spare_member = members_.get_members()->size() > kPeerCount + 1;
-  if (path.is_corrupt()) {
+  if (has_corrupted_packets(now, path)) {
     output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                                 fmt::format("the seeder at {} sent corrupt packets; fetching from other seeders",
                                             format_endpoint(path.get_endpoint()))});
@@ -112,12 +136,12 @@ std::optional<Duration> SourceSelector::assess_peer(TimePoint now, const Path& p
   return kExclusionDuration;
 }
 
-void SourceSelector::update_reservations(TimePoint now) {
+void SourceSelector::update_reservations(TimePoint now, const SourceDemand& demand) {
   if (now - measurement_time_ < kMeasurementInterval) return;
   const Duration duration = now - std::exchange(measurement_time_, now);
   std::optional<Endpoint> overloaded_peer;
   for (auto& [endpoint, peer] : peers_) {
-    if (is_overloaded(*fetcher_.find_path(endpoint))) overloaded_peer = endpoint;
+    if (is_overloaded(*fetcher_.find_path(endpoint)) && !is_invited(demand, endpoint)) overloaded_peer = endpoint;
     const DataRate rate = kMaxIpPacketSize * std::exchange(peer.packet_count, 0) / duration;
     peer.receive_rate = std::max(rate, peer.receive_rate + (rate - peer.receive_rate) * kRateGain);
     // Catching up is not urgent enough for more than the live stream's rate.
@@ -135,12 +159,13 @@ void SourceSelector::rotate_peer(TimePoint now, const SourceDemand& demand) {
   if (peers_.size() < kPeerCount) rotation_time_ = now;
   if (now - rotation_time_ < (demand.is_starved ? kStarvedRotationInterval : kRotationInterval)) return;
   rotation_time_ = now;
-  if (draw_candidate(demand) == nullptr) return;
+  if (peers_.size() == kPeerCount && draw_candidate(demand) == nullptr) return;
   // Among unused peers, the oldest goes.
   const auto worst = std::ranges::min_element(peers_, {}, [&](const auto& entry) {
-    return std::pair(demand.is_starved ? DataRate{} : entry.second.receive_rate, entry.second.start_time);
+    return std::tuple(is_invited(demand, entry.first), demand.is_starved ? DataRate{} : entry.second.receive_rate,
+                      entry.second.start_time);
   });
-  remove_peer(now, Endpoint{worst->first}, kExclusionDuration);
+  if (!is_invited(demand, worst->first)) remove_peer(now, Endpoint{worst->first}, kExclusionDuration);
 }
 
 void SourceSelector::remove_peer(TimePoint now, const Endpoint& endpoint, Duration exclusion_duration) {

@@ -15,6 +15,7 @@ struct SourceDemand {
   SegmentNumber newest_published_segment = 0;  // 0 if no sender is expected to hold it.
   bool is_starved = false;                     // No part has arrived for some time.
   Endpoint own_endpoint;
+  std::vector<Endpoint> invited_peers;  // The holders of scarce segments, and the seeders that fetch those too.
 };
 
 // Chooses the senders of a seeder's fetcher: the origin while it feeds this seeder, and otherwise a few random members.
@@ -31,6 +32,8 @@ class SourceSelector {
   void update_sources(TimePoint now, const SourceDemand& demand);
   // Closes the connection to the origin, as when another process has taken its place.
   void remove_origin(TimePoint now);
+  // Whether the origin was added a moment ago, and has not announced its holdings yet.
+  [[nodiscard]] bool is_connecting_to_origin(TimePoint now) const;
   [[nodiscard]] int get_peer_count() const { return static_cast<int>(peers_.size()); }
 
  private:
@@ -43,7 +46,8 @@ class SourceSelector {
 
   // Returns for how long `path` should be avoided, or std::nullopt if it is usable.
   std::optional<Duration> assess_peer(TimePoint now, const Path& path, const SourceDemand& demand);
-  void update_reservations(TimePoint now);
+  void add_peer(TimePoint now, const Endpoint& endpoint);
+  void update_reservations(TimePoint now, const SourceDemand& demand);
   void rotate_peer(TimePoint now, const SourceDemand& demand);
   void remove_peer(TimePoint now, const Endpoint& endpoint, Duration exclusion_duration);
   // Draws by upload cap. Returns null if no member is eligible.

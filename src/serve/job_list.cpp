@@ -49,6 +49,7 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
     if (due_time <= now) {
       schedule.due_deadline = std::min(schedule.due_deadline, get_priority(job));
       schedule.oldest_due_time = std::min(schedule.oldest_due_time, due_time);
+      schedule.is_spare &= job.deadline - job.due_time > kSpareDeadlineDelay;
     } else {
       schedule.next_due_time = std::min(schedule.next_due_time, due_time);
     }
@@ -141,6 +142,7 @@ TimePoint JobList::get_due_time(const PendingJob& job) const {
 }
 
 TimePoint JobList::get_priority(const PendingJob& job) const {
+  if (job.deadline - job.due_time > kBackgroundDeadlineDelay) return job.deadline - kBackgroundDeadlineDelay;
   return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
 }
 

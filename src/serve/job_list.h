@@ -13,6 +13,7 @@ struct JobSchedule {
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint next_due_time = kNever;    // Of the other jobs, except those that wait for content.
   bool is_waiting_for_content = false;
+  bool is_spare = true;  // All due jobs are beyond kSpareDeadlineDelay.
 };
 
 struct BurstPlan {

@@ -1,7 +1,6 @@
 #include "serve/segment_window.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace braidcast {
 
@@ -44,6 +43,11 @@ int SegmentWindow::get_part_count(SegmentNumber segment) const {
   return entry != nullptr ? entry->part_count : 0;
 }
 
+std::uint64_t SegmentWindow::get_part_mask(SegmentNumber segment) const {
+  const Entry* entry = find_entry(segment);
+  return entry != nullptr ? entry->part_mask : 0;
+}
+
 bool SegmentWindow::has_all_parts(SegmentNumber segment) const {
   const Entry* entry = find_entry(segment);
   return entry != nullptr && entry->has_all_parts();
@@ -68,18 +72,11 @@ Edge SegmentWindow::get_edge() const {
 
 Holdings SegmentWindow::get_holdings() const {
   Holdings holdings;
-  auto& ranges = holdings.published;
   for (const auto& [segment, entry] : slots_) {
-    if (!entry->commit || !entry->has_all_parts()) {
-      if (entry->part_mask != 0 && holdings.partial.size() < Holdings::kMaxEntryCount) {
-        holdings.partial.push_back({segment, entry->part_mask});
-      }
-    } else if (!ranges.empty() && ranges.back().first == segment + 1 &&
-               ranges.back().count < std::numeric_limits<std::uint16_t>::max()) {
-      --ranges.back().first;
-      ++ranges.back().count;
-    } else if (ranges.size() < Holdings::kMaxEntryCount) {
-      ranges.push_back({segment, 1});
+    if (entry->commit && entry->has_all_parts()) {
+      holdings.published.append_segment(segment);
+    } else if (entry->part_mask != 0 && holdings.partial.size() < Holdings::kMaxPartialCount) {
+      holdings.partial.push_back({segment, entry->part_mask});
     }
   }
   return holdings;

@@ -18,6 +18,7 @@ class SegmentWindow {
   [[nodiscard]] const Commit* find_commit(SegmentNumber segment) const;
   // Returns 0 until the segment's last part or its commit has been added.
   [[nodiscard]] int get_part_count(SegmentNumber segment) const;
+  [[nodiscard]] std::uint64_t get_part_mask(SegmentNumber segment) const;
   [[nodiscard]] bool has_all_parts(SegmentNumber segment) const;
   [[nodiscard]] const Commit* get_newest_commit() const;
   [[nodiscard]] Edge get_edge() const;

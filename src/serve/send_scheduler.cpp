@@ -7,6 +7,11 @@ namespace {
 
 // Longer than any deadline delay, so that adding it to a deadline moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
+constexpr int kSpareClass = 3;
+// Seeders above their committed rates outrank viewers for this share of the capacity, and for all of it for as long as
+// restoring three holders may take.
+constexpr double kReplicationShare = 0.15;
+constexpr Duration kReplicationBurstDuration = 1700ms;
 // Limits the Statuses of a client that has no grant.
 constexpr DataRate kMinConnectionRate = DataRate::from_kbps(50);
 
@@ -74,8 +79,12 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
     if (allowance < kMaxIpPacketSize) {
       timer = std::min(timer, connection.sent_counter.get_slot_end());
     } else if (schedule.due_deadline != kNever) {
+      const TimePoint refill_time = get_refill_time(connection);
       int priority_class = connection.role == Claims::Role::kSeeder ? 0 : 1;
-      if (const TimePoint refill_time = connection.committed_bucket.get_refill_time({1}); refill_time > now) {
+      connection.has_only_spare_jobs = schedule.is_spare;
+      if (schedule.is_spare) {
+        priority_class = kSpareClass;
+      } else if (refill_time > now) {
         priority_class = 2;
         timer = std::min(timer, refill_time);
       }
@@ -88,6 +97,16 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   ready_.set_time(index, priority);
   waiting_.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
   if (can_send_status != statuses_.has_index(index)) statuses_.set_time(index, can_send_status ? now : kNever);
+}
+
+TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
+  const TimePoint refill_time = connection.committed_bucket.get_refill_time({1});
+  if (connection.role != Claims::Role::kSeeder) return refill_time;
+  return std::min(refill_time, replication_bucket_.get_refill_time({1}));
+}
+
+void SendScheduler::set_capacity(TimePoint now, DataRate capacity) {
+  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
 }
 
 void SendScheduler::set_announcements(std::uint32_t index, bool needs_announcements) {
@@ -109,8 +128,10 @@ void SendScheduler::send_due_messages(TimePoint now) {
   // Bursts go first while the rate suffices, because their Statuses make lone ones unnecessary.
   if (is_rate_limited()) send_control_messages(now);
   send_bursts(now);
-  rate_limit_time_ = ready_.is_empty() ? kNever : std::min(rate_limit_time_, now);
-  output_.set_media_backlog(is_rate_limited());
+  // Spare jobs delay no one.
+  const bool has_backlog = !ready_.is_empty() && !connections_[ready_.get_first_index()].has_only_spare_jobs;
+  rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
+  output_.set_media_backlog(has_backlog);
   send_control_messages(now);
 }
 
@@ -132,25 +153,34 @@ void SendScheduler::send_bursts(TimePoint now) {
     const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count);
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) return;
-    send_burst(now, connection, plan);
+    const DataSize size = send_burst(now, connection, plan);
+    if (!connection.has_only_spare_jobs) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
   burst_time_ = kNever;
 }
 
-void SendScheduler::send_burst(TimePoint now, Connection& connection, const BurstPlan& plan) {
+// Traffic above the rates is not charged, so that it does not demote the client's later traffic.
+void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize size) {
+  if (connection.committed_bucket.has_tokens(now, {1})) {
+    connection.committed_bucket.consume_tokens(now, size);
+  } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
+    replication_bucket_.consume_tokens(now, size);
+  }
+}
+
+DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const BurstPlan& plan) {
   connection.jobs.complete_burst(now, plan);
   MessageBuffer buffer;
   const ByteView status = plan.job_indexes.empty() ? ByteView{} : encode_status(now, connection, plan, buffer);
   const DataSize size = output_.send_burst(now, {connection.endpoint, plan.selections, status}, plan.packet_count);
   connection.sent_counter.add_size(now, size);
-  // Traffic above the committed rate is not charged, so that it does not demote the client's later traffic.
-  if (connection.committed_bucket.has_tokens(now, {1})) connection.committed_bucket.consume_tokens(now, size);
   connection.has_sent_media |= plan.packet_count > 0;
 
   ++(plan.packet_count > 0 ? statistics_.burst_count : statistics_.lone_status_count);
   const auto* bound = std::lower_bound(kLatenessBounds.begin(), kLatenessBounds.end(), now - plan.due_time);
   statistics_.packet_counts_by_lateness[bound - kLatenessBounds.begin()] += plan.packet_count;
+  return size;
 }
 
 void SendScheduler::send_control_messages(TimePoint now) {

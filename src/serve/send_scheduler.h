@@ -1,8 +1,8 @@
 // Decides which connection is served next, and sends its bursts and Statuses.
 //
 // Connections with a due job are served by priority class, then by earliest deadline, which JobList limits to 1 s after
-// the job became due, and moves 1 s earlier for a repair. The classes are: seeders within their committed rate, viewers
-// within theirs, and everything else.
+// the job became due, and moves 1 s earlier for a repair. The classes are: seeders within their committed rate or a
+// share that all seeders have in common, viewers within their committed rate, everything above those, and spare jobs.
 #pragma once
 
 #include "common/indexed_heap.h"
@@ -21,6 +21,7 @@ class SendScheduler {
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
   [[nodiscard]] const ServerContent& get_content() const { return *content_; }
+  void set_capacity(TimePoint now, DataRate capacity);
   void set_load(const ServerLoad& load) { load_ = load; }
 
   // Must follow each change to a connection, and its timer.
@@ -38,7 +39,10 @@ class SendScheduler {
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
   void send_bursts(TimePoint now);
-  void send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
+  DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
+  void charge_burst(TimePoint now, Connection& connection, DataSize size);
+  // From when the connection is within a rate that has priority.
+  [[nodiscard]] TimePoint get_refill_time(const Connection& connection) const;
   void send_control_messages(TimePoint now);
   ByteView encode_status(TimePoint now, Connection& connection, const BurstPlan& plan, MessageBuffer& buffer) const;
 
@@ -52,6 +56,7 @@ class SendScheduler {
   const Commit* newest_commit_ = nullptr;
   Holdings holdings_;
   ServerLoad load_;
+  TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
 
   IndexedHeap timers_;       // All connections.
   IndexedHeap ready_;        // Those with a due job, by priority.

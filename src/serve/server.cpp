@@ -233,6 +233,7 @@ void Server::update_limits(TimePoint now) {
   const DataRate capacity = std::max(kMinUploadRate, upload_budget_ * estimator_.get_capacity_fraction());
   output_.set_limit(now, capacity);
   ledger_.set_capacity(capacity);
+  scheduler_.set_capacity(now, capacity);
   ledger_.set_accepting(content.is_accepting && !content.is_draining);
 }
 

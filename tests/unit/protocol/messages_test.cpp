@@ -151,7 +151,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
   EXPECT_LE(compute_size(status), 80);
 
   status.commit = sample::seal_segment({}).commit;
-  status.holdings = Holdings{{{sample::kEpoch, 30}, {5, 1}}, {{UINT64_MAX, UINT64_MAX}}};
+  status.holdings = Holdings{{{{sample::kEpoch, 30}, {5, 1}}}, {{UINT64_MAX, UINT64_MAX}}};
   const Status decoded = transcode_message(status);
   const auto get_fields = [](const Status& value) {
     const Holdings& holdings = value.holdings.value();
@@ -160,7 +160,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                     value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
                     value.load.is_draining, value.burst_packet_count, value.burst_job_count, value.sent_jobs,
-                    value.commit, holdings.published.at(0).count, holdings.published.at(1).first,
+                    value.commit, holdings.published.ranges.at(0).count, holdings.published.ranges.at(1).first,
                     holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));

@@ -20,9 +20,9 @@ struct Replica {
       const DirectoryUpdate update = directory.get_update(version, session_id, nullptr);
       version = update.version;
       change_count += update.changes.size();
-      for (const auto& [bucket_index, member] : update.changes) {
+      for (const auto& [bucket_index, member, has_left] : update.changes) {
         members.erase(bucket_index);
-        if (member) members[bucket_index] = member->endpoint;
+        if (member && !has_left) members[bucket_index] = member->endpoint;
       }
     }
     return change_count;

@@ -198,8 +198,8 @@ TEST(StatusSizeTest, LargestStatusIsWithinTheReservedSize) {
   Status status{.commit = Commit{}};
   status.holdings.emplace();
   status.sent_jobs.resize(kStatusJobCount);
-  status.holdings->published.resize(Holdings::kMaxEntryCount);
-  status.holdings->partial.resize(Holdings::kMaxEntryCount);
+  status.holdings->published.ranges.resize(SegmentSet::kMaxRangeCount);
+  status.holdings->partial.resize(Holdings::kMaxPartialCount);
   MessageBuffer buffer;
   EXPECT_LE(encode_message(status, {}, buffer).size() + 48, kMaxStatusSize.bytes);
 }

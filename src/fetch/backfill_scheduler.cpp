@@ -1,0 +1,289 @@
+#include "fetch/backfill_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fetch/job_monitor.h"
+
+namespace braidcast {
+namespace {
+
+// Several Statuses share one pass and one request.
+constexpr Duration kMinUpdateInterval = 4ms;
+constexpr Duration kMaxUpdateInterval = 12ms;
+// A job passes those of the next lower priority unless they have waited this long. Repairs lead their priority.
+constexpr Duration kPriorityStep = 2s;
+constexpr Duration kRepairLead = 1s;
+// What is requested beyond one round trip, so that a sender stays busy while a request is delayed or lost.
+constexpr Duration kQueueDuration = 50ms;
+constexpr int kMinWindowPacketCount = 2 * kPacketsPerPart;
+// Leaves the other jobs of a request and of a connection to the live edge.
+constexpr int kLiveJobCount = 6;
+// The following are in addition to the round trip.
+constexpr Duration kPollDelay = 25ms;
+constexpr Duration kOverdueDelay = 100ms;
+constexpr Duration kSilenceTimeout = 200ms;
+constexpr Duration kJobTimeout = 1500ms;
+// A part waits for its best source instead of going to one that is this much slower. The origin has twice this credit,
+// because the peers' capacity is for viewers and for the segments that the origin lacks.
+constexpr Duration kMaxExtraDuration = 200ms;
+// Above this loss, the sender's link may be narrower than its cap. The link then drops all priorities alike, so jobs
+// that are not urgent go one at a time.
+constexpr double kCongestionLoss = 0.25;
+constexpr Duration kCongestedJobDelay = 200ms;
+// A repair is repeated until it fails with at most this probability, if its sender has nothing else to send.
+constexpr double kRepairRisk = 0.02;
+constexpr int kMaxRepairCopyCount = 4;
+
+Duration get_deadline_delay(BackfillPriority priority) {
+  if (priority == BackfillPriority::kSpareCopy) return kSpareDeadlineDelay + kPriorityStep;
+  return kBackgroundDeadlineDelay + kPriorityStep * (static_cast<int>(priority) + 2);
+}
+
+bool has_priority(const PendingJob& job, BackfillPriority min_priority) {
+  return job.backfill_priority && *job.backfill_priority <= min_priority;
+}
+
+bool is_overdue(TimePoint now, const Path& path, const PendingJob& job) {
+  return job.backfill_priority && now - std::max(job.send_time + path.get_rtt(), job.last_arrival_time) > kOverdueDelay;
+}
+
+int count_pending_packets(const Path& path, BackfillPriority min_priority) {
+  int packet_count = 0;
+  for (const PendingJob& job : path.get_jobs()) {
+    if (has_priority(job, min_priority)) packet_count += std::popcount(job.packets & ~job.received);
+  }
+  return packet_count;
+}
+
+int compute_window_packet_count(const Path& path) {
+  const DataSize size = path.get_upload_cap() * (path.get_rtt() + kQueueDuration);
+  return std::max(static_cast<int>(std::min<double>(size / kMaxIpPacketSize, kMaxPacketCount)), kMinWindowPacketCount);
+}
+
+bool yields_link(const Path& path, BackfillPriority priority) {
+  return priority >= BackfillPriority::kTakeover && path.get_estimates().get_recent_loss().get_loss() > kCongestionLoss;
+}
+
+bool can_add_job(const Path& path, BackfillPriority priority) {
+  // Jobs of a low priority may wait for long, so they leave room for the others.
+  const int divisor = priority <= BackfillPriority::kRequiredCopy ? 1 : 2;
+  const std::vector<PendingJob>& jobs = path.get_jobs();
+  return std::ssize(jobs) < kMaxPendingJobCount - kLiveJobCount * divisor * divisor &&
+         std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
+             kMaxRequestJobCount - kLiveJobCount * divisor &&
+         count_pending_packets(path, priority) < (yields_link(path, priority) ? 1 : compute_window_packet_count(path));
+}
+
+// How long a new job would take. A lost share counts as that share of a second.
+Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority priority) {
+  Duration delay = path.get_rtt();
+  for (const PendingJob& job : path.get_jobs()) {
+    if (has_priority(job, priority)) delay = std::max(delay, now - job.send_time);
+  }
+  return delay + path.get_packet_interval() * (count_pending_packets(path, priority) + kPacketsPerPart) +
+         from_seconds(path.get_estimates().get_recent_loss().get_loss());
+}
+
+// Returns null if no good source has room for a job.
+Path* select_source(TimePoint now, const PathList& sources, BackfillPriority priority) {
+  Path* best_path = nullptr;
+  Duration best_duration = Duration::max();
+  Duration min_duration = Duration::max();
+  for (Path* path : sources) {
+    const Duration duration =
+        estimate_job_duration(now, *path, priority) - (path->is_origin() ? 2 * kMaxExtraDuration : 0ms);
+    min_duration = std::min(min_duration, duration);
+    if (duration < best_duration && can_add_job(*path, priority))
+      std::tie(best_path, best_duration) = std::pair{path, duration};
+  }
+  return best_duration <= min_duration + kMaxExtraDuration ? best_path : nullptr;
+}
+
+// A server sends one client's jobs in the order of their deadlines, which stands in for a lost Status.
+void infer_sent_jobs(Path& path) {
+  std::vector<PendingJob>& jobs = path.get_jobs();
+  for (auto job = jobs.begin(); job != jobs.end(); ++job) {
+    if (!job->backfill_priority || job->received == 0) continue;
+    for (PendingJob& earlier_job : std::span(jobs.begin(), job)) {
+      if (!earlier_job.backfill_priority || earlier_job.deadline > job->deadline) continue;
+      earlier_job.sent_report_time = std::min(earlier_job.sent_report_time, job->first_arrival_time);
+    }
+  }
+}
+
+// A Status shows whether the jobs are queued, or they or their bursts were lost.
+void poll_silent_sender(TimePoint now, Path& path) {
+  const auto job =
+      std::ranges::find_if(path.get_jobs(), [](const PendingJob& each) { return each.backfill_priority.has_value(); });
+  if (job == path.get_jobs().end() || path.get_unanswered_time() != kNever) return;
+  if (now - std::max(job->send_time + path.get_rtt(), path.get_last_receive_time()) > kPollDelay) path.schedule_poll();
+}
+
+int compute_copy_count(const Path& path, PacketMask packets) {
+  const double loss = path.get_estimates().get_long_term_loss().get_loss();
+  int copy_count = 1;
+  for (double risk = loss * std::popcount(packets); risk > kRepairRisk && copy_count < kMaxRepairCopyCount;
+       risk *= loss) {
+    ++copy_count;
+  }
+  return copy_count;
+}
+
+}  // namespace
+
+bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
+  const std::vector<BackfillSegment> previous_segments = std::exchange(segments_, std::move(segments));
+  for (const BackfillSegment& previous : previous_segments) {
+    if (std::ranges::binary_search(segments_, previous.segment, std::greater{}, &BackfillSegment::segment)) continue;
+    Download* download = find_download(state_.downloads, previous.segment);
+    if (download == nullptr) continue;
+    // The segment may have become live.
+    for (const auto& path : state_.paths) {
+      path->cancel_jobs([&](const PendingJob& job) {
+        return job.segment == previous.segment && (download->is_backfill || job.backfill_priority);
+      });
+    }
+    if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
+  }
+  // Such a segment may lack only its commit, which the repair planner requests.
+  for (const BackfillSegment& segment : segments_) {
+    if (segment.held_part_mask != 0) add_download(segment.segment);
+  }
+  return !segments_.empty();
+}
+
+TimePoint BackfillScheduler::update_jobs(TimePoint now) {
+  if (segments_.empty()) return kNever;
+  if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
+  update_time_ = now;
+  for (const auto& path : state_.paths) {
+    infer_sent_jobs(*path);
+    std::erase_if(path->get_jobs(), [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
+    poll_silent_sender(now, *path);
+  }
+  const std::vector<Candidate> candidates = find_candidates(now);
+  int missing_count = 0;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.priority != BackfillPriority::kSpareCopy) missing_count += std::popcount(candidate.packets);
+  }
+  // Only a sender that has room after all new jobs takes over those of others.
+  for (const bool may_change_source : {false, true}) {
+    for (const Candidate& candidate : candidates) {
+      cancel_overdue_jobs(now, candidate, may_change_source);
+      request_part(now, candidate, missing_count);
+    }
+  }
+  return now + kMaxUpdateInterval;
+}
+
+Download& BackfillScheduler::add_download(SegmentNumber segment) {
+  auto download = std::ranges::lower_bound(state_.downloads, segment, {}, &Download::get_segment);
+  if (download == state_.downloads.end() || download->get_segment() != segment) {
+    download = state_.downloads.emplace(download, segment);
+    download->is_backfill = true;
+    download->deadline = kNever;
+  }
+  return *download;
+}
+
+bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJob& job) {
+  if (!job.backfill_priority) return false;
+  Download& download = add_download(job.segment);
+  const PacketMask packets = job.packets & make_position_mask(job.part_index, download.get_packet_count());
+  if (job.sent_report_time != kNever) {
+    const int lost_count = std::popcount(packets & ~job.received);
+    if (lost_count > 0 && now < job.sent_report_time + JobMonitor::kReorderingWindow) return false;
+    // A job for a guessed part may have selected nothing.
+    if (download.has_end() || job.received != 0) {
+      path.get_estimates().add_packets(now, std::popcount(packets), lost_count);
+    }
+  } else if (now - job.send_time > path.get_rtt() + kJobTimeout) {
+    path.cancel_job(job);
+  } else {
+    return false;
+  }
+  download.get_part(job.part_index).pending &= ~job.packets;
+  return true;
+}
+
+std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(TimePoint now) const {
+  PathList senders;
+  std::ranges::copy_if(state_.senders, std::back_inserter(senders), [&](const Path* path) {
+    return now - path->get_unanswered_time() < path->get_rtt() + kSilenceTimeout;
+  });
+  std::vector<Candidate> candidates;
+  for (const BackfillSegment& segment : segments_) {
+    const Download* download = find_download(state_.downloads, segment.segment);
+    // Guessing the size saves the round trip for the commit. A server ignores the packets that do not exist.
+    const bool has_size = download != nullptr && download->has_verified_end();
+    const int guessed_part_count = std::max<int>((state_.profile.get_high_packet_count() - 1) / kPacketsPerPart,
+                                                 std::countr_one(segment.held_part_mask)) +
+                                   1;
+    const int packet_count =
+        has_size ? download->get_packet_count() : std::min(guessed_part_count * kPacketsPerPart, kMaxPacketCount);
+    for (int part_index = 0; part_index * kPacketsPerPart < packet_count; ++part_index) {
+      if ((segment.held_part_mask >> part_index & 1) != 0) continue;
+      Candidate candidate{segment.segment, part_index, make_position_mask(part_index, packet_count)};
+      if (download != nullptr && part_index < std::ssize(download->get_parts())) {
+        candidate.packets &= ~download->get_parts()[part_index].assembler.get_stored_mask();
+      }
+      std::ranges::copy_if(senders, std::back_inserter(candidate.sources),
+                           [&](const Path* path) { return path->announces_part(segment.segment, part_index); });
+      if (candidate.packets == 0 || candidate.sources.empty()) continue;
+      candidate.priority = candidate.sources.size() == 1 ? segment.sole_source_priority : segment.shared_priority;
+      candidates.push_back(std::move(candidate));
+    }
+  }
+  std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
+    return std::pair(candidate.priority, candidate.priority == BackfillPriority::kTakeover ? candidate.segment : 0);
+  });
+  return candidates;
+}
+
+void BackfillScheduler::cancel_overdue_jobs(TimePoint now, const Candidate& candidate, bool may_change_source) {
+  Download* download = find_download(state_.downloads, candidate.segment);
+  if (download == nullptr || download->get_part(candidate.part_index).pending == 0) return;
+  for (const auto& path : state_.paths) {
+    path->cancel_jobs([&](const PendingJob& job) {
+      if (job.segment != candidate.segment || job.part_index != candidate.part_index || !is_overdue(now, *path, job)) {
+        return false;
+      }
+      const Path* source = select_source(now, candidate.sources, candidate.priority);
+      const bool is_slower = may_change_source && source != path.get() && source != nullptr &&
+                             estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
+      if (!is_slower && has_priority(job, candidate.priority)) return false;
+      download->get_part(job.part_index).pending &= ~job.packets;
+      return true;
+    });
+  }
+}
+
+void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, int missing_count) {
+  Download* download = find_download(state_.downloads, candidate.segment);
+  const PacketMask packets =
+      candidate.packets & ~(download == nullptr ? 0 : download->get_part(candidate.part_index).pending);
+  const auto has_room = [&](const Path* source) { return can_add_job(*source, candidate.priority); };
+  if (packets == 0 || std::ranges::none_of(candidate.sources, has_room)) return;
+  Path* path = select_source(now, candidate.sources, candidate.priority);
+  if (path == nullptr) return;
+  PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
+  const bool is_repair = part.assembler.get_stored_mask() != 0;
+  // In the last round trip a loss costs more time than the copies do.
+  const bool is_final =
+      candidate.priority != BackfillPriority::kSpareCopy && missing_count < compute_window_packet_count(*path);
+  int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
+  for (; copy_count > 0 && can_add_job(*path, candidate.priority); --copy_count) {
+    path->add_job({.segment = candidate.segment,
+                   .part_index = static_cast<std::uint8_t>(candidate.part_index),
+                   .packets = packets,
+                   .send_time = now + (yields_link(*path, candidate.priority) ? kCongestedJobDelay : 0ms),
+                   .deadline = now + get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms),
+                   .backfill_priority = candidate.priority},
+                  is_final ? 2 : 1);
+  }
+  part.pending |= packets;
+  part.requested |= packets;
+}
+
+}  // namespace braidcast

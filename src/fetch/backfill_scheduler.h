@@ -1,0 +1,45 @@
+// Fetches the segments behind the live edge for a seeder, part by part, from whichever senders announce them.
+//
+// Its jobs are background jobs, which a server orders by their priority. A scarce sender therefore serves the most
+// useful job of all its clients, and the others wait in its queue until it is idle or they move to another sender.
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+class BackfillScheduler {
+ public:
+  explicit BackfillScheduler(FetchState& state) : state_(state) {}
+
+  // Replaces the segments to fetch, which are newest first and have no other download. Returns whether there are any.
+  bool set_segments(std::vector<BackfillSegment> segments);
+  // Ends, moves and adds jobs. Returns when it must be called again.
+  TimePoint update_jobs(TimePoint now);
+
+ private:
+  // One part, and the senders that announce it.
+  struct Candidate {
+    SegmentNumber segment = 0;
+    int part_index = 0;
+    PacketMask packets = 0;  // Not yet stored.
+    BackfillPriority priority = BackfillPriority::kSpareCopy;
+    PathList sources;
+  };
+
+  Download& add_download(SegmentNumber segment);
+  // Returns whether the job is over.
+  bool try_finish_job(TimePoint now, Path& path, const PendingJob& job);
+  // In the order in which they are requested.
+  [[nodiscard]] std::vector<Candidate> find_candidates(TimePoint now) const;
+  // Cancels the overdue jobs for `candidate` if another job would deliver it sooner.
+  void cancel_overdue_jobs(TimePoint now, const Candidate& candidate, bool may_change_source);
+  // `missing_count` is the number of packets that all but the spare copies still need.
+  void request_part(TimePoint now, const Candidate& candidate, int missing_count);
+
+  FetchState& state_;
+  std::vector<BackfillSegment> segments_;
+  TimePoint update_time_ = kDistantPast;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,235 @@
+#include "seeder/holder_monitor.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr int kWitnessCount = kMinHolderCount - 1;
+// A restarted seeder waits half of the interval on average, out of the 2 s in which it must have fetched the window.
+constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kRecruitingInterval = 33ms;
+// In a larger pool, nearly all seeders would have to fail before a segment becomes scarce.
+constexpr std::size_t kMaxSmallPoolSize = 16;
+constexpr Duration kLargePoolProbeInterval = 300ms;
+// Probes take at most about these shares of a small upload cap.
+constexpr DataSize kProbeSize{250};
+constexpr double kProbeShare = 0.001;
+constexpr double kSearchShare = 0.01;
+constexpr int kSilentIntervalCount = 4;
+// Covers a whole member table in under half a second.
+constexpr int kMaxSearchCount = 16;
+// A pool this small also needs the members that return without reaching a publisher, as relays and for its quorum.
+constexpr std::size_t kMaxRejoinPoolSize = 6;
+constexpr std::size_t kRejoinCandidateCount = 4;
+constexpr std::size_t kMaxContactCount = 32;
+constexpr Duration kInvitationLifetime = 500ms;
+// An Inventory that repeats an older time may be a replay. It is above the longest probe interval.
+constexpr Duration kMaxEchoAge = 10s;
+// Each fetches a share of the scarce segments and passes it on, so a holder's cap may be this many times theirs.
+constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
+// The 2 s of the promise, less the time that it takes to notice a deficit.
+constexpr Duration kRestoreDuration = 1600ms;
+
+}  // namespace
+
+HolderMonitor::HolderMonitor(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed,
+                             const ReplicaStore& store, MemberTable& members, NodeOutput& output)
+    : control_key_(control_key),
+      upload_cap_(upload_cap),
+      store_(store),
+      members_(members),
+      output_(output),
+      random_(random_seed),
+      search_index_(random_.draw_index(UINT32_MAX)) {}
+
+bool HolderMonitor::receive_inventory(TimePoint now, const Inventory& inventory) {
+  if (!own_endpoint_) own_endpoint_ = inventory.recipient;
+  Contact* contact = find_contact(inventory.sender);
+  for (const MemberRecord& member : inventory.members) {
+    if (member.endpoint == inventory.sender && contact != nullptr) continue;
+    if (member.endpoint == inventory.sender) members_.add_provisional_member(now, member);
+    members_.add_unlisted_member(now, member);
+  }
+  if (contact == nullptr) {
+    // Only an address that the publisher has signed is ever contacted.
+    const MemberRecord* record = members_.find_record(inventory.sender);
+    if (record == nullptr || record->endpoint == own_endpoint_ || contacts_.size() == kMaxContactCount) return false;
+    contact = &contacts_.emplace_back(Contact{*record});
+  }
+
+  contact->echo_time = inventory.send_time;
+  if (!inventory.is_reply) contact->exchange_time = now;
+  if (inventory.echo_time && *inventory.echo_time <= now && now - *inventory.echo_time < kMaxEchoAge) {
+    // A peer that is new or has lost segments changes the group.
+    const bool is_news = is_responsive(now, *contact)
+                             ? 2 * inventory.segments.count_segments() < contact->segments.count_segments()
+                             : !scarce_segments_.is_empty();
+    if (is_news) next_timeout_ = now;
+    contact->segments = inventory.segments;
+    contact->report_time = now;
+  }
+  contact->invitation = {inventory.sender, inventory.scarce_segments};
+  contact->invitation_time = now;
+  for (const MemberRecord& member : std::span(inventory.members).first(inventory.group_size)) {
+    if (members_.find_record(member.endpoint) != nullptr) contact->invitation.group.push_back(member);
+  }
+  if (!inventory.is_reply) send_inventory(now, contact->record, true);
+  return !inventory.scarce_segments.is_empty();
+}
+
+void HolderMonitor::process_timeouts(TimePoint now) {
+  std::erase_if(contacts_, [&](const Contact& contact) {
+    return now - contact.invitation_time > kSilentIntervalCount * get_probe_interval(contact);
+  });
+  const bool has_new_group = assess_holders(now);
+  next_timeout_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
+  if (!own_endpoint_ || members_.find_record(*own_endpoint_) == nullptr) return;
+  for (Contact& contact : contacts_) {
+    const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
+    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact) - kRecruitingInterval / 2;
+    const bool is_needed = contact.is_witness || (!scarce_segments_.is_empty() && is_responsive(now, contact));
+    if (!(is_needed && is_due) && !(is_in_group && has_new_group)) continue;
+    contact.exchange_time = now;
+    send_inventory(now, contact.record, false);
+  }
+  search_for_peers(now, std::ranges::count(contacts_, true, &Contact::is_witness) >= kWitnessCount);
+}
+
+std::vector<const Invitation*> HolderMonitor::find_invitations(TimePoint now) const {
+  std::vector<const Invitation*> invitations;
+  for (const Contact& contact : contacts_) {
+    const auto is_stored = [&](SegmentNumber segment) { return store_.has_stored_segment(segment); };
+    if (now - contact.invitation_time < kInvitationLifetime &&
+        !std::ranges::all_of(contact.invitation.segments.list_segments(), is_stored)) {
+      invitations.push_back(&contact.invitation);
+    }
+  }
+  std::ranges::stable_sort(invitations, std::greater{},
+                           [](const Invitation* each) { return each->segments.count_segments(); });
+  return invitations;
+}
+
+bool HolderMonitor::is_missing_from_peers(TimePoint now, SegmentNumber segment) const {
+  bool has_answer = false;
+  for (const Contact& contact : contacts_) {
+    if (!is_responsive(now, contact)) continue;
+    if (contact.segments.has_segment(segment)) return false;
+    has_answer = true;
+  }
+  return has_answer;
+}
+
+bool HolderMonitor::assess_holders(TimePoint now) {
+  // A segment that leaves the window before the copies are due needs none.
+  const auto responsive_count =
+      std::ranges::count_if(contacts_, [&](const Contact& each) { return is_responsive(now, each); });
+  if (scarce_segments_.is_empty() || responsive_count < kWitnessCount) deficit_time_ = now;
+  const TimePoint due_time = std::max(deficit_time_ + kRestoreDuration, now);
+  const std::vector<ReplicaStore::PromisedSegment> segments = store_.find_promised_segments(now, due_time);
+  std::vector<int> witness_counts(segments.size());
+  int witness_count = 0;
+  for (Contact& contact : contacts_) {
+    contact.is_witness = false;
+    if (!is_responsive(now, contact)) continue;
+    contact.is_witness = witness_count < kWitnessCount;
+    for (std::size_t index = 0; index < segments.size(); ++index) {
+      if (!contact.segments.has_segment(segments[index].segment)) continue;
+      contact.is_witness |= witness_counts[index]++ < kWitnessCount && !segments[index].is_spreading;
+    }
+    witness_count += contact.is_witness;
+  }
+
+  std::vector<SegmentNumber> scarce_segments;
+  bool has_deficit = false;
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    if (witness_counts[index] >= kWitnessCount) continue;
+    scarce_segments.push_back(segments[index].segment);
+    has_deficit |= !segments[index].is_spreading;
+  }
+  if (!has_deficit) scarce_segments.clear();
+  scarce_segments_.ranges.clear();
+  for (const SegmentNumber segment : scarce_segments) scarce_segments_.append_segment(segment);
+
+  std::vector<MemberRecord> group;
+  for (const Contact& contact : contacts_) {
+    const auto is_held = [&](SegmentNumber segment) { return contact.segments.has_segment(segment); };
+    if (is_responsive(now, contact) && !std::ranges::all_of(scarce_segments, is_held)) group.push_back(contact.record);
+  }
+  std::ranges::stable_sort(group, std::greater{}, &MemberRecord::upload_cap);
+  if (group.size() > kMaxGroupSize) group.resize(kMaxGroupSize);
+  return std::exchange(group_, group) != group;
+}
+
+void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
+  if (now < next_search_time_) return;
+  const std::vector<MemberRecord>& members = *members_.get_members();
+  const std::span<const MemberRecord> unlisted_members = members_.get_unlisted_members(now);
+  std::vector<const MemberRecord*> recipients;
+  const auto add_recipient = [&](const MemberRecord& member) {
+    const Contact* contact = find_contact(member.endpoint);
+    if (member.endpoint != own_endpoint_ && (contact == nullptr || !is_responsive(now, *contact))) {
+      recipients.push_back(&member);
+    }
+  };
+  // One failure in a large pool ends the search at once, so it widens only while it lasts.
+  search_count_ = scarce_segments_.is_empty() ? 1 : std::min(2 * search_count_, kMaxSearchCount);
+  if (!scarce_segments_.is_empty() || !has_witnesses) {
+    const std::size_t candidate_count = members.size() + unlisted_members.size();
+    for (std::size_t step = 0; step < candidate_count && std::ssize(recipients) < 2 * search_count_; ++step) {
+      const std::size_t index = search_index_++ % candidate_count;
+      add_recipient(index < members.size() ? members[index] : unlisted_members[index - members.size()]);
+    }
+  } else if (members.size() <= kMaxRejoinPoolSize) {
+    std::ranges::for_each(unlisted_members.last(std::min(unlisted_members.size(), kRejoinCandidateCount)),
+                          add_recipient);
+  }
+  DataSize size;
+  for (const MemberRecord* recipient : recipients) size += send_inventory(now, *recipient, false);
+  next_search_time_ = now + size / (upload_cap_ * kSearchShare);
+}
+
+DataSize HolderMonitor::send_inventory(TimePoint now, const MemberRecord& recipient, bool is_reply) {
+  const Contact* contact = find_contact(recipient.endpoint);
+  Inventory inventory{.sender = own_endpoint_.value_or(Endpoint{}),
+                      .recipient = recipient.endpoint,
+                      .is_reply = is_reply,
+                      .send_time = now,
+                      .echo_time = contact == nullptr ? std::nullopt : std::optional(contact->echo_time),
+                      .segments = store_.get_stored_segments(),
+                      .scarce_segments = scarce_segments_};
+  const bool is_known = contact != nullptr && is_responsive(now, *contact);
+  if (is_known) inventory.members = group_;
+  inventory.group_size = static_cast<std::uint8_t>(inventory.members.size());
+  const MemberRecord* own_record = is_reply ? nullptr : members_.find_record(inventory.sender);
+  if (own_record != nullptr) inventory.members.push_back(*own_record);
+  // A peer that has restarted may have no other source of its own record, or of those of failed members.
+  if (!is_known || !scarce_segments_.is_empty()) inventory.members.push_back(recipient);
+  if (const auto others = members_.get_unlisted_members(now);
+      !is_reply && !others.empty() && members_.get_members()->size() <= kMaxSmallPoolSize) {
+    inventory.members.push_back(others[random_.draw_index(others.size())]);
+  }
+  MessageBuffer buffer;
+  const ByteView message = encode_message(inventory, control_key_, buffer);
+  output_.send_message(recipient.endpoint, message);
+  return DataSize{std::ssize(message)} + recipient.endpoint.get_header_size();
+}
+
+HolderMonitor::Contact* HolderMonitor::find_contact(const Endpoint& endpoint) {
+  const auto contact = std::ranges::find(contacts_, endpoint, [](const Contact& each) { return each.record.endpoint; });
+  return contact == contacts_.end() ? nullptr : &*contact;
+}
+
+Duration HolderMonitor::get_probe_interval() const {
+  return members_.get_members()->size() > kMaxSmallPoolSize ? kLargePoolProbeInterval : kProbeInterval;
+}
+
+Duration HolderMonitor::get_probe_interval(const Contact& contact) const {
+  return std::max(get_probe_interval(), kProbeSize / (std::min(upload_cap_, contact.record.upload_cap) * kProbeShare));
+}
+
+bool HolderMonitor::is_responsive(TimePoint now, const Contact& contact) const {
+  return now - contact.report_time <= kSilentIntervalCount * get_probe_interval(contact);
+}
+
+}  // namespace braidcast

@@ -1,0 +1,81 @@
+// Finds out whether this seeder's segments have three live holders, and recruits more if they do not.
+//
+// It exchanges Inventories with two peers that hold what it holds, which needs no publisher. When they fall silent or
+// lose segments, it tries all members and former members, and invites a group of those that answer to fetch the scarce
+// segments. The group's members then agree on who fetches what, and know whom to fetch the rest from.
+#pragma once
+
+#include "common/random.h"
+#include "protocol/node.h"
+#include "seeder/member_table.h"
+#include "seeder/replica_store.h"
+
+namespace braidcast {
+
+// A peer's request to fetch segments that have under three live holders.
+struct Invitation {
+  Endpoint holder;
+  SegmentSet segments;
+  std::vector<MemberRecord> group;  // The seeders that are to fetch them.
+};
+
+class HolderMonitor {
+ public:
+  // The references must outlive the monitor.
+  HolderMonitor(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed, const ReplicaStore& store,
+                MemberTable& members, NodeOutput& output);
+
+  // `endpoint` is the address under which a publisher lists this seeder. Until then it believes its peers.
+  void set_own_endpoint(const Endpoint& endpoint) { own_endpoint_ = endpoint; }
+  [[nodiscard]] std::optional<Endpoint> get_own_endpoint() const { return own_endpoint_; }
+
+  // `inventory` is authenticated. Returns whether it is an invitation.
+  bool receive_inventory(TimePoint now, const Inventory& inventory);
+  void process_timeouts(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+
+  // The current invitations to segments that this seeder lacks, those with the most segments first.
+  [[nodiscard]] std::vector<const Invitation*> find_invitations(TimePoint now) const;
+  // Whether some peers answer, and none of them holds `segment`.
+  [[nodiscard]] bool is_missing_from_peers(TimePoint now, SegmentNumber segment) const;
+
+ private:
+  struct Contact {
+    MemberRecord record;
+    SegmentSet segments;
+    TimePoint report_time = kDistantPast;    // Of `segments`.
+    TimePoint exchange_time = kDistantPast;  // Of the last probe in either direction.
+    TimePoint echo_time{};
+    Invitation invitation;
+    TimePoint invitation_time = kDistantPast;
+    bool is_witness = false;  // It counts as one of the three holders of a segment.
+  };
+
+  // Updates the witnesses, the scarce segments and the group. Returns whether the group has changed.
+  bool assess_holders(TimePoint now);
+  void search_for_peers(TimePoint now, bool has_witnesses);
+  // Returns the size on the wire.
+  DataSize send_inventory(TimePoint now, const MemberRecord& recipient, bool is_reply);
+  [[nodiscard]] Contact* find_contact(const Endpoint& endpoint);
+  [[nodiscard]] Duration get_probe_interval() const;
+  [[nodiscard]] Duration get_probe_interval(const Contact& contact) const;
+  [[nodiscard]] bool is_responsive(TimePoint now, const Contact& contact) const;
+
+  MacKey control_key_;
+  DataRate upload_cap_;
+  const ReplicaStore& store_;
+  MemberTable& members_;
+  NodeOutput& output_;
+  Random random_;
+  std::optional<Endpoint> own_endpoint_;
+  std::vector<Contact> contacts_;  // Oldest first.
+  SegmentSet scarce_segments_;
+  std::vector<MemberRecord> group_;
+  TimePoint deficit_time_ = kDistantPast;  // Since when segments are scarce although enough peers answer.
+  std::size_t search_index_;
+  int search_count_ = 1;
+  TimePoint next_search_time_ = kDistantPast;
+  TimePoint next_timeout_ = kDistantPast;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,56 @@
+#include "seeder/live_planner.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// More than the segments that can await a quorum at once.
+constexpr SegmentNumber kMaxLiveSegmentCount = 8;
+// Deadlines are extended as needed, and only order the work.
+constexpr Duration kDeadlineDelay = 5s;
+constexpr Duration kStallTimeout = 2s;
+
+}  // namespace
+
+SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches) {
+  // The live range ends with a segment that has no part yet, so that requests for it are waiting when it begins.
+  SegmentNumber first_live = std::max(position_.epoch, position_.get_newest_commit_segment() + 1);
+  SegmentNumber last_live = position_.next_segment;
+  if (owner_reply != nullptr) {
+    first_live = std::max(first_live, owner_reply->first_pending_segment);
+    last_live = std::max(last_live, owner_reply->first_pending_segment);
+  }
+  first_live = std::max(first_live, last_live - std::min(last_live, kMaxLiveSegmentCount));
+  if (position_.has_stream_ended()) last_live = 0;
+  const auto is_live = [&](SegmentNumber segment) { return segment >= first_live && segment <= last_live; };
+
+  std::erase_if(fetches_, [&](const auto& entry) {
+    const auto& [segment, fetch] = entry;
+    const bool is_stalled = !is_live(segment) && now - fetch.progress_time > kStallTimeout;
+    if (!store_.is_settled(segment) && !is_stalled) return false;
+    fetcher_.remove_segment(now, segment);
+    return true;
+  });
+
+  for (SegmentNumber segment = first_live; segment <= last_live; ++segment) {
+    if (starts_fetches || fetches_.contains(segment)) start_fetch(now, segment);
+    // Waiting at the live edge is no stall, or a seeder that was cut off would drop the segment on reconnecting.
+    record_progress(now, segment);
+  }
+  return first_live;
+}
+
+void LivePlanner::record_progress(TimePoint now, SegmentNumber segment) {
+  if (const auto entry = fetches_.find(segment); entry != fetches_.end()) entry->second.progress_time = now;
+}
+
+void LivePlanner::start_fetch(TimePoint now, SegmentNumber segment) {
+  Fetch& fetch = fetches_.try_emplace(segment, Fetch{now, now}).first->second;
+  if (fetch.deadline - now > kStallTimeout) return;
+  // Fetches that start together keep their order.
+  fetch.deadline = now + kDeadlineDelay + 1ms * static_cast<int>(fetches_.size());
+  fetcher_.add_segment(now, segment, fetch.deadline);
+}
+
+}  // namespace braidcast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "fetch/fetcher.h"
+#include "seeder/replica_store.h"
+#include "seeder/stream_position.h"
+
+namespace braidcast {
+
+// Chooses the segments at the live edge that a seeder fetches. One that is published meanwhile stays until it stalls.
+class LivePlanner {
+ public:
+  // The references must outlive the planner.
+  LivePlanner(const StreamPosition& position, const ReplicaStore& store, Fetcher& fetcher)
+      : position_(position), store_(store), fetcher_(fetcher) {}
+
+  // `owner_reply` is the active publisher's latest reply, or null. Returns the first live segment.
+  SegmentNumber update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches);
+  void record_progress(TimePoint now, SegmentNumber segment);
+
+ private:
+  struct Fetch {
+    TimePoint deadline{};
+    TimePoint progress_time{};
+  };
+
+  void start_fetch(TimePoint now, SegmentNumber segment);
+
+  const StreamPosition& position_;
+  const ReplicaStore& store_;
+  Fetcher& fetcher_;
+  std::map<SegmentNumber, Fetch> fetches_;
+};
+
+}  // namespace braidcast
