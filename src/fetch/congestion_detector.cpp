@@ -11,6 +11,9 @@ constexpr double kDelayGain = 1.0 / 24;
 constexpr double kMinStandingDelayMs = 4;  // Just below the target of CoDel (RFC 8289, Section 4.3).
 constexpr double kNoiseFactor = 2.2;       // Uniform jitter has a mean of 1.5 times its successive differences.
 
+// Noise above this is a radio link's jitter. Packets keep their order there, which correlates successive delays.
+constexpr double kMaxQueueNoiseMs = 5;
+
 // Without a baseline, only loss beyond that of the worst home links is evidence by itself.
 constexpr double kMaxRandomLoss = 0.12;
 constexpr double kMinBaselinePacketCount = 600;
@@ -23,7 +26,8 @@ constexpr int kMaxHoldIntervalCount = 64;
 }  // namespace
 
 bool CongestionDetector::has_standing_queue() const {
-  return to_milliseconds(get_queue_delay()) > kMinStandingDelayMs + kNoiseFactor * delay_noise_ms_;
+  const double jitter_ms = std::max(delay_noise_ms_ - kMaxQueueNoiseMs, 0.0);
+  return to_milliseconds(get_queue_delay()) > kMinStandingDelayMs + kNoiseFactor * delay_noise_ms_ + jitter_ms;
 }
 
 bool CongestionDetector::add_burst(TimePoint now, const BurstSample& sample, bool is_overflowing) {

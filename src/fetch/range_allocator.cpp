@@ -28,7 +28,13 @@ RangeAllocator::RangeAllocator(FetchState& state) : state_(state), phase_(state.
 TimePoint RangeAllocator::estimate_idle_time(TimePoint now) const {
   Duration backlog{};
   for (const Path* path : state_.senders) backlog = std::max(backlog, path->get_backlog() - kTolerableBacklog);
-  if (planned_end_time_ + backlog <= now) return now;
+  // Refused repairs have earlier deadlines than the next segment, which would take the senders' limits from them.
+  int refused_count = 0;
+  for (const Download& download : state_.downloads)
+    refused_count += download.is_abandoned || download.deadline < now ? 0 : download.refused_count;
+  const DataRate rate = std::min(get_max_rate(), state_.profile.get_rate() * kAmpleRateFactor);
+  const Duration repair_duration = kMaxIpPacketSize * refused_count / rate;
+  if (planned_end_time_ + backlog <= now) return now + repair_duration;
   int unsent_count = 0;
   for (const auto& path : state_.paths) {
     for (const PendingJob& job : path->get_jobs()) {
@@ -37,8 +43,8 @@ TimePoint RangeAllocator::estimate_idle_time(TimePoint now) const {
       unsent_count += std::popcount(job.packets & make_position_mask(job.part_index, packet_count));
     }
   }
-  const DataRate rate = std::min(get_max_rate(), state_.profile.get_rate() * kAmpleRateFactor);
-  return std::min(planned_end_time_ + backlog, now + kMaxIpPacketSize * unsent_count / rate + kTolerableBacklog);
+  return std::min(planned_end_time_ + backlog, now + kMaxIpPacketSize * unsent_count / rate + kTolerableBacklog) +
+         repair_duration;
 }
 
 Duration RangeAllocator::get_remaining_time(const Download& download, TimePoint start_time,

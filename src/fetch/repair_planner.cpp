@@ -111,6 +111,7 @@ RepairPlanner::Ranking RepairPlanner::rank_senders(TimePoint now, const Download
 
 TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
   const int missing_count = download.get_missing_count();
+  download.refused_count = std::min(download.refused_count, missing_count);
   if (missing_count == 0) return download.repair_time = kNever;
   const int round_count = state_.compute_round_count(now, download.deadline);
   const bool is_large = missing_count > (round_count > 2 ? kLargeBatchSize : kMaxBatchPacketCount / 2);
@@ -174,8 +175,9 @@ TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
     }
     part.requested_twice |= missing & requested & part.pending;
   }
+  download.refused_count = download.get_missing_count();
   // A seeder retries whenever a peer announces a part.
-  download.repair_time = download.get_missing_count() == 0 ? kNever : now + (state_.is_replica ? 0ms : kRetryInterval);
+  download.repair_time = download.refused_count == 0 ? kNever : now + (state_.is_replica ? 0ms : kRetryInterval);
   return download.repair_time == kNever ? kNever : now + kRetryInterval;
 }
 
