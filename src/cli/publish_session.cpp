@@ -16,7 +16,7 @@ PublisherConfig complete_config(PublisherConfig config) {
 }  // namespace
 
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
-    : process_(role),
+    : process_(role, kBusyPollInterval),
       publisher_(process_.get_loop(), process_.make_host_config(), complete_config(config)),
       readiness_timer_(process_.get_loop(), [this] { start_input_when_ready(); }),
       input_(input_location, read_clock, [this](InputEvent event) {

@@ -116,6 +116,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reply.next_segment = reader.read_u64();
   read_evidence(reader, reply.epoch_record, reply.newest_commit);
   if (has_update) {
+    reply.directory_interval = Duration{reader.read_u32()};
     DirectoryUpdate& update = reply.directory_update.emplace(DirectoryUpdate{read_version(reader)});
     update.changes.resize(reader.read_bounded(kMaxDirectoryChangeCount));
     for (DirectoryChange& change : update.changes) {
@@ -224,6 +225,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
   writer.write_u64(reply.next_segment);
   write_evidence(writer, reply.epoch_record, reply.newest_commit);
   if (reply.directory_update) {
+    write_interval(writer, reply.directory_interval);
     write_version(writer, reply.directory_update->version);
     writer.write_u8(static_cast<std::uint8_t>(reply.directory_update->changes.size()));
     for (const DirectoryChange& change : reply.directory_update->changes) {

@@ -27,8 +27,12 @@ inline constexpr Duration kRetentionMargin = 500ms;
 inline constexpr Duration kRetentionDuration = 30s + kRetentionMargin;
 // A segment without a quorum this long after its end is past the default play deadline, and is never published.
 inline constexpr Duration kMaxCommitDelay = 3s;
-// The period of heartbeats from seeders whose failure matters to a quorum, and of all unanswered heartbeats.
+// The period of heartbeats from seeders whose failure matters to a quorum.
 inline constexpr Duration kFastHeartbeatInterval = 250ms;
+// The same for the seeders of a large pool that are not fed.
+inline constexpr Duration kSlowHeartbeatInterval = 1s;
+// An older reply describes a state that has passed, as after a pause of either process.
+inline constexpr Duration kMaxReplyAge = 2s;
 
 // States that a publisher became active.
 struct EpochRecord {
@@ -138,6 +142,7 @@ struct HeartbeatReply {
   std::optional<EpochRecord> epoch_record;  // These two only if the seeder lacks them.
   std::optional<Commit> newest_commit;
   std::optional<DirectoryUpdate> directory_update;
+  Duration directory_interval{};  // Above 0 if changes remain after `directory_update`: when to ask for them.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

@@ -96,6 +96,7 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
   MessageBuffer buffer;
   if (const auto heartbeat = decode_control_message<Heartbeat>(datagram.payload)) {
     if (!verify_mac(datagram.payload, control_key_)) return refuse_heartbeat(now, datagram.source, *heartbeat);
+    if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {

@@ -10,11 +10,11 @@ namespace {
 
 constexpr int kMaxQuorum = 5;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
-// For seeders of a large pool that are not fed, whose failure affects no quorum.
-constexpr Duration kSlowHeartbeatInterval = 1s;
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
-// The same for leaving the directory, which costs a message to every seeder.
+// Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
+constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
+// How long one may be overdue before its seeder leaves the directory, which costs a message to every seeder.
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
 constexpr Duration kCookieLifetime = 3s;
@@ -44,6 +44,8 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
                        .heartbeat_interval = kFastHeartbeatInterval};
   if (!is_acceptable(now, source, heartbeat, is_relayed)) return reply;
 
+  check_contact(now);
+  last_heartbeat_time_ = now;
   Registration& registration = registrations_[source];
   if (registration.heartbeat.session_id != heartbeat.session_id) registration.session_start_time = now;
   if (registration.session_start_time == now || !registration.is_live) registration.live_start_time = now;
@@ -51,9 +53,11 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   registration.heartbeat_time = now;
   registration.is_relayed = is_relayed;
   registration.member_endpoint = resolve_member_endpoint(heartbeat.advertised_endpoint, source);
-  set_live(now, registration, !heartbeat.is_leaving);
+  set_live(registration, !heartbeat.is_leaving);
   update_record(now, registration);
-  const bool is_fed = can_be_fed(registration) && (registration.is_fed || fed_count_ < feed_limit_);
+  const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
+  const bool can_start_feed = fed_count_ < feed_limit_ && (was_preferred || !is_regaining_contact());
+  const bool is_fed = can_be_fed(registration) && (registration.is_fed || can_start_feed);
   fed_count_ += static_cast<int>(is_fed) - static_cast<int>(registration.is_fed);
   registration.is_fed = is_fed;
   registration.heartbeat_interval = is_fed ? kFastHeartbeatInterval : get_max_heartbeat_interval();
@@ -66,23 +70,34 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
     reply.directory_update = directory_.get_update(*heartbeat.directory_version, heartbeat.session_id,
                                                    registration.record ? &*registration.record : nullptr);
     if (reply.directory_update->version != directory_.get_version()) {
-      reply.heartbeat_interval = std::min(reply.heartbeat_interval, compute_directory_page_interval());
+      reply.directory_interval = compute_directory_page_interval();
     }
   }
   return reply;
 }
 
+bool SeederRegistry::is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const {
+  const auto entry = registrations_.find(source);
+  if (entry == registrations_.end()) return false;
+  const Registration& registration = entry->second;
+  // The seeder's clock may have stood still, so the fed seeders are always answered. Once they are heard, the others'
+  // registrations expire.
+  return registration.heartbeat_interval > kFastHeartbeatInterval &&
+         heartbeat.session_id == registration.heartbeat.session_id &&
+         (now - registration.heartbeat_time) - (heartbeat.send_time - registration.heartbeat.send_time) > kMaxReplyAge;
+}
+
 void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
+  check_contact(now);
   if (now - contact_start_time_ > kLivenessTimeout) count_before_contact_ = 0;
   DataRate total_cap;
   for (auto& [source, registration] : registrations_) {
     if (now - registration.heartbeat_time > registration.heartbeat_interval + kLivenessTimeout) {
-      set_live(now, registration, false);
+      set_live(registration, false);
     }
     if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
   }
-  // Silence from every seeder means that the publisher is cut off, which must not empty their tables afterwards.
-  for (auto entry = registrations_.begin(); live_count_ > 0 && entry != registrations_.end();) {
+  for (auto entry = registrations_.begin(); entry != registrations_.end();) {
     Registration& registration = entry->second;
     const Duration silence = now - std::max(registration.heartbeat_time, contact_start_time_);
     if (silence > registration.heartbeat_interval + kListingTimeout) remove_record(registration);
@@ -90,7 +105,9 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
     entry = !registration.record && silence > kCookieLifetime ? registrations_.erase(entry) : std::next(entry);
   }
   feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_));
-  fed_count_ = select_fed_seeders(registrations_, feed_limit_);
+  // The seeders that were fed before a silence keep their slots until they have had time to return.
+  const int limit = is_regaining_contact() ? std::clamp(fed_count_, 1, feed_limit_) : feed_limit_;
+  fed_count_ = select_fed_seeders(registrations_, limit);
 }
 
 int SeederRegistry::get_quorum() const {
@@ -135,11 +152,15 @@ bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const 
   return issue_time >= registration.session_start_time;
 }
 
-void SeederRegistry::set_live(TimePoint now, Registration& registration, bool is_live) {
-  if (is_live && live_count_ == 0) {
-    contact_start_time_ = now;
-    count_before_contact_ = static_cast<int>(registrations_.size());
-  }
+// Silence from every seeder means that the publisher is paused or cut off. That must neither lower the quorum nor empty
+// the seeders' tables afterwards.
+void SeederRegistry::check_contact(TimePoint now) {
+  if (now - last_heartbeat_time_ <= kContactTimeout) return;
+  contact_start_time_ = now;
+  count_before_contact_ = static_cast<int>(registrations_.size());
+}
+
+void SeederRegistry::set_live(Registration& registration, bool is_live) {
   live_count_ += static_cast<int>(is_live) - static_cast<int>(registration.is_live);
   registration.is_live = is_live;
 }

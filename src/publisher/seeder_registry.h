@@ -20,6 +20,8 @@ class SeederRegistry {
   // Records an authenticated `heartbeat` from `source`, unless it is a replay or lacks a fresh cookie. Returns a reply
   // with the registration and membership fields.
   HeartbeatReply accept_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
+  // Whether `heartbeat` has waited for so long that its sender would discard the reply, as after a pause.
+  [[nodiscard]] bool is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const;
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate);
 
@@ -44,7 +46,9 @@ class SeederRegistry {
   [[nodiscard]] Cookie make_cookie(TimePoint issue_time, const Endpoint& source, std::uint64_t session_id) const;
   [[nodiscard]] bool is_acceptable(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                    bool is_relayed) const;
-  void set_live(TimePoint now, Registration& registration, bool is_live);
+  void check_contact(TimePoint now);
+  [[nodiscard]] bool is_regaining_contact() const { return count_before_contact_ > 0; }
+  void set_live(Registration& registration, bool is_live);
   void update_record(TimePoint now, Registration& registration);
   void remove_record(Registration& registration);
   [[nodiscard]] Duration compute_directory_page_interval() const;
@@ -57,7 +61,8 @@ class SeederRegistry {
   int live_count_ = 0;
   int fed_count_ = 0;
   int feed_limit_ = 0;
-  TimePoint contact_start_time_{};  // When `live_count_` last rose from 0.
+  TimePoint last_heartbeat_time_ = kDistantPast;
+  TimePoint contact_start_time_{};  // The end of the last silence from every seeder.
   // The seeders known then. Until they have had time to return, the first few must not form a quorum by themselves.
   int count_before_contact_ = 0;
 };

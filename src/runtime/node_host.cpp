@@ -8,8 +8,9 @@ namespace {
 
 // Batches per loop iteration: about 1 ms of work, so that a flood cannot stop a node from sending.
 constexpr int kMaxBatchCount = 8;
-// Batches after a pause: more than the largest receive buffer holds.
-constexpr int kMaxCatchUpBatchCount = 512;
+// Empties the largest receive buffer after a pause. A backlog that outlasts it is an overload, in which timeouts that
+// waited for an empty socket would never run.
+constexpr Duration kMaxCatchUpDuration = 100ms;
 // A timeout that runs this long after the socket was polled may be for a datagram that has arrived since.
 constexpr Duration kMaxPollAge = 5ms;
 
@@ -32,7 +33,7 @@ NodeHost::NodeHost(EventLoop& loop, NodeHostConfig config)
       socket_(config_.socket),
       watcher_(loop,
                [this] {
-                 receive_datagrams(kMaxBatchCount);
+                 receive_datagrams();
                  finish_input();
                }),
       timer_(loop, [this] { process_timeouts(); }) {
@@ -101,9 +102,9 @@ void NodeHost::emit_event(Event event) {
   if (config_.handle_event) config_.handle_event(event);
 }
 
-void NodeHost::receive_datagrams(int max_batch_count) {
+void NodeHost::receive_datagrams() {
   Batches& batches = get_thread_batches();
-  for (int batch_index = 0; batch_index < max_batch_count && socket_; ++batch_index) {
+  for (int batch_index = 0; batch_index < kMaxBatchCount && socket_; ++batch_index) {
     const TimePoint start_time = read_clock();
     TimePoint now;
     const std::uint8_t* previous_end = nullptr;
@@ -118,6 +119,7 @@ void NodeHost::receive_datagrams(int max_batch_count) {
     }
     if (!batches.receive.is_full()) {
       drain_time_ = start_time;
+      is_overloaded_ = false;
       return;
     }
   }
@@ -125,9 +127,10 @@ void NodeHost::receive_datagrams(int max_batch_count) {
 
 void NodeHost::process_timeouts() {
   TimePoint now = read_clock();
-  if (now - std::max(loop_.get_poll_time(), drain_time_) > kMaxPollAge) {
-    receive_datagrams(kMaxCatchUpBatchCount);
-    now = read_clock();
+  if (!is_overloaded_ && now - std::max(loop_.get_poll_time(), drain_time_) > kMaxPollAge) {
+    const TimePoint end_time = now + kMaxCatchUpDuration;
+    is_overloaded_ = socket_.has_value();
+    for (; is_overloaded_ && now < end_time; now = read_clock()) receive_datagrams();
   }
   node_->process_timeouts(now);
   finish_input();

@@ -60,7 +60,7 @@ class NodeHost : public NodeOutput {
   struct Batches;
   static Batches& get_thread_batches();
 
-  void receive_datagrams(int max_batch_count);
+  void receive_datagrams();
   void process_timeouts();
   void finish_input();
   void flush_bursts();
@@ -74,6 +74,7 @@ class NodeHost : public NodeOutput {
   Node* node_ = nullptr;  // The decorator, if there is one.
   bool is_shutting_down_ = false;
   TimePoint drain_time_ = kDistantPast;  // When the socket was last read until it was empty.
+  bool is_overloaded_ = false;           // The socket has not been empty since the last attempt to catch up.
   SocketStatistics statistics_;
 };
 

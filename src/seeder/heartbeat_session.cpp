@@ -5,13 +5,13 @@
 namespace braidcast {
 namespace {
 
-// An older reply describes a state that has passed, as after a pause of either process.
-constexpr Duration kMaxReplyAge = 2s;
 // Covers the scheduling delay of a loaded publisher.
 constexpr Duration kRetryMargin = 30ms;
-// Repetitions follow the round trip for this long, and then the fast interval.
+// At the fast interval, repetitions follow the round trip for this long, and then that interval.
 constexpr Duration kQuickRetryDuration = 500ms;
-constexpr Duration kMaxHeartbeatInterval = 1s;
+// Directory pages are at least this many queueing delays apart. A pool that asks for more than the publisher can answer
+// then keeps its queue at this fraction of kSlowHeartbeatInterval, or less.
+constexpr int kPageSpacingFactor = 25;
 constexpr double kRttGain = 0.125;
 constexpr float kLossGain = 0.02F;
 
@@ -25,26 +25,36 @@ void HeartbeatSession::stamp_heartbeat(TimePoint now, Heartbeat& heartbeat) {
   heartbeat.rtt = rtt_;
   heartbeat.loss = loss_;
   first_unanswered_time_ = std::min(first_unanswered_time_, now);
-  const bool retries_quickly = reply_.sequence != 0 && get_silence(now) < kQuickRetryDuration;
-  next_send_time_ =
-      now + (retries_quickly ? std::min(get_retry_timeout(), kFastHeartbeatInterval) : kFastHeartbeatInterval);
+  next_send_time_ = compute_retry_time(now);
 }
 
 bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply) {
   const Duration rtt = now - reply.send_time;
-  if (reply.session_id != session_id_ || reply.sequence <= reply_.sequence || reply.sequence > sequence_ || rtt < 0s ||
-      rtt > kMaxReplyAge) {
+  if (reply.session_id != session_id_ || reply.sequence <= reply_.sequence || reply.sequence > sequence_ || rtt < 0s) {
     return false;
   }
+  // A publisher that is too busy to register this seeder cannot assign its interval.
+  if (!has_registered_ && rtt > kQuickRetryDuration) is_slow_ = true;
+  if (rtt > kMaxReplyAge) return false;
+  if (reply.is_registered) {
+    has_registered_ = true;
+    is_slow_ = reply.heartbeat_interval > kFastHeartbeatInterval;
+  }
+  latest_rtt_ = rtt;
+  min_rtt_ = std::min(min_rtt_, rtt);
   const bool is_first_reply = reply_.sequence == 0;
   rtt_ = is_first_reply ? rtt : rtt_ + scale_duration(rtt - rtt_, kRttGain);
   if (!is_first_reply) loss_ += kLossGain * (static_cast<float>(reply.sequence != reply_.sequence + 1) - loss_);
 
-  // A newer heartbeat may carry an acknowledgement, so its repetition stays scheduled.
+  // A newer heartbeat may carry an acknowledgement, so its repetition stays scheduled. If the reply to an older one
+  // released a heartbeat too, every repetition would keep circulating through the publisher's queue.
   const bool is_latest = reply.sequence == sequence_;
   first_unanswered_time_ = is_latest ? kNever : now;
-  const TimePoint periodic_time = reply.send_time + std::min(reply.heartbeat_interval, kMaxHeartbeatInterval);
-  next_send_time_ = is_latest ? periodic_time : std::min(next_send_time_, periodic_time);
+  if (is_latest) {
+    next_send_time_ = compute_periodic_time(reply);
+  } else if (is_slow_) {
+    next_send_time_ = compute_retry_time(now);
+  }
   const bool has_fresh_cookie = is_first_reply || reply_.is_registered || now - reply_time_ > kQuickRetryDuration;
   if (!reply.is_registered && has_fresh_cookie) next_send_time_ = now;
 
@@ -62,6 +72,35 @@ bool HeartbeatSession::is_responsive(TimePoint now) const {
   return reply_.sequence != 0 && get_silence(now) < 3 * get_retry_timeout();
 }
 
-Duration HeartbeatSession::get_retry_timeout() const { return rtt_ + rtt_ / 4 + kRetryMargin; }
+Duration HeartbeatSession::get_retry_timeout() const {
+  // One sample a second moves the average too slowly to follow the publisher's queue.
+  const Duration rtt = is_slow_ ? std::max(rtt_, latest_rtt_) : rtt_;
+  return rtt + rtt / 4 + kRetryMargin;
+}
+
+TimePoint HeartbeatSession::compute_retry_time(TimePoint now) const {
+  const Duration silence = get_silence(now);
+  if (is_slow_) {
+    // Doubles with each repetition, so that thousands of seeders do not multiply the load of a late publisher.
+    const Duration delay = silence + get_retry_timeout();
+    return delay < kSlowHeartbeatInterval && reply_.sequence != 0 ? now + delay : find_next_slot(now);
+  }
+  const bool retries_quickly = reply_.sequence != 0 && silence < kQuickRetryDuration;
+  return now + (retries_quickly ? std::min(get_retry_timeout(), kFastHeartbeatInterval) : kFastHeartbeatInterval);
+}
+
+TimePoint HeartbeatSession::compute_periodic_time(const HeartbeatReply& reply) const {
+  const TimePoint time = is_slow_ ? find_next_slot(reply.send_time) : reply.send_time + kFastHeartbeatInterval;
+  if (reply.directory_interval == 0s) return time;
+  const Duration min_spacing = is_slow_ ? kPageSpacingFactor * (latest_rtt_ - min_rtt_) : 0s;
+  return std::min(time, reply.send_time + std::max(reply.directory_interval, min_spacing));
+}
+
+// The random phase spreads the pool's heartbeats again after an event that made all seeders send at once.
+TimePoint HeartbeatSession::find_next_slot(TimePoint time) const {
+  const Duration phase{session_id_ % kSlowHeartbeatInterval.count()};
+  const Duration elapsed = (time.time_since_epoch() - phase) % kSlowHeartbeatInterval;
+  return time - elapsed + (elapsed < 0s ? 0s : kSlowHeartbeatInterval);
+}
 
 }  // namespace braidcast

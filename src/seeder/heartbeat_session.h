@@ -20,11 +20,17 @@ class HeartbeatSession {
   [[nodiscard]] const HeartbeatReply& get_reply() const { return reply_; }
   // For how long heartbeats have gone unanswered.
   [[nodiscard]] Duration get_silence(TimePoint now) const;
+  // Whether it is one of many seeders that the publisher does not depend on, and so sends at kSlowHeartbeatInterval.
+  [[nodiscard]] bool is_slow() const { return is_slow_; }
   // False once a heartbeat and two repetitions have gone unanswered.
   [[nodiscard]] bool is_responsive(TimePoint now) const;
+  [[nodiscard]] Duration get_retry_timeout() const;
 
  private:
-  [[nodiscard]] Duration get_retry_timeout() const;
+  [[nodiscard]] TimePoint compute_retry_time(TimePoint now) const;
+  [[nodiscard]] TimePoint compute_periodic_time(const HeartbeatReply& reply) const;
+  // The first time after `time` that has this session's phase within kSlowHeartbeatInterval.
+  [[nodiscard]] TimePoint find_next_slot(TimePoint time) const;
 
   std::uint64_t session_id_;
   std::uint32_t sequence_ = 0;
@@ -33,7 +39,11 @@ class HeartbeatSession {
   HeartbeatReply reply_;
   TimePoint reply_time_ = kDistantPast;
   Duration rtt_{};
+  Duration latest_rtt_{};
+  Duration min_rtt_ = kMaxReplyAge;
   float loss_ = 0;
+  bool has_registered_ = false;
+  bool is_slow_ = false;
 };
 
 }  // namespace braidcast

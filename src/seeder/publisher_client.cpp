@@ -42,7 +42,9 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
 void PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply) {
   const auto route =
       std::ranges::find(routes_, reply.session_id, [](const Route& each) { return each.session.get_session_id(); });
-  if (route == routes_.end() || !route->session.accept_reply(now, reply)) return;
+  if (route == routes_.end()) return;
+  const bool was_responsive = route->session.is_responsive(now);
+  if (!route->session.accept_reply(now, reply)) return;
   route->reply_source = source;
   route->is_refused = false;
   if (reply.is_registered) {
@@ -59,7 +61,11 @@ void PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   }
   if (is_owner(*route)) {
     // A relay could alter the reading.
-    if (route->publisher) clock_.add_reading(reply.send_time, reply.clock);
+    if (route->publisher) {
+      clock_.add_reading(reply.send_time, reply.clock);
+      forwarding_time_ = kNever;
+      if (!was_responsive) contact_time_ = now;
+    }
     if (reply.activity != PublisherActivity::kNone) {
       activity_expiry_time_ =
           now + std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kOriginTimeout) + kActivityTimeout;
@@ -94,10 +100,13 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
   }
   const Route* owner = find_responsive_owner(now);
   if (owner == nullptr || !owner->publisher || relay.message.empty() || relay_budget_time_ > now) return;
+  const bool is_reply = source == owner->reply_source;
+  if (!is_reply && is_forwarding_suspended(now, owner->session)) return;
+  forwarding_time_ = is_reply ? kNever : std::min(forwarding_time_, now);
   const DataSize size = DataSize{std::ssize(relay.message)} + source.get_header_size();
   relay_budget_time_ =
       std::max(relay_budget_time_, now - kRelayBudgetDuration) + size / (state_.upload_cap * kRelayShare);
-  if (source == owner->reply_source) {
+  if (is_reply) {
     output_.send_message(relay.seeder, relay.message);
   } else {
     MessageBuffer buffer;
@@ -125,10 +134,7 @@ void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) 
   if (segment <= position_.get_newest_commit_segment()) return;
   for (Route& route : routes_) {
     // In a large pool, the quorum forms among the fed seeders, and the others report at their next heartbeat.
-    if (!is_owner(route) || !is_in_use(now, route) ||
-        route.session.get_reply().heartbeat_interval > kFastHeartbeatInterval) {
-      continue;
-    }
+    if (!is_owner(route) || !is_in_use(now, route) || route.session.is_slow()) continue;
     // Two copies, because a lost acknowledgement can delay the commit for every viewer.
     send_heartbeat(now, route);
     send_heartbeat(now, route);
@@ -140,7 +146,7 @@ void PublisherClient::handle_new_epoch(TimePoint now) {
   state_.acknowledgements = {};
   // The new owner counts as active until it has had time to answer, so that its predecessor does not take over again.
   state_.activity = std::max(state_.activity, PublisherActivity::kIdle);
-  activity_expiry_time_ = now + kFastHeartbeatInterval + kActivityTimeout;
+  activity_expiry_time_ = now + (is_pool_large() ? kSlowHeartbeatInterval : kFastHeartbeatInterval) + kActivityTimeout;
   report_state(now);
 }
 
@@ -257,8 +263,22 @@ bool PublisherClient::is_owner(const Route& route) const {
   return position_.epoch != 0 && route.session.get_reply().clock.epoch == position_.epoch;
 }
 
+// When the publisher stalls, a whole pool turns to its peers: first to those that have not noticed it, and afterwards
+// to those that were answered first. Their copies would multiply the publisher's backlog.
+bool PublisherClient::is_forwarding_suspended(TimePoint now, const HeartbeatSession& owner_session) const {
+  return owner_session.is_slow() &&
+         (now - forwarding_time_ > owner_session.get_retry_timeout() || now - contact_time_ < kSlowHeartbeatInterval);
+}
+
+bool PublisherClient::is_pool_large() const {
+  return std::ranges::any_of(routes_, [](const Route& route) { return route.session.is_slow(); });
+}
+
 bool PublisherClient::is_in_use(TimePoint now, const Route& route) const {
   if (route.publisher) return true;
+  // After a restart or a takeover, no seeder has an owner for a moment, and a large pool must not relay all at once.
+  const auto is_silent = [&](const Route& each) { return each.publisher && !each.session.is_responsive(now); };
+  if (is_pool_large() && std::ranges::none_of(routes_, is_silent)) return false;
   const Route* owner = find_responsive_owner(now);
   return position_.epoch != 0 && (owner == nullptr || owner == &route) && !members_.get_members()->empty();
 }

@@ -68,6 +68,8 @@ class PublisherClient {
   void report_silence(TimePoint now, Route& route);
   void update_next_timeout(TimePoint now);
   [[nodiscard]] bool is_owner(const Route& route) const;
+  [[nodiscard]] bool is_forwarding_suspended(TimePoint now, const HeartbeatSession& owner_session) const;
+  [[nodiscard]] bool is_pool_large() const;
   [[nodiscard]] bool is_in_use(TimePoint now, const Route& route) const;
   // Prefers a direct route.
   [[nodiscard]] const Route* find_responsive_owner(TimePoint now) const;
@@ -85,6 +87,8 @@ class PublisherClient {
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
+  TimePoint forwarding_time_ = kNever;     // Of the first heartbeat that it relayed since it last heard the owner.
+  TimePoint contact_time_ = kDistantPast;  // When the owner last answered directly after a silence.
   TimePoint next_timeout_ = kDistantPast;
 };
 

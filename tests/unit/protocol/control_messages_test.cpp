@@ -47,7 +47,8 @@ HeartbeatReply make_largest_reply() {
           9,
           kEpochRecord,
           sample::seal_segment({}).commit,
-          DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})}};
+          DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})},
+          12ms};
 }
 
 TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {

@@ -127,6 +127,40 @@ TEST_F(PublisherTest, FailuresLowerTheQuorum) {
   EXPECT_THAT(get_published(), SizeIs(1));
 }
 
+TEST_F(PublisherTest, OutageOfItsOwnLinkDoesNotLowerTheQuorum) {
+  start_pool(10);
+  const SegmentNumber segment = ingest_segment();
+  publisher_.process_timeouts(now_ += 200ms);
+  for (std::size_t index = 0; index < 4; ++index) acknowledge_segment(index, segment);
+  // The other six expire during the outage, and these four do not.
+  publisher_.process_timeouts(now_ += 900ms);
+  EXPECT_EQ(publisher_.get_statistics().live_seeder_count, 4);
+  EXPECT_THAT(get_published(), IsEmpty());
+  acknowledge_by_all(segment);
+  EXPECT_EQ(get_published().at(0).holder_count, 5);
+}
+
+TEST_F(PublisherTest, ServesALargePoolsFedSeedersFirstAfterAPause) {
+  start_pool(300);
+  std::size_t fed_index = 0;
+  std::size_t unfed_index = 0;
+  for (std::size_t index = 0; index < seeders_.size(); ++index) {
+    seeders_[index].send_time = now_;
+    (send_heartbeat(index).is_fed ? fed_index : unfed_index) = index;
+    seeders_[index].send_time += 1s;
+    ++seeders_[index].sequence;
+  }
+  publisher_.process_timeouts(now_ += 5s);
+  for (const std::size_t index : {unfed_index, fed_index}) deliver_message(get_address(index), seeders_[index]);
+  EXPECT_THAT(output_.take_messages<HeartbeatReply>(), testing::ElementsAre(testing::Key(get_address(fed_index))));
+
+  for (const std::size_t index : {unfed_index, fed_index}) {
+    seeders_[index].send_time = now_;
+    send_heartbeat(index);  // Renews the cookie.
+    EXPECT_EQ(send_heartbeat(index).is_fed, index == fed_index);
+  }
+}
+
 TEST_F(PublisherTest, ExplainsAShortageOfSeedersAndDiscardsStaleSegments) {
   start_pool(3);
   seeders_.pop_back();

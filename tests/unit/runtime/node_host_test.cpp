@@ -149,6 +149,29 @@ TEST(NodeHostTest, ReadsDatagramsThatArrivedDuringAPauseBeforeItsTimeout) {
   loop.run_until_stopped();
 }
 
+TEST(NodeHostTest, RunsItsTimeoutsWhileItsSocketNeverEmpties) {
+  constexpr int kBacklogCount = 200;
+  constexpr int kTimeoutCount = 5;
+  EventLoop loop;
+  Host sender(loop, {}, 0);
+  Host receiver(loop, {.socket = {kLoopback}}, 0);
+  RecordingNode& node = receiver.get_node();
+  node.receive_action = [&] {
+    std::this_thread::sleep_for(20us);
+    send_byte(sender, get_endpoint(receiver), 1);
+  };
+  int timeout_count = 0;
+  node.timeout_action = [&] {
+    node.timeout = kDistantPast;
+    if (++timeout_count == kTimeoutCount) loop.request_stop();
+  };
+  for (int index = 0; index < kBacklogCount; ++index) send_byte(sender, get_endpoint(receiver), 1);
+  receiver.call_node([&](TimePoint now) { node.timeout = now; });
+  loop.run_until_stopped();
+  // One attempt to catch up reads at most 5,000 datagrams at this pace, and each iteration of the loop 512.
+  EXPECT_LT(node.payloads.size(), 10'000);
+}
+
 TEST(NodeHostTest, ReadsTheClockForEachDatagramOfABatch) {
   EventLoop loop;
   Host sender(loop, {}, 0);

@@ -43,12 +43,13 @@ TEST(StreamClockBoundTest, KeepsOnlyTheHighestEpoch) {
 }
 
 TEST(HeartbeatSessionTest, AcceptsEachFreshReplyOnceAndRepeatsAfterARoundTrip) {
-  HeartbeatSession session(5);
+  constexpr std::uint64_t kSessionId = 5'000'000;  // Its phase is 0.
+  HeartbeatSession session(kSessionId);
   Heartbeat heartbeat;
   session.stamp_heartbeat({}, heartbeat);
   HeartbeatReply reply{.session_id = 6, .sequence = 1, .is_registered = true, .heartbeat_interval = 1s};
   EXPECT_FALSE(session.accept_reply(TimePoint{40ms}, reply));
-  reply.session_id = 5;
+  reply.session_id = kSessionId;
   EXPECT_FALSE(HeartbeatSession(session).accept_reply(TimePoint{3s}, reply));
   EXPECT_TRUE(session.accept_reply(TimePoint{40ms}, reply));
   EXPECT_FALSE(session.accept_reply(TimePoint{40ms}, reply));
@@ -58,6 +59,53 @@ TEST(HeartbeatSessionTest, AcceptsEachFreshReplyOnceAndRepeatsAfterARoundTrip) {
   EXPECT_EQ(session.get_next_send_time(), TimePoint{1080ms});
   EXPECT_TRUE(session.is_responsive(TimePoint{1200ms}));
   EXPECT_FALSE(session.is_responsive(TimePoint{1300ms}));
+}
+
+// A session that has registered at time 0, with a round trip of 8 ms and so a retry timeout of 40 ms.
+class RegisteredSessionTest : public testing::Test {
+ protected:
+  Heartbeat send_heartbeat(TimePoint now) {
+    Heartbeat heartbeat;
+    session_.stamp_heartbeat(now, heartbeat);
+    return heartbeat;
+  }
+  void answer_heartbeat(const Heartbeat& heartbeat, Duration rtt, Duration interval, Duration directory_interval = {}) {
+    EXPECT_TRUE(session_.accept_reply(heartbeat.send_time + rtt, {.session_id = kPhase.count(),
+                                                                  .sequence = heartbeat.sequence,
+                                                                  .send_time = heartbeat.send_time,
+                                                                  .is_registered = true,
+                                                                  .heartbeat_interval = interval,
+                                                                  .directory_interval = directory_interval}));
+  }
+  void register_session(Duration interval) { answer_heartbeat(send_heartbeat({}), 8ms, interval); }
+  [[nodiscard]] Duration get_next_send_time() const { return session_.get_next_send_time().time_since_epoch(); }
+
+  static constexpr Duration kPhase = 300ms;
+  HeartbeatSession session_{kPhase.count()};
+};
+
+TEST_F(RegisteredSessionTest, SlowSessionBacksOffToItsOwnPhase) {
+  register_session(kSlowHeartbeatInterval);
+  std::vector<Duration> send_times;
+  for (int count = 0; count < 8; ++count)
+    send_times.push_back(send_heartbeat(session_.get_next_send_time()).send_time.time_since_epoch());
+  EXPECT_THAT(send_times, ElementsAre(300ms, 340ms, 420ms, 580ms, 900ms, 1540ms, 2300ms, 3300ms));
+}
+
+TEST_F(RegisteredSessionTest, ReplyToAnOlderHeartbeatReleasesNoNewOne) {
+  register_session(kFastHeartbeatInterval);
+  const Heartbeat older_heartbeat = send_heartbeat(TimePoint{250ms});
+  send_heartbeat(TimePoint{800ms});
+  answer_heartbeat(older_heartbeat, 600ms, kFastHeartbeatInterval);
+  EXPECT_EQ(get_next_send_time(), 1050ms);
+}
+
+TEST_F(RegisteredSessionTest, SlowSessionAsksForDirectoryPagesLessOftenBehindAQueue) {
+  register_session(kSlowHeartbeatInterval);
+  answer_heartbeat(send_heartbeat(TimePoint{300ms}), 8ms, kSlowHeartbeatInterval, 200ms);
+  EXPECT_EQ(get_next_send_time(), 500ms);
+  answer_heartbeat(send_heartbeat(TimePoint{500ms}), 100ms, kSlowHeartbeatInterval, 200ms);
+  EXPECT_EQ(get_next_send_time(), 1300ms);
 }
 
 class MemberTableTest : public testing::Test {
