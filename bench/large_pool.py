@@ -63,7 +63,7 @@ class LargePool(Sandbox):
         for _ in range(duration_s):
             sleep_for(1)
             samples.append(self.read_counters(publisher))
-        received, sent, cpu = ([second - first for first, second in zip(series, series[1:])] for series in zip(*samples))
+        received, sent, cpu = ([end - start for start, end in zip(series, series[1:])] for series in zip(*samples))
         events = [event for event in map(json.loads, self._events_path.read_text().split("\n")[:-1])
                   if event["time_ms"] > start_time_ms]
         return {"phase": name,

@@ -14,7 +14,11 @@ constexpr std::size_t kMaxRegistrationCount = 65'536;
 constexpr Duration kLivenessTimeout = 750ms;
 // Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
 constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
-// How long one may be overdue before its seeder leaves the directory, which costs a message to every seeder.
+// Seeders may have started during a silence this long. They register within kDiscoveryDuration after the first: one
+// repetition of their heartbeat, and a difference in round trips.
+constexpr Duration kLongOutageDuration = 1s;
+constexpr Duration kDiscoveryDuration = kFastHeartbeatInterval * 3 / 2;
+// How long a heartbeat may be overdue before its seeder leaves the directory, which costs a message to every seeder.
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
 constexpr Duration kCookieLifetime = 3s;
@@ -90,6 +94,7 @@ bool SeederRegistry::is_stale(TimePoint now, const Endpoint& source, const Heart
 void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
   check_contact(now);
   if (now - contact_start_time_ > kLivenessTimeout) count_before_contact_ = 0;
+  if (now >= discovery_end_time_) discovery_end_time_ = kDistantPast;
   DataRate total_cap;
   for (auto& [source, registration] : registrations_) {
     if (now - registration.heartbeat_time > registration.heartbeat_interval + kLivenessTimeout) {
@@ -111,6 +116,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
 }
 
 int SeederRegistry::get_quorum() const {
+  if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
   return std::clamp(std::max(live_count_, count_before_contact_) - 1, kMinHolderCount, kMaxQuorum);
 }
 
@@ -158,6 +164,7 @@ void SeederRegistry::check_contact(TimePoint now) {
   if (now - last_heartbeat_time_ <= kContactTimeout) return;
   contact_start_time_ = now;
   count_before_contact_ = static_cast<int>(registrations_.size());
+  if (now - last_heartbeat_time_ > kLongOutageDuration) discovery_end_time_ = now + kDiscoveryDuration;
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {

@@ -65,6 +65,7 @@ class SeederRegistry {
   TimePoint contact_start_time_{};  // The end of the last silence from every seeder.
   // The seeders known then. Until they have had time to return, the first few must not form a quorum by themselves.
   int count_before_contact_ = 0;
+  TimePoint discovery_end_time_ = kDistantPast;  // Set while the size of the pool is unknown.
 };
 
 }  // namespace braidcast

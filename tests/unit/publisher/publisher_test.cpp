@@ -140,6 +140,17 @@ TEST_F(PublisherTest, OutageOfItsOwnLinkDoesNotLowerTheQuorum) {
   EXPECT_EQ(get_published().at(0).holder_count, 5);
 }
 
+TEST_F(PublisherTest, WaitsForSeedersThatStartedDuringItsOutage) {
+  start_pool(3);
+  const SegmentNumber segment = ingest_segment();
+  publisher_.process_timeouts(now_ += 1500ms);
+  acknowledge_by_all(segment);
+  advance_time(200ms);
+  EXPECT_THAT(get_published(), IsEmpty());
+  advance_time(200ms);
+  EXPECT_THAT(get_published(), SizeIs(1));
+}
+
 TEST_F(PublisherTest, ServesALargePoolsFedSeedersFirstAfterAPause) {
   start_pool(300);
   std::size_t fed_index = 0;
