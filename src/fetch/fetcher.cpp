@@ -28,6 +28,7 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       observer_(observer),
       credential_(config.credential),
       handshaker_(config.credential, config.entropy, output),
+      former_senders_(output),
       job_monitor_(state_, output),
       range_allocator_(state_),
       repair_planner_(state_) {}
@@ -43,8 +44,7 @@ void Fetcher::add_sender(TimePoint now, const Endpoint& endpoint, DataRate desir
   if (find_path(endpoint) == nullptr) {
     const auto is_in_use = [&](const auto& path) { return path->get_id() == last_path_id_; };
     while (++last_path_id_ == 0 || std::ranges::any_of(state_.paths, is_in_use)) continue;
-    const auto former_sender = std::ranges::find(former_senders_, endpoint, &FormerSender::endpoint);
-    const RequestBudget budget = former_sender == former_senders_.end() ? RequestBudget{} : former_sender->budget;
+    const RequestBudget budget = former_senders_.get_budget(endpoint);
     state_.paths.push_back(std::make_unique<Path>(now, last_path_id_, endpoint, is_origin, budget));
     schedule_timeout(now);
   }
@@ -68,10 +68,7 @@ void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
   Path* path = find_path(endpoint);
   if (path == nullptr) return;
   job_monitor_.reassign_jobs(now, *path);
-  path->send_close(now, output_);
-  std::erase_if(former_senders_, [&](const FormerSender& sender) { return sender.expiry_time < now; });
-  former_senders_.insert(former_senders_.begin(),
-                         {endpoint, path->get_budget(), now + RequestBudget::kHorizon + 2s, path->get_connection()});
+  former_senders_.add_sender(now, *path);
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
   state_.update_senders();
   schedule_timeout(now);
@@ -244,13 +241,10 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
 
 // A sender that was removed for its delay may still be the only one to tell of a segment.
 void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
-  for (FormerSender& sender : former_senders_) {
-    if (sender.endpoint != datagram.source || !sender.connection) continue;
-    const std::optional<Status> status = sender.connection->accept_status(datagram.payload);
-    if (!status) continue;
-    if (status->commit) receive_commit(now, *status->commit);
-    observer_.handle_status(now, *status);
-  }
+  const std::optional<Status> status = former_senders_.accept_status(datagram);
+  if (!status) return;
+  if (status->commit) receive_commit(now, *status->commit);
+  observer_.handle_status(now, *status);
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
@@ -310,6 +304,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   schedule_timeout(backfill_scheduler_.update_jobs(now));
   schedule_timeout(repair_planner_.request_repairs(now));
   send_requests(now);
+  schedule_timeout(former_senders_.send_closes(now));
   schedule_timeout(job_monitor_.get_next_timeout());
   next_timeout_ = std::max(next_timeout_, now + 1us);
 }

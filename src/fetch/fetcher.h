@@ -2,6 +2,7 @@
 
 #include "fetch/backfill_scheduler.h"
 #include "fetch/clock_estimator.h"
+#include "fetch/former_senders.h"
 #include "fetch/job_monitor.h"
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
@@ -88,14 +89,6 @@ class Fetcher {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
  private:
-  // What a removed sender was asked for still counts against its cap if it is added again.
-  struct FormerSender {
-    Endpoint endpoint;
-    RequestBudget budget;
-    TimePoint expiry_time{};
-    std::optional<ClientConnection> connection;  // Its last Statuses may arrive after it is closed.
-  };
-
   void detect_pause(TimePoint now);
   void receive_packet(TimePoint now, Path& path, const Datagram& datagram);
   void receive_status(TimePoint now, Path& path);
@@ -118,6 +111,7 @@ class Fetcher {
   FetchObserver& observer_;
   Credential credential_;
   Handshaker handshaker_;
+  FormerSenders former_senders_;
   ClockEstimator clock_;
   JobMonitor job_monitor_;
   RangeAllocator range_allocator_;
@@ -126,7 +120,6 @@ class Fetcher {
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};
-  std::vector<FormerSender> former_senders_;
   PathId last_path_id_ = 0;
   TimePoint last_packet_time_ = kDistantPast;
   TimePoint last_call_time_ = kNever;

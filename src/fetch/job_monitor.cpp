@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/sender_rates.h"
+
 namespace braidcast {
 namespace {
 
@@ -23,6 +25,9 @@ constexpr Duration kMaxQueueDuration = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
 // A longer delay at a sender near its capacity is a backlog, which it reports, and which ends abruptly.
 constexpr Duration kMaxSchedulingDelay = 60ms;
+
+// A full seeder's delay counts against it only once the other senders have had capacity to replace it for this long.
+constexpr Duration kShortageMemory = 1s;
 
 // The nofeedback timer of RFC 5348, Section 4.4, at no less than the interval between requests.
 Duration compute_nofeedback_timeout(const Path& path) { return std::max<Duration>(4 * path.get_rtt(), 1s); }
@@ -92,7 +97,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
 
 // The sender is alive and had the job. That counts as loss only if the other senders are far earlier.
 void JobMonitor::record_lateness(TimePoint now, Path& path, int packet_count) {
-  if (path.is_saturated() && state_.is_pool_saturated()) return;
+  if (path.is_near_capacity() && now - shortage_time_ < kShortageMemory) return;
   PathEstimates& estimates = path.get_estimates();
   const Duration usual_margin = state_.timeout_margin * 3 / 2;
   if (estimates.get_timeout_margin() > std::max(usual_margin, kTolerableMargin))
@@ -143,7 +148,10 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
     path.get_estimates().add_lateness(lateness);
     recent_lateness_ = {lateness, recent_lateness_[0]};
   }
-  if (job.received != 0 || job.sent_report_time != kNever) {
+  // The rest of a job that a queued sender has begun is not lost, but not sent yet.
+  if (job.sent_report_time == kNever && job.received != 0 && path.get_backlog() > kMinBacklog) {
+    record_silence(now, path, job, due_time);
+  } else if (job.received != 0 || job.sent_report_time != kNever) {
     record_outcome(now, path, job);
   } else if (now < job.deadline) {
     record_silence(now, path, job, due_time);
@@ -181,6 +189,7 @@ void JobMonitor::finish_jobs(TimePoint now) {
     if (path->is_suspected() && !was_suspected) output_.emit_event(ReassignedEvent{path->get_endpoint()});
   }
   state_.update_senders();
+  if (!has_ample_spare_capacity(state_)) shortage_time_ = now;
   for (const auto& path : state_.paths) {
     const bool is_refused = path->get_usable_rate() <= DataRate{};
     if (path->is_suspected() || path->is_corrupt() || path->is_lagging() || is_refused) reassign_jobs(now, *path);

@@ -258,10 +258,4 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
   request_copy_count_ = 0;
 }
 
-void Path::send_close(TimePoint now, NodeOutput& output) {
-  if (!connection_) return;
-  Request request{.is_closing = true};
-  connection_->send_request(now, request, output);
-}
-
 }  // namespace braidcast

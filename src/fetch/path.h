@@ -154,7 +154,7 @@ class Path {
   // When send_message has something to send: new jobs, a handshake, a poll or a keep-alive.
   [[nodiscard]] TimePoint get_next_send_time() const;
   void send_message(TimePoint now, const ClientState& state, const Handshaker& handshaker, NodeOutput& output);
-  void send_close(TimePoint now, NodeOutput& output);
+
   [[nodiscard]] bool has_announcements() const { return has_announcements_; }
   // Asks for a Status now, or repeats the Hello.
   void schedule_poll() { needs_poll_ = true; }

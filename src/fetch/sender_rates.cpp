@@ -64,6 +64,14 @@ SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {
   return rates;
 }
 
+bool has_ample_spare_capacity(const FetchState& state) {
+  DataRate total_rate;
+  for (const Path* path : state.senders) {
+    if (path->is_open() && !path->is_near_capacity()) total_rate += compute_sustainable_rate(*path);
+  }
+  return total_rate > state.profile.get_rate();
+}
+
 bool has_insufficient_grants(const FetchState& state) {
   DataRate committed_rate;
   for (const Path* path : state.senders) committed_rate += path->get_committed_rate();

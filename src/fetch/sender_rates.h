@@ -12,6 +12,8 @@ using SenderRates = absl::InlinedVector<DataRate, 12>;
 // The weights of `state.senders` in a first transmission at `rate`. What exceeds the grants goes to those with spare
 // capacity.
 [[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);
+// Whether the senders that are far from their capacity could carry the stream by themselves.
+[[nodiscard]] bool has_ample_spare_capacity(const FetchState& state);
 // Whether the senders are full, and have committed less than the stream's rate.
 [[nodiscard]] bool has_insufficient_grants(const FetchState& state);
 

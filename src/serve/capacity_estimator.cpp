@@ -107,6 +107,8 @@ void CapacityEstimator::process_measurement(TimePoint now, const Measurement& me
     return;
   }
   if (now < next_trial_time_) return;
+  // A baseline below 0 is other seeders' loss. When that ends, this seeder's has not risen.
+  baseline_loss_ = std::max(baseline_loss_, 0.0);
   const double loss_rise = smoothed_loss_ - baseline_loss_;
   const double min_rise = std::max(kMinLossRise, kMinStandardScore * measurement.loss_error);
   const bool is_idle = measurement.send_rate < kMinTrialSendRate || measurement_count_ <= kInitialMeasurementCount;

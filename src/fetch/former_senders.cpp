@@ -1,0 +1,53 @@
+#include "fetch/former_senders.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kRetention = RequestBudget::kHorizon + 2s;
+// A sender that was paused or cut off may return before the connection expires. It would keep the grant, and refuse
+// the viewers that need its capacity just then.
+constexpr Duration kCloseInterval = 250ms;
+
+}  // namespace
+
+void FormerSenders::add_sender(TimePoint now, const Path& path) {
+  std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
+  senders_.insert(senders_.begin(), {.endpoint = path.get_endpoint(),
+                                     .budget = path.get_budget(),
+                                     .connection = path.get_connection(),
+                                     .removal_time = now,
+                                     .close_time = path.has_connection() ? now : kNever,
+                                     .is_silent = path.get_unanswered_time() != kNever});
+  send_closes(now);
+}
+
+RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {
+  const auto sender = std::ranges::find(senders_, endpoint, &Sender::endpoint);
+  return sender == senders_.end() ? RequestBudget{} : sender->budget;
+}
+
+std::optional<Status> FormerSenders::accept_status(const Datagram& datagram) {
+  for (Sender& sender : senders_) {
+    if (sender.endpoint != datagram.source || !sender.connection) continue;
+    if (std::optional<Status> status = sender.connection->accept_status(datagram.payload)) return status;
+  }
+  return std::nullopt;
+}
+
+TimePoint FormerSenders::send_closes(TimePoint now) {
+  TimePoint next_time = kNever;
+  for (Sender& sender : senders_) {
+    if (sender.connection && sender.close_time <= now) {
+      Request request{.is_closing = true};
+      sender.connection->send_request(now, request, output_);
+      const bool is_repeated = sender.is_silent && now - sender.removal_time < kConnectionIdleTimeout;
+      sender.close_time = is_repeated ? now + kCloseInterval : kNever;
+    }
+    next_time = std::min(next_time, sender.close_time);
+  }
+  return next_time;
+}
+
+}  // namespace braidcast

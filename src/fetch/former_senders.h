@@ -1,0 +1,34 @@
+#pragma once
+
+#include "fetch/path.h"
+
+namespace braidcast {
+
+// Closes the connections of removed senders, and keeps what is needed of them for a few seconds.
+class FormerSenders {
+ public:
+  explicit FormerSenders(NodeOutput& output) : output_(output) {}
+
+  void add_sender(TimePoint now, const Path& path);
+  // What a removed sender was asked for still counts against its cap if it is added again.
+  [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
+  // Returns the Status in `datagram` if it is new and from a removed sender.
+  std::optional<Status> accept_status(const Datagram& datagram);
+  // Returns when it must be called again.
+  TimePoint send_closes(TimePoint now);
+
+ private:
+  struct Sender {
+    Endpoint endpoint;
+    RequestBudget budget;
+    std::optional<ClientConnection> connection;
+    TimePoint removal_time{};
+    TimePoint close_time = kNever;
+    bool is_silent = false;
+  };
+
+  NodeOutput& output_;
+  std::vector<Sender> senders_;  // Newest first.
+};
+
+}  // namespace braidcast
