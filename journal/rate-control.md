@@ -58,6 +58,37 @@ baseline and no clock, and finds shallow queues, policers and full drop-tail que
 | The burst test uses repair jobs too | A packet in two jobs of one sender is charged to the wrong one. Bursts stuck at 4 packets on a 50 Mbit/s link. | Only contiguous ranges count. |
 | Only loss lowers the rate | Real machines with saturated CPUs added up to 460 ms and lost 0.2%. Every viewer fetched most of every segment and played none. | A circuit breaker on segments that fail behind a queue. |
 
+## Links just above 1.25 times the demand
+
+Random scenarios broke `recovery` on such links from about 150 ms, and the skips needed no fault. An early fetch sent
+the largest predicted segment within one second whatever the link's rate. The viewer then took its own queue and losses
+for other flows', and at 300 ms the equation starved it for the rest of the run.
+
+The sweep has 68 runs of 20 viewers for 40 s with a seeder killed every 9.3 s: 17 links of 150 to 300 ms with up to 10%
+loss and a size variation of up to 0.5, at 1.27, 1.4, 1.6 and 2 times their demand. Seed 2, about 53,000 viewer-segments.
+
+| version | skips | `recovery` violations |
+| --- | --- | --- |
+| before | 4,744 | 472 |
+| all three rules, unrestricted | 218 | 8 |
+| without: an early fetch never exceeds the link's rate | 792 | 68 |
+| without: a queue is the viewer's own while it receives 85% of the capacity | 1,787 | 128 |
+| without: under jitter, the delivery rate behind a long queue limits the capacity | 1,248 | 98 |
+| the own-queue rule ends after a second verdict of contention | 260 | 15 |
+| final: also at most 1.2 times the stream's rate until the link is measured | 173 | 6 |
+
+Without that restriction, a viewer on 5 Mbit/s with CoDel, 200 ms and two TCP flows took 2.0 to 2.2 shares per sender.
+It now takes 1.8 to 1.95, and took 1.0 to 1.1 before the rule. Seeds 1 and 3 have 9 and 15 violations, from 509
+and 387. Most remaining skips are at 1.27 times the demand, behind a 20 ms queue or with jitter.
+
+| rejected | result |
+| --- | --- |
+| Counting a burst's lost packets in its arrival rate | Right for random loss, but CoDel's drops raised the estimate from 5.5 to 8.2 Mbit/s within 5 s. |
+| The limit on an unmeasured link for urgent schedules too | 3 skips in 1,500 viewers' first seconds at a 2 s delay, against none. |
+| Delaying the next segment by the queueing delay | No gain. |
+| A first estimate after 4 bursts in place of 16 | Under 10% fewer skips: the first two segments are planned before any burst. |
+| A limit from any delivery rate above 0.95 times the stream's | Skips beside four TCP flows on 10 Mbit/s, where there were none. |
+
 ## Left as it is
 
 Beside 32 flows in a drop-tail queue the viewer takes a quarter of a share per sender and plays about 1% of the

@@ -19,6 +19,9 @@ constexpr double kMaxRandomLoss = 0.12;
 constexpr double kMinBaselinePacketCount = 600;
 // A queue that stands this long counts even if the loss gives no evidence, as under CoDel.
 constexpr int kPersistentIntervalCount = 12;
+// A viewer that receives this much of the link's capacity has built the queue itself, and pacing is the remedy.
+constexpr double kSaturationRatio = 0.85;
+constexpr Duration kSaturationMemory = 1500ms;  // Its queue and its losses outlast a large segment by this much.
 // Backing off removes the evidence, so the verdict is held, and twice as long each time that it proves right again.
 constexpr int kMinHoldIntervalCount = 8;
 constexpr int kMaxHoldIntervalCount = 64;
@@ -65,7 +68,13 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
   // An overflow shows that the delay is a queue's, however noisy it is.
   const bool is_full =
       is_overflowing && (mean_delay_ms_ > kMinStandingDelayMs || (is_contended_ && interval_loss_ > kMaxRandomLoss));
-  const bool is_standing = is_full || has_standing_queue();
+  // After a second verdict, a full link more likely means that the viewer has displaced other flows.
+  const bool may_be_alone = hold_interval_count_ <= kMinHoldIntervalCount;
+  if (may_be_alone && link_capacity_ && delivery_rate_ > *link_capacity_ * kSaturationRatio) {
+    saturation_time_ = now;
+    is_contended_ = false;
+  }
+  const bool is_standing = now - saturation_time_ > kSaturationMemory && (is_full || has_standing_queue());
   standing_interval_count_ = std::clamp(standing_interval_count_ + (is_standing ? 1 : -1), 0, kPersistentIntervalCount);
   quiet_interval_count_ = is_standing ? 0 : quiet_interval_count_ + 1;
 

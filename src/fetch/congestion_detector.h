@@ -8,6 +8,7 @@ namespace braidcast {
 //
 // The link is contended when other flows keep a queue standing on it. Loss beyond the baseline, which is the loss
 // without such a queue, is then congestion. Delay alone may be jitter and loss alone may be random, so both are needed.
+// A queue that stands while the viewer receives nearly the whole capacity is its own.
 class CongestionDetector {
  public:
   // `is_overflowing` is the verdict of the BurstSizer. Returns whether the burst ended a measurement interval.
@@ -15,6 +16,7 @@ class CongestionDetector {
 
   // The queueing delay that most paths have. A longer one on a few paths is their seeders', not the home link's.
   void set_common_delay(Duration delay) { common_delay_ = delay; }
+  void set_link_capacity(std::optional<DataRate> capacity) { link_capacity_ = capacity; }
   void mark_contended();
 
   [[nodiscard]] bool is_contended() const { return is_contended_; }
@@ -52,6 +54,8 @@ class CongestionDetector {
   TimePoint interval_start_time_ = kDistantPast;
   TimePoint last_burst_time_ = kDistantPast;
   DataRate delivery_rate_;
+  std::optional<DataRate> link_capacity_;
+  TimePoint saturation_time_ = kDistantPast;  // When the viewer last filled the link by itself.
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;

@@ -1,6 +1,7 @@
 #include "fetch/link_capacity_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr Duration kSampleLifetime = 5s;
 constexpr int kUpdateSampleCount = 16;
 constexpr double kMaxQuartileRatio = 1.3;
+// Intervals this close together belong to one period of saturation, and the best of them counts.
+constexpr Duration kSaturationMemory = 3s;
+// Per second. The queue may have been other flows', so the limit must not last.
+constexpr double kSaturatedRateGrowth = 0.02;
 
 }  // namespace
 
@@ -22,12 +27,21 @@ void LinkCapacityEstimator::add_sample(TimePoint now, DataRate arrival_rate) {
   // A bottleneck gives rates that agree but for timing noise, which the maximum would follow. Jitter stretches bursts
   // by random amounts, and then only the fastest says anything.
   const float upper_quartile = sorted_samples[count * 3 / 4];
-  const bool is_consistent = upper_quartile < sorted_samples[count / 4] * kMaxQuartileRatio;
-  capacity_ = DataRate{is_consistent ? upper_quartile : sorted_samples[count - 1]};
+  is_consistent_ = upper_quartile < sorted_samples[count / 4] * kMaxQuartileRatio;
+  capacity_ = DataRate{is_consistent_ ? upper_quartile : sorted_samples[count - 1]};
+}
+
+void LinkCapacityEstimator::add_saturated_interval(TimePoint now, DataRate delivery_rate) {
+  if (is_consistent_) return;
+  if (now - std::exchange(saturation_time_, now) > kSaturationMemory) saturated_rate_.reset();
+  saturated_rate_ = std::max(saturated_rate_.value_or(delivery_rate), delivery_rate);
 }
 
 std::optional<DataRate> LinkCapacityEstimator::get_capacity(TimePoint now) const {
-  return now - sample_time_ > kSampleLifetime ? std::nullopt : capacity_;
+  if (now - sample_time_ > kSampleLifetime) return std::nullopt;
+  if (!saturated_rate_) return capacity_;
+  const DataRate limit = *saturated_rate_ * (1 + to_seconds(now - saturation_time_) * kSaturatedRateGrowth);
+  return std::min(capacity_.value_or(limit), limit);
 }
 
 }  // namespace braidcast

@@ -11,6 +11,8 @@ namespace braidcast {
 class LinkCapacityEstimator {
  public:
   void add_sample(TimePoint now, DataRate arrival_rate);
+  // `delivery_rate` is what arrived in an interval with a long queue. It counts only while the bursts' rates disagree.
+  void add_saturated_interval(TimePoint now, DataRate delivery_rate);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
 
  private:
@@ -20,6 +22,9 @@ class LinkCapacityEstimator {
   std::int64_t sample_count_ = 0;
   TimePoint sample_time_ = kDistantPast;
   std::optional<DataRate> capacity_;
+  bool is_consistent_ = false;
+  std::optional<DataRate> saturated_rate_;
+  TimePoint saturation_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

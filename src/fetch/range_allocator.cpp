@@ -52,6 +52,12 @@ Duration RangeAllocator::get_remaining_time(const Download& download, TimePoint 
   return download.deadline - state_.rtt - state_.round_duration * repair_round_count - start_time;
 }
 
+// A link that is not measured yet may be the narrowest to which `recovery` applies.
+Duration RangeAllocator::compute_link_duration(DataSize size, bool is_urgent) const {
+  const bool is_cautious = !is_urgent && !state_.rate_controller.has_measured_link();
+  return size / (is_cautious ? state_.profile.get_rate() * kAmpleRateFactor : compute_max_link_rate(state_));
+}
+
 bool RangeAllocator::needs_early_fetch(const Download& download) const {
   if (state_.policy.early_fetch != FetchPolicy::EarlyFetch::kAuto) {
     return state_.policy.early_fetch == FetchPolicy::EarlyFetch::kOn;
@@ -86,8 +92,9 @@ RangeAllocator::Schedule RangeAllocator::schedule_whole_fetch(TimePoint now, con
                          size / (stream_rate * kCatchUpFactor)));
   duration =
       std::min(duration, std::max(get_remaining_time(download, start_time, 2), size / (stream_rate * kMaxRateFactor)));
-  return {
-      .packet_count = packet_count, .start_time = start_time, .duration = std::max(duration, size / get_max_rate())};
+  return {.packet_count = packet_count,
+          .start_time = start_time,
+          .duration = std::max({duration, size / get_max_rate(), compute_link_duration(size, false)})};
 }
 
 RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, const Download& download) const {
@@ -104,9 +111,11 @@ RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, con
   const Duration min_duration = std::clamp(
       get_remaining_time(download, start_time, kSufficientRoundCount - 2),
       scale_duration(segment_duration, 1 / (slack < 0ms ? kMaxRateFactor : kCatchUpFactor)), segment_duration * 9 / 10);
+  // A large segment may exceed the senders' rates, but on the home link the excess would be lost.
   const Duration duration =
       std::max({download.ingest_time + lag + segment_duration - start_time, min_duration,
-                is_rate_limited() ? size / get_max_rate() : std::min(size / get_max_rate(), segment_duration)});
+                is_rate_limited() ? size / get_max_rate() : std::min(size / get_max_rate(), segment_duration),
+                compute_link_duration(size, slack < 0ms)});
   return {packet_count, start_time, duration, true, slack < 0ms};
 }
 

@@ -34,6 +34,7 @@ class RangeAllocator {
   // How long a first transmission from `start_time` may take and still leave the repair rounds.
   [[nodiscard]] Duration get_remaining_time(const Download& download, TimePoint start_time,
                                             int repair_round_count) const;
+  [[nodiscard]] Duration compute_link_duration(DataSize size, bool is_urgent) const;
   [[nodiscard]] bool needs_early_fetch(const Download& download) const;
   [[nodiscard]] Schedule schedule_whole_fetch(TimePoint now, const Download& download) const;
   [[nodiscard]] Schedule schedule_early_fetch(TimePoint now, const Download& download) const;

@@ -13,6 +13,9 @@ constexpr double kContendedShareCount = 1.4;
 constexpr double kMaxFlowCount = 20;
 
 constexpr double kLinkUtilization = 0.96;
+constexpr Duration kSaturationQueueDelay = 35ms;  // More than the mean jitter of a wireless link.
+// Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
+constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr double kMinOverflowLoss = 0.1;
 // Loss this high for this many intervals is an overload whatever its pattern, because no repair could make up for it.
 constexpr double kSevereLoss = 0.35;
@@ -63,12 +66,16 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
 void RateController::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
+  has_measured_link_ = true;
   const double excess_loss = detector_.get_interval_excess_loss();
   // Loss from oversized bursts ends without a lower rate.
   const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2 * kPlanningHorizon);
   severe_interval_count_ = is_severe ? severe_interval_count_ + 1 : 0;
   const bool was_lossy = std::exchange(is_lossy_, excess_loss > kMinOverflowLoss);
   const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
+  if (detector_.get_queue_delay() > kSaturationQueueDelay && delivery_rate_ > stream_rate_ * kMinSaturatedRateFactor) {
+    capacity_.add_saturated_interval(now, delivery_rate_);
+  }
   const bool is_overloaded =
       (burst_sizer_.is_overflowing() && was_lossy && is_lossy_) || severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
@@ -106,8 +113,9 @@ void RateController::raise_breaker_rate() {
 void RateController::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
   link_rate_ = breaker_rate_;
-  if (const std::optional<DataRate> capacity = capacity_.get_capacity(now))
-    link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
+  const std::optional<DataRate> capacity = capacity_.get_capacity(now);
+  detector_.set_link_capacity(capacity);
+  if (capacity) link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
   const double recovery = get_overflow_recovery(now);
   if (recovery < 2) link_rate_ = std::min(link_rate_, overflow_rate_ + stream_rate_ * (recovery * recovery));
 }

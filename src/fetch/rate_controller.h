@@ -31,6 +31,8 @@ class RateController {
   [[nodiscard]] bool is_contended() const { return detector_.is_contended(); }
   // What the home link carries when no other flow uses it, as far as that is known.
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
+  // Whether enough has arrived for a narrow link to show in `get_link_rate`.
+  [[nodiscard]] bool has_measured_link() const { return has_measured_link_; }
   [[nodiscard]] int get_max_burst_size() const;
   [[nodiscard]] bool has_shallow_queue() const { return burst_sizer_.is_limited(); }
 
@@ -64,6 +66,7 @@ class RateController {
   TimePoint failure_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
+  bool has_measured_link_ = false;
   bool is_lossy_ = false;
   int severe_interval_count_ = 0;
   double flow_count_ = 8;

@@ -37,12 +37,15 @@ DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
 
 }  // namespace
 
-DataRate compute_max_fetch_rate(const FetchState& state) {
+DataRate compute_max_link_rate(const FetchState& state) {
   constexpr double kMaxLinkShare = 0.94;
+  return std::max(state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare), kMinRate);
+}
+
+DataRate compute_max_fetch_rate(const FetchState& state) {
   DataRate total_rate;
   for (const Path* path : state.senders) total_rate += compute_max_path_rate(state, *path);
-  const DataRate link_rate = state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare);
-  return std::max(std::min(total_rate, link_rate), kMinRate);
+  return std::clamp(total_rate, kMinRate, compute_max_link_rate(state));
 }
 
 SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {

@@ -1,0 +1,34 @@
+// `recovery` applies to every link that carries 1.25 times its demand.
+#include <fmt/core.h>
+
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// The first failure follows the viewers' first segments, in which they measure their links.
+Report simulate_narrow_link(double size_variation, std::string_view link_keys) {
+  return run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
+      stream = {{size_variation = {}}}
+      seeders = [{{name = "edge", count = 12, upload_cap_mbps = 50}}]
+      viewers = [{{name = "home", count = 20, join_s = [0, 3], {}}}]
+      faults = [{{action = "kill", target = "edge", at_s = 13.4, duration_s = 4, repeat_every_s = 9.3}}])",
+                                                         size_variation, link_keys))));
+}
+
+TEST(NarrowLinkTest, LargeSegmentsArePacedAtTheLinksRate) {
+  EXPECT_TRUE(check_report(simulate_narrow_link(0.5, "downlink_mbps = 6.2, loss_percent = 5, rtt_ms = 200")));
+}
+
+TEST(NarrowLinkTest, OwnQueueIsNotTakenForOtherFlows) {
+  EXPECT_TRUE(check_report(simulate_narrow_link(0, "downlink_mbps = 5.95, loss_percent = 10, rtt_ms = 300")));
+  EXPECT_TRUE(check_report(simulate_narrow_link(0.3, "downlink_mbps = 5.5, loss_percent = 3, rtt_ms = 300")));
+}
+
+TEST(NarrowLinkTest, JitterDoesNotHideTheLinksRate) {
+  EXPECT_TRUE(
+      check_report(simulate_narrow_link(0.2, "downlink_mbps = 6, loss_percent = 5, rtt_ms = 200, jitter_ms = 20")));
+}
+
+}  // namespace
+}  // namespace braidcast
