@@ -66,17 +66,21 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, content_secret_, *media);
   const Commit& commit = event.segment.commit;
-  const PlayerSegment segment{commit.descriptor.segment, media, commit.flags, event.follows_gap};
+  if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
+    return report_skip(commit.descriptor.segment, format_skip_reason(*reason));
+  }
+  const PlayerSegment segment{commit.descriptor.segment, media, commit.flags,
+                              event.follows_gap || release_gate_.follows_skip()};
   const bool is_served = http_output_ && http_output_->write_segment(segment);
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
     return report_skip(segment.number, "player_stalled");
   }
+  if (EventLog* events = process_.get_event_log()) events->write_played(segment.number, *media);
   if (played_count_ == 0 || is_skipping_) log_info("playing from segment {}", segment.number);
   is_skipping_ = false;
   ++played_count_;
   last_play_time_ = read_clock();
-  if (EventLog* events = process_.get_event_log()) events->write_played(segment.number, *media);
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason) {

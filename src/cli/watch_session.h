@@ -3,6 +3,7 @@
 #include "media/file_output.h"
 #include "media/http_output.h"
 #include "runtime/role_process.h"
+#include "viewer/release_gate.h"
 
 namespace braidcast {
 
@@ -44,6 +45,7 @@ class WatchSession {
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
   TimePoint last_play_time_ = kDistantPast;
+  ReleaseGate release_gate_;
   bool is_skipping_ = false;
   HostedNode<Viewer> viewer_;
 };

@@ -31,7 +31,8 @@ struct EvictedEvent {
 // The driver passes `segment` to decrypt_segment and hands the result to the player.
 struct PlayedEvent {
   Segment segment;
-  bool follows_gap = false;  // The previous played segment is not its predecessor in the same epoch.
+  bool follows_gap = false;     // The previous played segment is not its predecessor in the same epoch.
+  TimePoint deadline = kNever;  // On the node's clock, erring early.
 };
 
 enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kSuperseded };

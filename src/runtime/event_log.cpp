@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "common/error.h"
-#include "runtime/clock.h"
 #include "runtime/log.h"
 
 namespace braidcast {
@@ -37,8 +36,10 @@ void EventLog::write_published(const PublishedEvent& event) {
 }
 
 void EventLog::write_played(SegmentNumber segment, ByteView media) {
+  const Duration unix_time = read_unix_time();  // Before the hash, which the player does not wait for.
   write_event("played", segment,
-              fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media))));
+              fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media))),
+              unix_time);
 }
 
 void EventLog::write_skipped(SegmentNumber segment, std::string_view reason) {
@@ -51,10 +52,10 @@ bool EventLog::wait_until_written() {
   return is_complete;
 }
 
-void EventLog::write_event(std::string_view name, SegmentNumber segment, std::string_view fields) {
+void EventLog::write_event(std::string_view name, SegmentNumber segment, std::string_view fields, Duration unix_time) {
   const std::string line = fmt::format(R"({{"event":"{}","time_ms":{},"segment":{}{}}})"
                                        "\n",
-                                       name, to_whole_milliseconds(read_unix_time()), segment, fields);
+                                       name, to_whole_milliseconds(unix_time), segment, fields);
   if (!writer_.queue_record(line) && !std::exchange(has_discarded_events_, true)) {
     log_error("--events {}: {} bytes are waiting to be written; discarding further events", path_, kMaxQueuedSize);
   }

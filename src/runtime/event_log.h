@@ -2,6 +2,7 @@
 
 #include "protocol/events.h"
 #include "runtime/background_writer.h"
+#include "runtime/clock.h"
 
 namespace braidcast {
 
@@ -22,7 +23,8 @@ class EventLog {
 
  private:
   // `fields` is empty, or JSON members that each start with a comma.
-  void write_event(std::string_view name, SegmentNumber segment, std::string_view fields);
+  void write_event(std::string_view name, SegmentNumber segment, std::string_view fields,
+                   Duration unix_time = read_unix_time());
 
   std::string path_;
   BackgroundWriter writer_;

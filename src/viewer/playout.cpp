@@ -10,10 +10,6 @@ constexpr Duration kReleaseGuard = 200ms;
 // A segment that completes after that is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
 
-// How long a segment that may be overdue waits for a signed record of its time. The rest of the 1 s within which it
-// must be reported is for a late timer.
-constexpr Duration kRecordTimeout = 700ms;
-
 constexpr std::size_t kMaxEntryCount = 64;  // More than the seeders' window.
 // Two epochs' clock estimates may differ by this much without their segments overlapping.
 constexpr Duration kEpochOverlapTolerance = 200ms;
@@ -26,7 +22,7 @@ constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
 }  // namespace
 
 Playout::Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
-    : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
+    : live_delay_(live_delay), fetcher_(fetcher), output_(output), reporter_(live_delay, fetcher, output) {}
 
 Playout::Entry* Playout::find_entry(SegmentNumber segment) {
   const auto entry = std::ranges::find(entries_, segment, &Entry::segment);
@@ -63,21 +59,23 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
 }
 
 void Playout::add_edge(TimePoint now, const Edge& edge) {
+  if (next_entry_segment_ == 0) return;
+  reporter_.report_passed_segments(edge);
   // The timeline holds all of the newest epoch's segments up to `newest_`, but not all of an earlier epoch's.
-  const SegmentNumber known_segment = edge.epoch < newest_.epoch ? last_removed_segment_ : newest_.segment;
+  const SegmentNumber known_segment = edge.epoch < newest_.epoch ? reporter_.get_settled_segment() : newest_.segment;
   const SegmentNumber first_segment = std::max(known_segment + 1, edge.epoch);
-  if (edge.segment < first_segment || announcements_.find_announcement(edge.segment) != nullptr) return;
+  if (edge.segment < first_segment || reporter_.find_announcement(edge.segment) != nullptr) return;
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, edge.epoch);
   const TimePoint edge_time = offset ? TimePoint{edge.ingest_time.time_since_epoch() - *offset} : kDistantPast;
   // The edge also shows that the earlier segments of its epoch exist. The encoder may have stalled after any of them.
   const Duration min_duration = get_min_segment_duration();
   TimePoint ingest_time = predict_next_ingest_time(now, min_duration).value_or(kDistantPast);
-  for (SegmentNumber index = 0; index < AnnouncementLog::kMaxCount && index <= edge.segment - first_segment;
+  for (SegmentNumber index = 0; index < SkipReporter::kMaxAnnouncementCount && index <= edge.segment - first_segment;
        ++index, ingest_time += min_duration) {
     const SegmentNumber segment = first_segment + index;
     if (const Entry* entry = find_entry(segment); entry != nullptr && entry->learn_time != kNever) continue;
     const TimePoint time = std::min({segment == edge.segment ? now : ingest_time, edge_time, now});
-    announcements_.add_announcement({segment, time, now});
+    reporter_.add_announcement({segment, time, now});
   }
 }
 
@@ -98,11 +96,10 @@ bool Playout::is_complete(const Entry& entry) {
 void Playout::process_timeouts(TimePoint now) {
   // The commit that ends the stream may arrive after its segment's deadline.
   is_finished_ |= newest_commit_ && newest_commit_->flags.is_end_of_stream &&
-                  newest_.segment == last_removed_segment_ && newest_commit_->descriptor == newest_;
+                  newest_.segment == reporter_.get_settled_segment() && newest_commit_->descriptor == newest_;
   if (is_finished_) return;
   if (next_entry_segment_ == 0) start_timeline(now);
   if (next_entry_segment_ == 0) {
-    announcements_.remove_through_segment(newest_.segment);
     next_timeout_ = newest_.segment == 0 ? kNever : now + 10ms;
     return;
   }
@@ -113,11 +110,11 @@ void Playout::process_timeouts(TimePoint now) {
   mark_superseded_entries(now);
   next_timeout_ = release_entries(now);
   if (is_finished_) return;
-  if (entries_.size() == 1) next_timeout_ = std::min(next_timeout_, report_announced_segments(now));
+  if (entries_.size() == 1) next_timeout_ = std::min(next_timeout_, reporter_.report_due_announcements(now));
   for (Entry& entry : entries_) {
     // Only a new epoch's entry can be due behind another. Its report does not wait for the old epoch's segments.
     if (entry.segment <= newest_.segment && now >= entry.local_ingest_time + live_delay_) {
-      report_skip(entry.segment, entry.is_reported, SkipReason::kSuperseded);
+      reporter_.report_skip(entry.segment, entry.is_reported, SkipReason::kSuperseded);
     }
     if (entry.is_superseded) continue;
     fetcher_.add_segment(now, entry.segment, entry.local_ingest_time + live_delay_ - kFinalGuard,
@@ -158,9 +155,8 @@ void Playout::switch_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
     append_entries(now, last_segment, last_entry.epoch);
   } else {
     // Of an epoch in between, the viewer knows only the last segment.
-    if (last_segment > last_entry.segment)
-      announcements_.add_announcement({.segment = last_segment, .learn_time = now});
-    if (!last_entry.ingest_time && announcements_.find_announcement(last_entry.segment) == nullptr) {
+    if (last_segment > last_entry.segment) reporter_.add_announcement({.segment = last_segment, .learn_time = now});
+    if (!last_entry.ingest_time && reporter_.find_announcement(last_entry.segment) == nullptr) {
       fetcher_.remove_segment(now, last_entry.segment);
       entries_.pop_back();
     }
@@ -246,29 +242,9 @@ void Playout::mark_superseded_entries(TimePoint now) {
   }
 }
 
-Announcement Playout::get_announcement(const Entry& entry) {
-  const Announcement* announcement = announcements_.find_announcement(entry.segment);
-  return announcement != nullptr ? *announcement
-                                 : Announcement{.segment = entry.segment, .learn_time = entry.learn_time};
-}
-
-// While signed records keep arriving, `last_removed_end_time_` leaves a false announcement without effect.
-TimePoint Playout::compute_report_time(const Announcement& announcement) const {
-  const TimePoint earliest_deadline = std::max(last_removed_end_time_, announcement.ingest_time) + live_delay_;
-  return std::max(earliest_deadline, announcement.learn_time) + kRecordTimeout;
-}
-
-TimePoint Playout::report_announced_segments(TimePoint now) {
-  for (Announcement& announcement : announcements_.get_announcements()) {
-    if (announcement.is_reported) continue;
-    if (const TimePoint report_time = compute_report_time(announcement); now < report_time) return report_time;
-    report_announcement(announcement);
-  }
-  return kNever;
-}
-
-void Playout::report_announcement(Announcement& announcement) {
-  report_skip(announcement.segment, announcement.is_reported, SkipReason::kUnpublished);
+Announcement Playout::get_announcement(const Entry& entry) const {
+  const Announcement* announcement = reporter_.find_announcement(entry.segment);
+  return announcement != nullptr ? *announcement : Announcement{.learn_time = entry.learn_time};
 }
 
 TimePoint Playout::release_entries(TimePoint now) {
@@ -276,17 +252,14 @@ TimePoint Playout::release_entries(TimePoint now) {
   const TimePoint refresh_time = now + 300ms;
   while (!is_finished_ && entries_.front().segment <= newest_.segment) {
     const Entry& entry = entries_.front();
-    // The timeline has no entry for these, because they belong to an epoch that it has left.
-    for (Announcement& announcement : announcements_.get_announcements()) {
-      if (announcement.segment < entry.segment) report_announcement(announcement);
-    }
+    reporter_.report_earlier_announcements(entry.segment);
     if (entry.is_superseded || entry.is_reported) {
       skip_first_entry(now, SkipReason::kSuperseded);
       continue;
     }
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
-    if (!entry.is_timed) deadline = std::min(deadline, compute_report_time(get_announcement(entry)));
+    if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(get_announcement(entry)));
     if (now < deadline - kReleaseGuard) return std::min(deadline - kReleaseGuard, refresh_time);
     const bool is_playable = entry.is_timed && is_complete(entry);
     if (now < deadline - kFinalGuard) {
@@ -321,38 +294,31 @@ void Playout::play_first_entry(TimePoint now) {
   last_played_epoch_ = entry.epoch;
   last_played_end_time_ = entry.local_ingest_time + commit.ingest_duration;
   playout_delay_ = now - entry.local_ingest_time;
-  output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, follows_gap && played_count_ > 0});
+  output_.emit_event(PlayedEvent{
+      {commit, std::move(entry.parts)}, follows_gap && played_count_ > 0, entry.local_ingest_time + live_delay_});
   ++played_count_;
   fetcher_.report_segment(true);
   remove_first_entry(now);
+  reporter_.enable_reports();
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {
-  report_skip(entries_.front().segment, entries_.front().is_reported, reason);
+  reporter_.report_skip(entries_.front().segment, entries_.front().is_reported, reason);
   remove_first_entry(now);
-}
-
-void Playout::report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason) {
-  if (played_count_ == 0 || std::exchange(is_reported, true)) return;
-  ++skipped_count_;
-  fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason});
 }
 
 void Playout::remove_first_entry(TimePoint now) {
   const Entry& entry = entries_.front();
   is_finished_ = entry.commit && entry.commit->flags.is_end_of_stream;
   if (entry.is_timed) {
-    last_removed_end_time_ =
-        entry.local_ingest_time + (entry.commit ? entry.commit->ingest_duration : get_min_segment_duration());
+    const Duration duration = entry.commit ? entry.commit->ingest_duration : get_min_segment_duration();
+    reporter_.settle_segment(entry.segment, entry.local_ingest_time + duration);
   } else {
     // Across a gap, the estimates from both of its ends are too late only if the durations err in opposite ways.
-    const TimePoint forward_estimate = std::max(last_removed_end_time_, get_announcement(entry).ingest_time);
-    last_removed_end_time_ =
-        std::min(forward_estimate, entry.local_ingest_time) + fetcher_.get_state().profile.get_segment_duration();
+    const TimePoint forward_estimate = std::max(reporter_.get_settled_end_time(), get_announcement(entry).ingest_time);
+    reporter_.settle_segment(entry.segment, std::min(forward_estimate, entry.local_ingest_time) +
+                                                fetcher_.get_state().profile.get_segment_duration());
   }
-  last_removed_segment_ = entry.segment;
-  announcements_.remove_through_segment(entry.segment);
   fetcher_.remove_segment(now, entry.segment);
   entries_.erase(entries_.begin());
 }

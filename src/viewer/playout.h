@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fetch/fetcher.h"
-#include "viewer/announcement_log.h"
+#include "viewer/skip_reporter.h"
 
 namespace braidcast {
 
@@ -24,7 +24,7 @@ class Playout {
 
   [[nodiscard]] bool is_finished() const { return is_finished_; }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
-  [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
+  [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
 
  private:
@@ -56,22 +56,17 @@ class Playout {
   void confirm_entries(TimePoint now);
   void mark_superseded_entries(TimePoint now);
   // What the viewer knows of an entry that is not timed.
-  [[nodiscard]] Announcement get_announcement(const Entry& entry);
-  // When the first segment that is neither played nor reported must be reported, if its time is still unsigned then.
-  [[nodiscard]] TimePoint compute_report_time(const Announcement& announcement) const;
-  // Returns when the next report is due.
-  TimePoint report_announced_segments(TimePoint now);
-  void report_announcement(Announcement& announcement);
+  [[nodiscard]] Announcement get_announcement(const Entry& entry) const;
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
-  void report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason);
   void remove_first_entry(TimePoint now);
 
   Duration live_delay_;
   Fetcher& fetcher_;
   NodeOutput& output_;
+  SkipReporter reporter_;
   TimePoint next_timeout_ = kNever;
   // From the next segment to play up to the one after `newest_`, which may not exist yet.
   std::vector<Entry> entries_;
@@ -79,16 +74,12 @@ class Playout {
   SegmentNumber deferred_segment_ = UINT64_MAX;  // The newest when the start was put off until the next.
   SegmentDescriptor newest_;
   std::optional<Commit> newest_commit_;
-  AnnouncementLog announcements_;
-  SegmentNumber last_removed_segment_ = 0;
-  TimePoint last_removed_end_time_ = kDistantPast;  // No later segment's ingest began before it.
   SegmentNumber last_played_segment_ = 0;
   SegmentNumber last_played_epoch_ = 0;
   TimePoint last_played_end_time_ = kDistantPast;  // The end of that segment's ingest.
   bool was_stream_unstarted_ = false;
   bool is_finished_ = false;
   std::uint64_t played_count_ = 0;
-  std::uint64_t skipped_count_ = 0;
   Duration playout_delay_{};
 };
 

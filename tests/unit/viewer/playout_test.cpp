@@ -147,6 +147,12 @@ TEST_F(SkipReportTest, ReportsASegmentOfAnEarlierEpochThatIsAnnouncedAfterTheNew
   EXPECT_THAT(list_reports_until(7s), ElementsAre(kOldEpoch + 1));
 }
 
+TEST_F(SkipReportTest, ReportsEachSegmentOfAnEpochThatItHasPassedOnce) {
+  announce_segment(5, kNewEpoch, kNewEpoch, kOldEpoch);
+  for (const int index : {2, 1, 2}) add_edge(10s, index, kOldEpoch + index);
+  EXPECT_THAT(list_reports_until(10s), ElementsAre(kNewEpoch, kOldEpoch + 1, kOldEpoch + 2));
+}
+
 TEST_F(SkipReportTest, IgnoresAFalseAnnouncementWhileSignedRecordsArrive) {
   add_edge(1500ms, -100, kOldEpoch + 50);
   for (int index = 1; index < 20; ++index) deliver_segment(index, kOldEpoch + index);
@@ -156,7 +162,7 @@ TEST_F(SkipReportTest, IgnoresAFalseAnnouncementWhileSignedRecordsArrive) {
 
 TEST_F(SkipReportTest, PlaysTheSegmentsThatWereFalselyAnnouncedDuringAStall) {
   add_edge(5s, -100, UINT64_MAX);
-  EXPECT_EQ(list_reports_until(20s).size(), AnnouncementLog::kMaxCount);
+  EXPECT_EQ(list_reports_until(20s).size(), SkipReporter::kMaxAnnouncementCount);
   for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
   advance_time(26s);
   EXPECT_EQ(playout.get_played_count(), 3);
