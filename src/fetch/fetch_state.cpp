@@ -105,7 +105,8 @@ bool FetchState::drop_jobs(TimePoint now, SegmentNumber segment) {
   for (const auto& path : paths) {
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
       if (job.segment != segment) return false;
-      if (job.send_time > now) {
+      // A seeder drops only jobs for parts that do not exist.
+      if (job.send_time + (is_replica ? 0ms : path->get_backlog()) > now) {
         path->cancel_job(job);
         path->schedule_request();
         has_canceled_jobs = true;

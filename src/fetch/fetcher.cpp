@@ -120,7 +120,9 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   if (state_.drop_jobs(now, segment)) schedule_timeout(now);
   if (!state_.is_replica && download->planned_count > 0 && download->has_commit() &&
       (is_complete || !download->is_backlog)) {
-    state_.rate_controller.add_segment(now, is_complete, state_.timeout_margin);
+    // Senders that report their queues limit the rate by themselves, and release it sooner than the circuit breaker.
+    const bool has_full_sender = std::ranges::any_of(state_.paths, &Path::is_near_capacity);
+    state_.rate_controller.add_segment(now, is_complete, has_full_sender ? 0ms : state_.timeout_margin);
     const double request_ratio = 1 + static_cast<double>(download->repeated_count) / download->get_packet_count();
     // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
     const double max_ratio = state_.is_pool_saturated() ? state_.request_ratio : kMaxRequestRatio;

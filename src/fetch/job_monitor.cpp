@@ -20,8 +20,9 @@ constexpr int kStallRoundCount = 5;
 // timeouts allow for the loss of one. A lost burst is detected earlier, because the next Status lists it as sent.
 constexpr Duration kFirstNoticeTimeout = kBacklogNoticeDelay + kBacklogNoticeInterval - 10ms;
 constexpr Duration kNoticeTimeout = 2 * kBacklogNoticeInterval + 40ms;
-// A queued job moves to a sender without a backlog after this delay, or when only this many rounds are left.
-constexpr Duration kMaxQueueDuration = 300ms;
+// If another sender has capacity, a job moves when it is this much later than the reported backlog explains, or when
+// only this many rounds are left.
+constexpr Duration kMaxQueueDelayError = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
 // A longer delay at a sender near its capacity is a backlog, which it reports, and which ends abruptly.
 constexpr Duration kMaxSchedulingDelay = 60ms;
@@ -55,8 +56,12 @@ TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job,
   // Elsewhere the job would only wait again, and could be sent twice.
   if (std::ranges::all_of(state_.senders, &Path::is_saturated))
     return std::min(silence_timeout, job.deadline - round_duration);
+  // The jobs at the head of the queue would be sent before a cancellation arrives, so those at its tail move.
+  const TimePoint arrival_time = expected_time + path.get_backlog();
+  if (arrival_time > std::max(expected_time, path.get_last_receive_time()) + path.get_rtt() + kTolerableBacklog)
+    return kDistantPast;
   return std::min(
-      {silence_timeout, expected_time + kMaxQueueDuration, job.deadline - round_duration * kQueuedJobRoundCount});
+      {silence_timeout, arrival_time + kMaxQueueDelayError, job.deadline - round_duration * kQueuedJobRoundCount});
 }
 
 TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const Download& download) const {

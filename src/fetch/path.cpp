@@ -14,6 +14,7 @@ constexpr Duration kMaxPollInterval = 300ms;
 constexpr Duration kCorruptionMemory = 30s;
 // A change of the desired rate below this ratio is not sent, so that the sender's answer stays comparable.
 constexpr double kRateTolerance = 0.03;
+constexpr double kUrgentRateChange = 0.15;
 // Above this, the failover traffic of one other sender can exceed a sender's spare capacity.
 constexpr double kQueueingUtilization = 0.85;
 
@@ -47,6 +48,11 @@ bool Path::holds_part(SegmentNumber segment, int part_index) const {
 
 bool Path::is_near_capacity() const {
   return is_saturated() || get_backlog() > kMinBacklog || status_.load.utilization > kQueueingUtilization;
+}
+
+bool Path::has_urgent_rate_change() const {
+  return is_open() && is_near_capacity() &&
+         std::abs((desired_rate_ - requested_rate_) / requested_rate_) > kUrgentRateChange;
 }
 
 DataRate Path::get_request_limit() const { return std::min(burst_rate_, allowed_rate_ / RequestBudget::kEfficiency); }
@@ -242,6 +248,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .is_playing = state.is_playing,
                   .report = state.report,
                   .canceled_jobs = canceled_jobs_};
+  // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
+  const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   for (const PendingJob& job : jobs_) {
     if (job.is_acknowledged) continue;
     request.jobs.push_back({.id = job.id,
@@ -249,7 +257,7 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                             .part_index = job.part_index,
                             .packets = job.packets,
                             .send_delay = compute_job_delay(now, job.send_time),
-                            .deadline_delay = compute_job_delay(now, job.deadline)});
+                            .deadline_delay = compute_job_delay(now, job.deadline - transit_time)});
   }
   for (int copy_index = 0; copy_index < std::max(request_copy_count_, 1); ++copy_index) {
     connection_->send_request(now, request, output);

@@ -99,6 +99,8 @@ class Path {
   [[nodiscard]] Duration get_packet_interval() const { return packet_interval_; }
   [[nodiscard]] DataRate get_desired_rate() const { return desired_rate_; }
   void set_desired_rate(DataRate rate) { desired_rate_ = rate; }
+  // Whether the desired rate differs so much from what a full sender was told that it should not wait for the next job.
+  [[nodiscard]] bool has_urgent_rate_change() const;
   [[nodiscard]] DataRate get_committed_rate() const { return committed_rate_; }
   // Whether the sender committed clearly less than it was asked for.
   [[nodiscard]] bool is_grant_partial() const { return is_grant_partial_; }

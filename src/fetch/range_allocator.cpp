@@ -11,13 +11,13 @@ namespace {
 constexpr Duration kRoundDuration = 250ms;
 constexpr int kMinBurstSize = 6;
 
-constexpr Duration kTolerableBacklog = 100ms;
-constexpr double kAmpleRateFactor = 1.2;  // Of the stream's rate. With less, a delay takes long to make up.
-constexpr double kCatchUpFactor = 1.35;   // Of the stream's rate, while there is a backlog.
-constexpr double kMaxRateFactor = 4;      // Of the stream's rate, when the deadline requires it.
-constexpr int kSufficientRoundCount = 6;  // Repair rounds with which duplicate requests are rarely needed.
-constexpr int kOverloadRoundCount = 3;    // With fewer, repairs need copies, which add to the load.
-constexpr int kStandingPartCount = 8;     // How far a seeder's jobs at the origin run ahead.
+constexpr double kAmpleRateFactor = 1.2;        // Of the stream's rate. With less, a delay takes long to make up.
+constexpr double kCatchUpFactor = 1.35;         // Of the stream's rate, while there is a backlog.
+constexpr double kMaxRateFactor = 4;            // Of the stream's rate, when the deadline requires it.
+constexpr int kSufficientRoundCount = 6;        // Repair rounds with which duplicate requests are rarely needed.
+constexpr int kOverloadRoundCount = 3;          // With fewer, repairs need copies, which add to the load.
+constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sender in four is still to be replaced.
+constexpr int kStandingPartCount = 8;           // How far a seeder's jobs at the origin run ahead.
 
 }  // namespace
 
@@ -155,7 +155,10 @@ bool RangeAllocator::is_feasible(const Download& download, const Schedule& sched
   const double loss = state_.rate_controller.get_link_loss();
   int repair_round_count = !is_rate_limited() ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
   // The delay that a viewer builds up in an overload stays with it afterward, while the pool has little to spare.
-  if (has_insufficient_grants(state_)) repair_round_count = kOverloadRoundCount;
+  if (has_insufficient_grants(state_)) {
+    const bool is_slight = get_max_rate() > state_.profile.get_rate() * kSlightShortageFactor;
+    repair_round_count = kOverloadRoundCount - (is_slight ? 1 : 0);
+  }
   return schedule.duration <= get_remaining_time(download, schedule.start_time, repair_round_count);
 }
 

@@ -76,6 +76,8 @@ void RateController::finish_interval(TimePoint now) {
   if (detector_.get_queue_delay() > kSaturationQueueDelay && delivery_rate_ > stream_rate_ * kMinSaturatedRateFactor) {
     capacity_.add_saturated_interval(now, delivery_rate_);
   }
+  const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
+  peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
   const bool is_overloaded =
       (burst_sizer_.is_overflowing() && was_lossy && is_lossy_) || severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
@@ -86,7 +88,11 @@ void RateController::finish_interval(TimePoint now) {
   recovery_duration_ = recovery < 2 ? std::min(recovery_duration_ * 4, kMaxRecoveryDuration) : kMinRecoveryDuration;
   severe_interval_count_ = 0;
   is_lossy_ = false;
-  overflow_rate_ = (previous_rate + delivery_rate_) / 2 * kLinkUtilization;
+  // Bursts that collide in a queue of a few packets overflow it too. If the whole stream still arrives, a rate that the
+  // link has carried since the last overflow is the better estimate.
+  const bool has_carried_stream = mean_rate > stream_rate_ * kLinkUtilization;
+  overflow_rate_ = (has_carried_stream ? peak_delivery_rate_ : mean_rate) * kLinkUtilization;
+  peak_delivery_rate_ = {};
   overflow_time_ = now;
   burst_sizer_.clear_overflow();
   link_loss_ = LossEstimator(kLinkLossMemory);

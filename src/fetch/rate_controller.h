@@ -66,6 +66,7 @@ class RateController {
   TimePoint failure_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
+  DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
   bool is_lossy_ = false;
   int severe_interval_count_ = 0;

@@ -13,10 +13,13 @@ constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite
 constexpr double kFullSenderFactor = 1.25;
 constexpr double kSpareCapacityGain = 3;
 constexpr double kMaxFactor = 4;
+constexpr double kMaxPartialGrantFactor = 2.2;
 constexpr double kFullUtilization = 0.96;
 // Between these backlogs, the factor falls to 1.
 constexpr Duration kLowBacklog = 50ms;
 constexpr Duration kHighBacklog = 200ms;
+
+constexpr double kMinWeight = 0.25;  // Of a sender with a long backlog, which needs bursts to show that it has ended.
 
 double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.rate_controller.get_link_loss(), 0.75); }
 
@@ -26,7 +29,11 @@ DataRate compute_sustainable_rate(const Path& path) {
   const double factor =
       std::min(kFullSenderFactor + (kFullUtilization / utilization - 1) * kSpareCapacityGain, kMaxFactor);
   const double backlog_fraction = to_seconds(path.get_backlog() - kLowBacklog) / to_seconds(kHighBacklog - kLowBacklog);
-  return path.get_committed_rate() * std::lerp(factor, 1.0, std::clamp(backlog_fraction, 0.0, 1.0));
+  const DataRate committed_rate = path.get_committed_rate();
+  // While segments are small, a sender is fully committed and yet not saturated. That makes up for a partial grant.
+  const DataRate needed_rate = std::min(path.get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
+  const DataRate idle_rate = std::max(committed_rate * factor, path.is_saturated() ? DataRate{} : needed_rate);
+  return idle_rate + (committed_rate - idle_rate) * std::clamp(backlog_fraction, 0.0, 1.0);
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
@@ -45,6 +52,11 @@ DataRate compute_max_link_rate(const FetchState& state) {
 DataRate compute_max_fetch_rate(const FetchState& state) {
   DataRate total_rate;
   for (const Path* path : state.senders) total_rate += compute_max_path_rate(state, *path);
+  // A suspected sender soon answers or is replaced. No segment is given up for that moment.
+  for (const auto& path : state.paths) {
+    if (!path->is_suspected() || !path->is_open() || path->is_retiring()) continue;
+    total_rate += std::min(compute_max_path_rate(state, *path), path->get_committed_rate() * get_delivery_ratio(state));
+  }
   return std::clamp(total_rate, kMinRate, compute_max_link_rate(state));
 }
 
@@ -60,9 +72,14 @@ SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {
     rate -= rates.back();
     total_spare_rate += spare_rates.emplace_back(max_rate - rates.back());
   }
-  if (rate <= DataRate{} || total_spare_rate <= DataRate{}) return rates;
+  const double spare_fraction = total_spare_rate > DataRate{} ? std::clamp(rate / total_spare_rate, 0.0, 1.0) : 0;
+  Duration min_backlog = Duration::max();
+  for (const Path* path : state.senders) min_backlog = std::min(min_backlog, path->get_backlog());
   for (std::size_t index = 0; index < rates.size(); ++index) {
-    rates[index] += spare_rates[index] * std::min(rate / total_spare_rate, 1.0);
+    // A backlog beyond the other senders' drains within one segment.
+    const Duration excess_backlog = state.senders[index]->get_backlog() - min_backlog - kTolerableBacklog;
+    const double weight = 1 - to_seconds(excess_backlog) / to_seconds(state.profile.get_segment_duration());
+    rates[index] = (rates[index] + spare_rates[index] * spare_fraction) * std::clamp(weight, kMinWeight, 1.0);
   }
   return rates;
 }

@@ -5,6 +5,9 @@
 
 namespace braidcast {
 
+// A busy sender's queue varies by this much without growing.
+inline constexpr Duration kTolerableBacklog = 100ms;
+
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
 // The highest rates of first transmissions that leave room for their repairs: on the home link, and on both the link

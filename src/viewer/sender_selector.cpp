@@ -28,7 +28,8 @@ std::size_t compute_min_sender_count(const FetchState& state) {
 }  // namespace
 
 SenderSelector::SenderSelector(CandidatePool pool, Fetcher& fetcher, NodeOutput& output, std::uint64_t random_seed)
-    : state_(fetcher.get_state()),
+    : fetcher_(fetcher),
+      state_(fetcher.get_state()),
       random_(random_seed),
       senders_(std::move(pool), fetcher, output),
       probes_(senders_, random_),
@@ -57,6 +58,10 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   if (is_playing) improve_senders(now, ranking, has_enough_senders);
   has_new_ticket_ = false;
   share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
+
+  for (const auto& path : state_.paths) {
+    if (path->has_urgent_rate_change()) fetcher_.poll_sender(now, path->get_endpoint());
+  }
 
   const bool has_doubtful_sender =
       std::ranges::any_of(state_.paths, [&](const auto& path) { return is_doubtful(now, *path); });

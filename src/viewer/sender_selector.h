@@ -28,6 +28,7 @@ class SenderSelector {
   void improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders);
   [[nodiscard]] double compute_score(const Path& path, const SenderRanking& ranking);
 
+  Fetcher& fetcher_;
   const FetchState& state_;
   Random random_;
   SenderSet senders_;
