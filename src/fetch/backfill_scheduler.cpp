@@ -1,5 +1,7 @@
 #include "fetch/backfill_scheduler.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <bit>
 
@@ -9,8 +11,8 @@ namespace braidcast {
 namespace {
 
 // Several Statuses share one pass and one request.
-constexpr Duration kMinUpdateInterval = 4ms;
-constexpr Duration kMaxUpdateInterval = 12ms;
+constexpr Duration kMinUpdateInterval = 10ms;
+constexpr Duration kMaxUpdateInterval = 20ms;
 // A job passes those of the next lower priority unless they have waited this long. Repairs lead their priority.
 constexpr Duration kPriorityStep = 2s;
 constexpr Duration kRepairLead = 1s;
@@ -27,8 +29,8 @@ constexpr Duration kJobTimeout = 1500ms;
 // A part waits for its best source instead of going to one that is this much slower. The origin has twice this credit,
 // because the peers' capacity is for viewers and for the segments that the origin lacks.
 constexpr Duration kMaxExtraDuration = 200ms;
-// Above this loss, the sender's link may be narrower than its cap. The link then drops all priorities alike, so jobs
-// that are not urgent go one at a time.
+// Above this loss, the sender's link may be narrower than its cap, and drops all priorities alike. Windows then shrink,
+// and jobs that are not urgent go one at a time.
 constexpr double kCongestionLoss = 0.25;
 constexpr Duration kCongestedJobDelay = 200ms;
 // A repair is repeated until it fails with at most this probability, if its sender has nothing else to send.
@@ -56,23 +58,31 @@ int count_pending_packets(const Path& path, BackfillPriority min_priority) {
   return packet_count;
 }
 
-int compute_window_packet_count(const Path& path) {
-  const DataSize size = path.get_upload_cap() * (path.get_rtt() + kQueueDuration);
+// The share of the sender's cap that its link seems to carry. Corrupt packets have crossed the link.
+double estimate_link_share(TimePoint now, const Path& path) {
+  if (now - path.get_corruption_time() < kJobTimeout) return 1;
+  const double ratio = std::min((1 - path.get_estimates().get_recent_loss().get_loss()) / (1 - kCongestionLoss), 1.0);
+  return ratio * ratio * ratio;
+}
+
+int compute_window_packet_count(TimePoint now, const Path& path) {
+  const DataSize size = path.get_upload_cap() * estimate_link_share(now, path) * (path.get_rtt() + kQueueDuration);
   return std::max(static_cast<int>(std::min<double>(size / kMaxIpPacketSize, kMaxPacketCount)), kMinWindowPacketCount);
 }
 
-bool yields_link(const Path& path, BackfillPriority priority) {
-  return priority >= BackfillPriority::kTakeover && path.get_estimates().get_recent_loss().get_loss() > kCongestionLoss;
+bool yields_link(TimePoint now, const Path& path, BackfillPriority priority) {
+  return priority >= BackfillPriority::kTakeover && estimate_link_share(now, path) < 1;
 }
 
-bool can_add_job(const Path& path, BackfillPriority priority) {
+bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
   // Jobs of a low priority may wait for long, so they leave room for the others.
   const int divisor = priority <= BackfillPriority::kRequiredCopy ? 1 : 2;
   const std::vector<PendingJob>& jobs = path.get_jobs();
   return std::ssize(jobs) < kMaxPendingJobCount - kLiveJobCount * divisor * divisor &&
          std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
              kMaxRequestJobCount - kLiveJobCount * divisor &&
-         count_pending_packets(path, priority) < (yields_link(path, priority) ? 1 : compute_window_packet_count(path));
+         count_pending_packets(path, priority) <
+             (yields_link(now, path, priority) ? 1 : compute_window_packet_count(now, path));
 }
 
 // How long a new job would take. A lost share counts as that share of a second.
@@ -94,7 +104,7 @@ Path* select_source(TimePoint now, const PathList& sources, BackfillPriority pri
     const Duration duration =
         estimate_job_duration(now, *path, priority) - (path->is_origin() ? 2 * kMaxExtraDuration : 0ms);
     min_duration = std::min(min_duration, duration);
-    if (duration < best_duration && can_add_job(*path, priority))
+    if (duration < best_duration && can_add_job(now, *path, priority))
       std::tie(best_path, best_duration) = std::pair{path, duration};
   }
   return best_duration <= min_duration + kMaxExtraDuration ? best_path : nullptr;
@@ -138,10 +148,12 @@ bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
     if (std::ranges::binary_search(segments_, previous.segment, std::greater{}, &BackfillSegment::segment)) continue;
     Download* download = find_download(state_.downloads, previous.segment);
     if (download == nullptr) continue;
-    // The segment may have become live.
     for (const auto& path : state_.paths) {
       path->cancel_jobs([&](const PendingJob& job) {
-        return job.segment == previous.segment && (download->is_backfill || job.backfill_priority);
+        if (job.segment != previous.segment) return false;
+        // The download stays if its segment is now fetched as a live one.
+        if (job.backfill_priority) download->get_part(job.part_index).pending &= ~job.packets;
+        return download->is_backfill || job.backfill_priority;
       });
     }
     if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
@@ -157,10 +169,14 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   if (segments_.empty()) return kNever;
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
+  absl::flat_hash_set<std::pair<SegmentNumber, int>> overdue_parts;
   for (const auto& path : state_.paths) {
     infer_sent_jobs(*path);
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
     poll_silent_sender(now, *path);
+    for (const PendingJob& job : path->get_jobs()) {
+      if (is_overdue(now, *path, job)) overdue_parts.emplace(job.segment, job.part_index);
+    }
   }
   const std::vector<Candidate> candidates = find_candidates(now);
   int missing_count = 0;
@@ -170,8 +186,9 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   // Only a sender that has room after all new jobs takes over those of others.
   for (const bool may_change_source : {false, true}) {
     for (const Candidate& candidate : candidates) {
-      cancel_overdue_jobs(now, candidate, may_change_source);
-      request_part(now, candidate, missing_count);
+      const bool has_overdue_job = overdue_parts.contains({candidate.segment, candidate.part_index});
+      if (has_overdue_job) cancel_overdue_jobs(now, candidate, may_change_source);
+      if (has_overdue_job || !may_change_source) request_part(now, candidate, missing_count);
     }
   }
   return now + kMaxUpdateInterval;
@@ -222,14 +239,20 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
                                    1;
     const int packet_count =
         has_size ? download->get_packet_count() : std::min(guessed_part_count * kPacketsPerPart, kMaxPacketCount);
+    absl::InlinedVector<std::pair<Path*, std::uint64_t>, 12> announcements;
+    for (Path* path : senders) {
+      if (const std::uint64_t parts = path->get_announced_parts(segment.segment))
+        announcements.emplace_back(path, parts);
+    }
     for (int part_index = 0; part_index * kPacketsPerPart < packet_count; ++part_index) {
       if ((segment.held_part_mask >> part_index & 1) != 0) continue;
       Candidate candidate{segment.segment, part_index, make_position_mask(part_index, packet_count)};
       if (download != nullptr && part_index < std::ssize(download->get_parts())) {
         candidate.packets &= ~download->get_parts()[part_index].assembler.get_stored_mask();
       }
-      std::ranges::copy_if(senders, std::back_inserter(candidate.sources),
-                           [&](const Path* path) { return path->announces_part(segment.segment, part_index); });
+      for (const auto& [path, parts] : announcements) {
+        if ((parts >> part_index & 1) != 0) candidate.sources.push_back(path);
+      }
       if (candidate.packets == 0 || candidate.sources.empty()) continue;
       candidate.priority = candidate.sources.size() == 1 ? segment.sole_source_priority : segment.shared_priority;
       candidates.push_back(std::move(candidate));
@@ -243,14 +266,15 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
 
 void BackfillScheduler::cancel_overdue_jobs(TimePoint now, const Candidate& candidate, bool may_change_source) {
   Download* download = find_download(state_.downloads, candidate.segment);
-  if (download == nullptr || download->get_part(candidate.part_index).pending == 0) return;
   for (const auto& path : state_.paths) {
     path->cancel_jobs([&](const PendingJob& job) {
       if (job.segment != candidate.segment || job.part_index != candidate.part_index || !is_overdue(now, *path, job)) {
         return false;
       }
-      const Path* source = select_source(now, candidate.sources, candidate.priority);
-      const bool is_slower = may_change_source && source != path.get() && source != nullptr &&
+      const Path* source = may_change_source && candidate.sources != PathList{path.get()}
+                               ? select_source(now, candidate.sources, candidate.priority)
+                               : nullptr;
+      const bool is_slower = source != path.get() && source != nullptr &&
                              estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
       if (!is_slower && has_priority(job, candidate.priority)) return false;
       download->get_part(job.part_index).pending &= ~job.packets;
@@ -263,7 +287,7 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   Download* download = find_download(state_.downloads, candidate.segment);
   const PacketMask packets =
       candidate.packets & ~(download == nullptr ? 0 : download->get_part(candidate.part_index).pending);
-  const auto has_room = [&](const Path* source) { return can_add_job(*source, candidate.priority); };
+  const auto has_room = [&](const Path* source) { return can_add_job(now, *source, candidate.priority); };
   if (packets == 0 || std::ranges::none_of(candidate.sources, has_room)) return;
   Path* path = select_source(now, candidate.sources, candidate.priority);
   if (path == nullptr) return;
@@ -271,13 +295,13 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   const bool is_repair = part.assembler.get_stored_mask() != 0;
   // In the last round trip a loss costs more time than the copies do.
   const bool is_final =
-      candidate.priority != BackfillPriority::kSpareCopy && missing_count < compute_window_packet_count(*path);
+      candidate.priority != BackfillPriority::kSpareCopy && missing_count < compute_window_packet_count(now, *path);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
-  for (; copy_count > 0 && can_add_job(*path, candidate.priority); --copy_count) {
+  for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
     path->add_job({.segment = candidate.segment,
                    .part_index = static_cast<std::uint8_t>(candidate.part_index),
                    .packets = packets,
-                   .send_time = now + (yields_link(*path, candidate.priority) ? kCongestedJobDelay : 0ms),
+                   .send_time = now + (yields_link(now, *path, candidate.priority) ? kCongestedJobDelay : 0ms),
                    .deadline = now + get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms),
                    .backfill_priority = candidate.priority},
                   is_final ? 2 : 1);

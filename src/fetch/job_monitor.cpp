@@ -74,7 +74,8 @@ TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const
   const TimePoint expected_time =
       job.received != 0 ? job.last_arrival_time : get_due_time(path, job, download) + link_lateness;
   TimePoint timeout = expected_time + path.get_estimates().get_timeout_margin() + transmission_time;
-  if (job.is_acknowledged && job.received != job.packets && path.is_near_capacity() && !state_.is_replica) {
+  if (job.is_acknowledged && job.received != job.packets && path.is_near_capacity() &&
+      (!state_.is_replica || path.is_origin())) {
     timeout = std::max(timeout, get_queue_timeout(path, job, expected_time));
   }
   if (stall_time_ != kNever) {

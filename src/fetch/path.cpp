@@ -32,18 +32,18 @@ Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, c
       creation_time_(now),
       budget_(budget) {}
 
-bool Path::announces_part(SegmentNumber segment, int part_index) const {
-  if (!status_.holdings) return false;
-  if (status_.holdings->published.has_segment(segment)) return true;
-  return part_index != kCommitPartIndex && std::ranges::any_of(status_.holdings->partial, [&](const auto& partial) {
-           return partial.segment == segment && (partial.part_mask >> part_index & 1) != 0;
-         });
+std::uint64_t Path::get_announced_parts(SegmentNumber segment) const {
+  if (announces_segment(segment)) return UINT64_MAX;
+  if (!status_.holdings) return 0;
+  const auto* partial = std::ranges::find(status_.holdings->partial, segment, &Holdings::Partial::segment);
+  return partial == status_.holdings->partial.end() ? 0 : partial->part_mask;
 }
 
 bool Path::holds_part(SegmentNumber segment, int part_index) const {
-  return !status_.holdings || announces_part(segment, part_index) ||
-         (is_origin_ &&
-          segment >= std::max(status_.clock.epoch, part_index == kCommitPartIndex ? 0 : status_.edge.segment));
+  if (!status_.holdings) return true;
+  const bool is_from_origin = is_origin_ && segment >= status_.clock.epoch;
+  if (part_index == kCommitPartIndex) return is_from_origin || announces_segment(segment);
+  return (is_from_origin && segment >= status_.edge.segment) || (get_announced_parts(segment) >> part_index & 1) != 0;
 }
 
 bool Path::is_near_capacity() const {

@@ -59,8 +59,11 @@ class Path {
   [[nodiscard]] bool is_open() const { return connection_ && connection_->is_open(); }
   // The newest Status, with the newest holdings.
   [[nodiscard]] const Status& get_status() const { return status_; }
-  // With kCommitPartIndex, whether it announces the whole segment as published.
-  [[nodiscard]] bool announces_part(SegmentNumber segment, int part_index) const;
+  // As published, with all parts.
+  [[nodiscard]] bool announces_segment(SegmentNumber segment) const {
+    return status_.holdings && status_.holdings->published.has_segment(segment);
+  }
+  [[nodiscard]] std::uint64_t get_announced_parts(SegmentNumber segment) const;
   // Whether it may be asked: the origin also for what it has yet to ingest.
   [[nodiscard]] bool holds_part(SegmentNumber segment, int part_index) const;
   // Whether the sender lacks the newest published segment, as when it follows a superseded publisher.

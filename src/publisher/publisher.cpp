@@ -238,7 +238,10 @@ void Publisher::finish_if_done(TimePoint now) {
       const SegmentNumber segment = commit->descriptor.segment;
       return heartbeat.newest_commit_segment < segment || !heartbeat.acknowledgements.has_segment(segment);
     };
-    if (get_epoch() == 0 || commit == nullptr || registry_.count_live_seeders(lacks_commit) == 0)
+    // Seeders that are still fetching the window may have no other source.
+    const auto burst_count = server_.get_statistics().burst_count;
+    const bool is_idle = std::exchange(final_burst_count_, burst_count) == burst_count;
+    if (get_epoch() == 0 || commit == nullptr || (is_idle && registry_.count_live_seeders(lacks_commit) == 0))
       finish_deadline_ = now;
   }
   if (now < finish_deadline_) return;

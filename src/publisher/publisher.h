@@ -86,6 +86,7 @@ class Publisher : public Node {
   std::uint64_t published_count_ = 0;
   bool has_input_ended_ = false;
   TimePoint finish_deadline_ = kNever;
+  std::uint64_t final_burst_count_ = 0;  // At the last update after the end of the input.
   bool is_finished_ = false;
 };
 

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
 
 namespace braidcast {
 namespace {
+
+// Parts and announcements arrive thousands of times a second, and a plan ranks every member for every segment.
+constexpr Duration kMinUpdateInterval = 20ms;
 
 // Weighted rendezvous hashing: exponentially distributed, at a rate of the upload cap.
 double compute_copy_score(SegmentNumber segment, const MemberRecord& member) {
@@ -27,48 +29,87 @@ bool is_participant(std::span<const Invitation* const> invitations, const Endpoi
 
 int compute_copy_rank(SegmentNumber segment, const Endpoint& endpoint, std::span<const MemberRecord> members) {
   const auto own_record = std::ranges::find(members, endpoint, &MemberRecord::endpoint);
-  if (own_record == members.end()) return static_cast<int>(members.size());
+  if (own_record == members.end()) return kMaxCopyRank;
   const double own_score = compute_copy_score(segment, *own_record);
-  return static_cast<int>(std::ranges::count_if(
-      members, [&](const MemberRecord& member) { return compute_copy_score(segment, member) < own_score; }));
+  int rank = 0;
+  for (auto member = members.begin(); member != members.end() && rank < kMaxCopyRank; ++member) {
+    rank += compute_copy_score(segment, *member) < own_score;
+  }
+  return rank;
 }
 
-void BackfillPlanner::update_plan(TimePoint now, SegmentNumber end_segment, SegmentNumber newest_published_segment) {
-  std::set<SegmentNumber, std::greater<>> missing_segments;
-  const SegmentSet settled_segments = store_.get_window().get_holdings().published;
-  for (const auto& path : fetcher_.get_paths()) {
-    const std::optional<Holdings>& holdings = path->get_status().holdings;
-    if (!holdings || holdings->published == settled_segments) continue;
-    for (const SegmentNumber segment : holdings->published.list_segments()) {
-      if (segment <= newest_published_segment && !settled_segments.has_segment(segment) && !store_.is_settled(segment))
-        missing_segments.insert(segment);
-    }
-  }
-  newest_missing_segment_ = missing_segments.empty() ? 0 : *missing_segments.begin();
-  // A holder that has missed a segment's commit does not announce it as published.
+void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
+  is_update_due_ = now < next_update_time_;
+  if (is_update_due_) return;
   const std::vector<const Invitation*> invitations = monitor_.find_invitations(now);
-  for (const Invitation* invitation : invitations) {
-    for (const SegmentNumber segment : invitation->segments.list_segments()) {
-      if (!store_.has_stored_segment(segment)) missing_segments.insert(segment);
-    }
-  }
-
   std::vector<BackfillSegment> segments;
-  for (const SegmentNumber number : missing_segments) {
+  for (const SegmentNumber number : find_missing_segments(scope, invitations)) {
     const Download* download = fetcher_.find_segment(number);
-    if (number >= end_segment || (download != nullptr && !download->is_backfill)) continue;
+    if (number >= scope.end_segment || (download != nullptr && !download->is_backfill)) continue;
     BackfillSegment& segment =
         segments.emplace_back(BackfillSegment{number, store_.get_window().get_part_mask(number)});
-    if (number + kJoinSegmentCount > newest_published_segment) {
+    if (number + kJoinSegmentCount > scope.newest_published_segment) {
       segment.sole_source_priority = segment.shared_priority = BackfillPriority::kJoin;
     }
-    assign_copy(now, invitations, segment);
+    if (number < scope.first_pending_segment) {
+      assign_copy(now, invitations, segment);
+    } else {
+      assign_pending_copy(invitations, segment);
+    }
   }
+  if (!segments.empty()) next_update_time_ = now + kMinUpdateInterval;
   fetcher_.set_backfill_segments(now, std::move(segments));
 }
 
-void BackfillPlanner::assign_copy(TimePoint now, std::span<const Invitation* const> invitations,
-                                  BackfillSegment& segment) const {
+std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(const BackfillScope& scope,
+                                                                               Invitations invitations) {
+  std::set<SegmentNumber, std::greater<>> segments;
+  const SegmentSet settled_segments = store_.get_window().get_holdings().published;
+  newest_missing_segment_ = 0;
+  for (const auto& path : fetcher_.get_paths()) {
+    const std::optional<Holdings>& holdings = path->get_status().holdings;
+    if (!holdings) continue;
+    for (const Holdings::Partial& partial : holdings->partial) {
+      if (partial.segment >= scope.first_pending_segment) segments.insert(partial.segment);
+    }
+    if (holdings->published == settled_segments) continue;
+    for (const SegmentNumber segment : holdings->published.list_segments()) {
+      // Announcements are not signed, so they count only up to a number that is.
+      if (segment > scope.newest_published_segment || settled_segments.has_segment(segment) ||
+          store_.is_settled(segment))
+        continue;
+      segments.insert(segment);
+      newest_missing_segment_ = std::max(newest_missing_segment_, segment);
+    }
+  }
+  // A holder that has missed a segment's commit does not announce it as published.
+  for (const Invitation* invitation : invitations) {
+    for (const SegmentNumber segment : invitation->segments.list_segments()) {
+      if (!store_.has_stored_segment(segment)) segments.insert(segment);
+    }
+  }
+  return segments;
+}
+
+int BackfillPlanner::compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const {
+  return compute_copy_rank(segment, monitor_.get_own_endpoint().value_or(Endpoint{}), members);
+}
+
+void BackfillPlanner::assign_pending_copy(Invitations invitations, BackfillSegment& segment) const {
+  const auto is_origin_source = [&](const auto& path) {
+    return path->is_origin() && path->get_announced_parts(segment.segment) != 0;
+  };
+  if (invitations.empty() || std::ranges::any_of(fetcher_.get_paths(), is_origin_source)) {
+    if (compute_own_rank(segment.segment, *members_.get_members()) == kMaxCopyRank) return;
+    segment.sole_source_priority = segment.shared_priority = BackfillPriority::kFirstCopy;
+  } else {
+    const bool is_first = compute_own_rank(segment.segment, invitations.front()->group) == 0;
+    segment.sole_source_priority = is_first ? BackfillPriority::kFirstCopy : BackfillPriority::kTakeover;
+    segment.shared_priority = BackfillPriority::kRequiredCopy;
+  }
+}
+
+void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, BackfillSegment& segment) const {
   const auto invitation = std::ranges::find_if(
       invitations, [&](const Invitation* each) { return each->segments.has_segment(segment.segment); });
   std::vector<MemberRecord> candidates;
@@ -77,9 +118,7 @@ void BackfillPlanner::assign_copy(TimePoint now, std::span<const Invitation* con
     candidates = (*invitation)->group;
     for (const auto& path : fetcher_.get_paths()) {
       // The announcements of other peers may be those of a seeder that has failed.
-      if (!is_participant(invitations, path->get_endpoint()) ||
-          !path->announces_part(segment.segment, kCommitPartIndex))
-        continue;
+      if (!is_participant(invitations, path->get_endpoint()) || !path->announces_segment(segment.segment)) continue;
       ++holder_count;
       std::erase_if(candidates, [&](const MemberRecord& member) { return member.endpoint == path->get_endpoint(); });
     }
@@ -89,14 +128,15 @@ void BackfillPlanner::assign_copy(TimePoint now, std::span<const Invitation* con
     // Only the origin may have it, which invites no one.
     candidates = *members_.get_members();
   }
-  const Endpoint endpoint = monitor_.get_own_endpoint().value_or(Endpoint{});
-  const int rank = compute_copy_rank(segment.segment, endpoint, candidates);
-  if (rank == std::ssize(candidates) || rank + holder_count >= kMinHolderCount) return;
+  const int rank = compute_own_rank(segment.segment, candidates);
+  if (rank >= kMinHolderCount - holder_count) return;
   // A segment of which no sender has the commit was most likely discarded, so it goes last.
   const bool is_published = std::ranges::any_of(
-      fetcher_.get_paths(), [&](const auto& path) { return path->announces_part(segment.segment, kCommitPartIndex); });
-  segment.sole_source_priority = rank == 0 && is_published ? BackfillPriority::kFirstCopy : BackfillPriority::kTakeover;
+      fetcher_.get_paths(), [&](const auto& path) { return path->announces_segment(segment.segment); });
   segment.shared_priority = is_published ? BackfillPriority::kRequiredCopy : BackfillPriority::kTakeover;
+  // A peer's part waits for the first seeder to pass it on. The origin's need not.
+  segment.sole_source_priority = holder_count == 0 ? segment.shared_priority : BackfillPriority::kTakeover;
+  if (rank == 0 && is_published) segment.sole_source_priority = BackfillPriority::kFirstCopy;
 }
 
 }  // namespace braidcast

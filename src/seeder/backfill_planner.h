@@ -5,6 +5,8 @@
 // Each byte then leaves a sole holder once.
 #pragma once
 
+#include <set>
+
 #include "fetch/fetcher.h"
 #include "seeder/holder_monitor.h"
 
@@ -13,9 +15,20 @@ namespace braidcast {
 // A viewer that joins now may need this many of the newest segments.
 inline constexpr SegmentNumber kJoinSegmentCount = 4;
 
-// How many of `members` precede the one at `endpoint` for `segment`, or their number if there is none. A member is
-// first for a share of the segments in proportion to its upload cap, so that it can pass on what it fetches.
+// Members of a lower rank give a segment its quorum: the largest one, and two for members that have failed.
+inline constexpr int kMaxCopyRank = 7;
+
+// How many of `members` precede the one at `endpoint` for `segment`: at most kMaxCopyRank, which is also the rank of a
+// non-member. A member is first for a share of the segments in proportion to its upload cap, so it can pass them on.
 int compute_copy_rank(SegmentNumber segment, const Endpoint& endpoint, std::span<const MemberRecord> members);
+
+// The segments that a plan may include.
+struct BackfillScope {
+  SegmentNumber end_segment = 0;
+  SegmentNumber newest_published_segment = 0;
+  // Those from here to `end_segment` await their quorum.
+  SegmentNumber first_pending_segment = UINT64_MAX;
+};
 
 class BackfillPlanner {
  public:
@@ -23,21 +36,32 @@ class BackfillPlanner {
   BackfillPlanner(const ReplicaStore& store, const MemberTable& members, const HolderMonitor& monitor, Fetcher& fetcher)
       : store_(store), members_(members), monitor_(monitor), fetcher_(fetcher) {}
 
-  // Plans the announced segments below `end_segment` that have no live fetch.
-  void update_plan(TimePoint now, SegmentNumber end_segment, SegmentNumber newest_published_segment);
+  // Plans the announced segments in `scope` that have no live fetch.
+  void update_plan(TimePoint now, const BackfillScope& scope);
+  // When update_plan must be called again, because it has deferred a call.
+  [[nodiscard]] TimePoint get_next_timeout() const { return is_update_due_ ? next_update_time_ : kNever; }
 
   // The newest published segment that it lacks and a sender announces, or 0.
   [[nodiscard]] SegmentNumber get_newest_missing_segment() const { return newest_missing_segment_; }
 
  private:
+  using Invitations = std::span<const Invitation* const>;
+
+  // Descending.
+  std::set<SegmentNumber, std::greater<>> find_missing_segments(const BackfillScope& scope, Invitations invitations);
   // Sets the priorities that restore three holders, if the segment has fewer.
-  void assign_copy(TimePoint now, std::span<const Invitation* const> invitations, BackfillSegment& segment) const;
+  void assign_copy(TimePoint now, Invitations invitations, BackfillSegment& segment) const;
+  // Sets the priorities that give the segment its quorum.
+  void assign_pending_copy(Invitations invitations, BackfillSegment& segment) const;
+  [[nodiscard]] int compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const;
 
   const ReplicaStore& store_;
   const MemberTable& members_;
   const HolderMonitor& monitor_;
   Fetcher& fetcher_;
   SegmentNumber newest_missing_segment_ = 0;
+  TimePoint next_update_time_ = kDistantPast;
+  bool is_update_due_ = false;
 };
 
 }  // namespace braidcast

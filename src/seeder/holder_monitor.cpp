@@ -61,11 +61,9 @@ bool HolderMonitor::receive_inventory(TimePoint now, const Inventory& inventory)
   contact->echo_time = inventory.send_time;
   if (!inventory.is_reply) contact->exchange_time = now;
   if (inventory.echo_time && *inventory.echo_time <= now && now - *inventory.echo_time < kMaxEchoAge) {
-    // A peer that is new or has lost segments changes the group.
-    const bool is_news = is_responsive(now, *contact)
-                             ? 2 * inventory.segments.count_segments() < contact->segments.count_segments()
-                             : !scarce_segments_.is_empty();
-    if (is_news) next_timeout_ = now;
+    // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
+    const bool has_lost_segments = 2 * inventory.segments.count_segments() < contact->segments.count_segments();
+    if (has_lost_segments && scarce_segments_.is_empty()) next_timeout_ = now;
     contact->segments = inventory.segments;
     contact->report_time = now;
   }

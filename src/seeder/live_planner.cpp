@@ -18,8 +18,10 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owne
   SegmentNumber first_live = std::max(position_.epoch, position_.get_newest_commit_segment() + 1);
   SegmentNumber last_live = position_.next_segment;
   if (owner_reply != nullptr) {
-    first_live = std::max(first_live, owner_reply->first_pending_segment);
-    last_live = std::max(last_live, owner_reply->first_pending_segment);
+    // Older ones that await their quorum are left to the backfill, so that a whole pool does not fetch them at once.
+    const SegmentNumber open_segment = std::max(owner_reply->first_pending_segment + 1, owner_reply->next_segment) - 1;
+    first_live = std::max(first_live, open_segment);
+    last_live = std::max(last_live, open_segment);
   }
   first_live = std::max(first_live, last_live - std::min(last_live, kMaxLiveSegmentCount));
   if (position_.has_stream_ended()) last_live = 0;

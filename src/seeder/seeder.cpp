@@ -87,6 +87,7 @@ void Seeder::process_timeouts(TimePoint now) {
   }
   if (now >= publisher_client_.get_next_timeout()) publisher_client_.process_timeouts(now);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
+  has_changes_ |= now >= backfill_planner_.get_next_timeout();
   apply_changes(now);
   while (now >= fetcher_.get_next_timeout()) {
     fetcher_.process_timeouts(now);
@@ -97,7 +98,7 @@ void Seeder::process_timeouts(TimePoint now) {
 
 TimePoint Seeder::get_next_timeout() const {
   return std::min({next_update_time_, server_.get_next_timeout(), fetcher_.get_next_timeout(),
-                   publisher_client_.get_next_timeout(), get_monitor_timeout()});
+                   publisher_client_.get_next_timeout(), get_monitor_timeout(), backfill_planner_.get_next_timeout()});
 }
 
 // A seeder that is about to exit must not count as a holder.
@@ -201,11 +202,17 @@ void Seeder::update_plans(TimePoint now) {
   const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
-  // A live fetch takes each segment from a scarce holder once for every seeder, which only a quorum is worth.
-  const bool fetches_live = (owner_reply != nullptr && !awaits_origin) || monitor_.find_invitations(now).empty();
-  const SegmentNumber first_live_segment = live_planner_.update_plan(now, owner_reply, fetches_live);
-  const SegmentNumber end_segment = awaits_origin ? position_.epoch : fetches_live ? first_live_segment : UINT64_MAX;
-  backfill_planner_.update_plan(now, end_segment, position_.get_newest_published_segment());
+  // Live fetches would take each segment from a scarce holder once for every seeder.
+  const bool has_origin = publisher_client_.is_origin_responsive(now) && !awaits_origin;
+  const bool fetches_live = has_origin || monitor_.find_invitations(now).empty();
+  BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
+                      position_.get_newest_published_segment()};
+  if (owner_reply != nullptr) {
+    scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
+  }
+  if (!fetches_live) scope.end_segment = UINT64_MAX;
+  if (awaits_origin) scope.end_segment = position_.epoch;
+  backfill_planner_.update_plan(now, scope);
 }
 
 void Seeder::update_sources(TimePoint now) {

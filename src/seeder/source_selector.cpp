@@ -41,7 +41,7 @@ bool is_overloaded(const Path& path) {
          path.get_committed_rate() < path.get_desired_rate() / 2;
 }
 
-bool announces_segment(const Path& path, SegmentNumber segment) {
+bool has_reached_segment(const Path& path, SegmentNumber segment) {
   const std::optional<Holdings>& holdings = path.get_status().holdings;
   return holdings && !holdings->published.is_empty() &&
          holdings->published.ranges.front().first + holdings->published.ranges.front().count > segment;
@@ -125,7 +125,7 @@ std::optional<Duration> SourceSelector::assess_peer(TimePoint now, const Path& p
   }
   if (now >= peer_release_time_) return Duration{};
   Peer& peer = peers_.at(path.get_endpoint());
-  if (demand.newest_published_segment == 0 || announces_segment(path, demand.newest_published_segment)) {
+  if (demand.newest_published_segment == 0 || has_reached_segment(path, demand.newest_published_segment)) {
     peer.current_time = now;
   }
   const Duration silence = path.is_open() ? path.get_silence(now) : now - peer.start_time;

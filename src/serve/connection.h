@@ -15,7 +15,7 @@ struct Connection {
   Claims::Role role = Claims::Role::kViewer;
   bool needs_status = false;
   bool has_sent_media = false;
-  bool has_only_spare_jobs = false;  // Among those that are due.
+  JobKind job_kind = JobKind::kSpare;  // As JobSchedule::kind.
   std::uint32_t status_sequence = 0;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   RequestReplayFilter requests;

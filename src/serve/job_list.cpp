@@ -49,7 +49,7 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
     if (due_time <= now) {
       schedule.due_deadline = std::min(schedule.due_deadline, get_priority(job));
       schedule.oldest_due_time = std::min(schedule.oldest_due_time, due_time);
-      schedule.is_spare &= job.deadline - job.due_time > kSpareDeadlineDelay;
+      schedule.kind = std::min(schedule.kind, get_kind(job));
     } else {
       schedule.next_due_time = std::min(schedule.next_due_time, due_time);
     }
@@ -134,6 +134,12 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
   return true;
 }
 
+JobKind JobList::get_kind(const PendingJob& job) {
+  const Duration delay = job.deadline - job.due_time;
+  if (delay <= kBackgroundDeadlineDelay) return JobKind::kForeground;
+  return delay <= kSpareDeadlineDelay ? JobKind::kBackground : JobKind::kSpare;
+}
+
 bool JobList::is_paced(const PendingJob& job) const { return job.state == State::kPaced && pacing_rate_ > DataRate{}; }
 
 TimePoint JobList::get_due_time(const PendingJob& job) const {
@@ -142,7 +148,7 @@ TimePoint JobList::get_due_time(const PendingJob& job) const {
 }
 
 TimePoint JobList::get_priority(const PendingJob& job) const {
-  if (job.deadline - job.due_time > kBackgroundDeadlineDelay) return job.deadline - kBackgroundDeadlineDelay;
+  if (get_kind(job) != JobKind::kForeground) return job.deadline - kBackgroundDeadlineDelay;
   return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
 }
 

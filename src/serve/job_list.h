@@ -8,12 +8,15 @@
 
 namespace braidcast {
 
+// By the time from when a job is due until its deadline, in descending order of priority.
+enum class JobKind : std::uint8_t { kForeground, kBackground, kSpare };
+
 struct JobSchedule {
   TimePoint due_deadline = kNever;     // Of the most urgent due job. Orders the connections.
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint next_due_time = kNever;    // Of the other jobs, except those that wait for content.
   bool is_waiting_for_content = false;
-  bool is_spare = true;  // All due jobs are beyond kSpareDeadlineDelay.
+  JobKind kind = JobKind::kSpare;  // Of the most urgent due job.
 };
 
 struct BurstPlan {
@@ -67,6 +70,7 @@ class JobList {
 
   // Sets the state of a job whose `due_time` has passed. Returns false if the job selects nothing.
   static bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job);
+  [[nodiscard]] static JobKind get_kind(const PendingJob& job);
   [[nodiscard]] bool is_paced(const PendingJob& job) const;
   [[nodiscard]] TimePoint get_due_time(const PendingJob& job) const;
   // Lower is more urgent. Requires a due job.

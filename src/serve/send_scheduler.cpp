@@ -21,7 +21,7 @@ DataSize get_allowance(TimePoint now, Connection& connection) {
          kMaxStatusSize;
 }
 
-// A viewer takes silence for a failure, so one whose job waits in the queue is told so.
+// A client takes silence for a failure, so one whose job waits in the queue is told so.
 TimePoint compute_notice_time(const Connection& connection) {
   const TimePoint first_time = connection.oldest_due_time + kBacklogNoticeDelay;
   if (connection.status_time < connection.oldest_due_time + kMinBacklog)
@@ -68,7 +68,8 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   bool can_send_status = false;
 
   connection.oldest_due_time = schedule.oldest_due_time;
-  if (schedule.oldest_due_time != kNever && connection.role == Claims::Role::kViewer) {
+  connection.job_kind = schedule.kind;
+  if (schedule.kind == JobKind::kForeground) {
     const TimePoint notice_time = compute_notice_time(connection);
     connection.needs_status |= notice_time <= now && is_rate_limited();
     timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeInterval : notice_time);
@@ -81,8 +82,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
     } else if (schedule.due_deadline != kNever) {
       const TimePoint refill_time = get_refill_time(connection);
       int priority_class = connection.role == Claims::Role::kSeeder ? 0 : 1;
-      connection.has_only_spare_jobs = schedule.is_spare;
-      if (schedule.is_spare) {
+      if (schedule.kind == JobKind::kSpare) {
         priority_class = kSpareClass;
       } else if (refill_time > now) {
         priority_class = 2;
@@ -100,7 +100,9 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
 }
 
 TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
-  const TimePoint refill_time = connection.committed_bucket.get_refill_time({1});
+  // Within committed rates, one seeder's background jobs would pass another's that are more urgent.
+  const TimePoint refill_time =
+      connection.job_kind == JobKind::kForeground ? connection.committed_bucket.get_refill_time({1}) : kNever;
   if (connection.role != Claims::Role::kSeeder) return refill_time;
   return std::min(refill_time, replication_bucket_.get_refill_time({1}));
 }
@@ -129,7 +131,7 @@ void SendScheduler::send_due_messages(TimePoint now) {
   if (is_rate_limited()) send_control_messages(now);
   send_bursts(now);
   // Spare jobs delay no one.
-  const bool has_backlog = !ready_.is_empty() && !connections_[ready_.get_first_index()].has_only_spare_jobs;
+  const bool has_backlog = !ready_.is_empty() && connections_[ready_.get_first_index()].job_kind != JobKind::kSpare;
   rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
   output_.set_media_backlog(has_backlog);
   send_control_messages(now);
@@ -154,7 +156,7 @@ void SendScheduler::send_bursts(TimePoint now) {
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) return;
     const DataSize size = send_burst(now, connection, plan);
-    if (!connection.has_only_spare_jobs) charge_burst(now, connection, size);
+    if (connection.job_kind != JobKind::kSpare) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
   burst_time_ = kNever;
@@ -162,7 +164,7 @@ void SendScheduler::send_bursts(TimePoint now) {
 
 // Traffic above the rates is not charged, so that it does not demote the client's later traffic.
 void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize size) {
-  if (connection.committed_bucket.has_tokens(now, {1})) {
+  if (connection.job_kind == JobKind::kForeground && connection.committed_bucket.has_tokens(now, {1})) {
     connection.committed_bucket.consume_tokens(now, size);
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
     replication_bucket_.consume_tokens(now, size);

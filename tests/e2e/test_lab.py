@@ -149,3 +149,19 @@ def test_usage_errors_name_the_option(tmp_path, arguments, expected_text):
 def test_merge_needs_records(tmp_path):
     result = run_braidcast("merge-reports", tmp_path)
     assert result.returncode == 2 and "no readable records file" in result.stderr
+
+
+def test_sole_holder_restores_three_holders_without_a_publisher(tmp_path):
+    # The window is 18 Mbit, and the holder can send 32 Mbit in 2 s: not even two copies for the four that restart.
+    path = tmp_path / "scenario.toml"
+    path.write_text("""
+        duration_s = 21
+        stream = {bitrate_kbps = 1000}
+        seeders = [{name = "edge", count = 5, upload_cap_mbps = 16, rtt_ms = [0, 10], loss_percent = [0, 1]}]
+        viewers = [{name = "home", count = 1}]
+        faults = [{at_s = 16.4, action = "kill", target = "publisher"},
+                  {at_s = 16.4, action = "kill", target = "edge", count = 4, duration_s = 1}]
+        """)
+    report = run_for_report(tmp_path, "lab", path)
+    assert report["violations"] == NO_VIOLATIONS, report["first_violations"]
+    assert report["viewer_segments"] - report["skipped_segments"] >= 12

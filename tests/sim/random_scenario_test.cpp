@@ -8,11 +8,6 @@ namespace {
 
 constexpr int kDefaultSeedCount = 12;
 
-int get_seed_count() {
-  const char* text = std::getenv("BRAIDCAST_SEED_COUNT");
-  return text != nullptr ? std::stoi(text) : kDefaultSeedCount;
-}
-
 std::string generate_fault(Random& random) {
   struct Kind {
     const char* keys;
@@ -90,7 +85,7 @@ TEST_P(RandomScenarioTest, KeepsEveryPromise) {
   EXPECT_LT(report.total.skip_ratio, 0.5);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomScenarioTest, testing::Range(1, get_seed_count() + 1),
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomScenarioTest, testing::Range(1, get_seed_count(kDefaultSeedCount) + 1),
                          testing::PrintToStringParamName());
 
 }  // namespace

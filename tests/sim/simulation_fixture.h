@@ -44,6 +44,12 @@ inline Scenario load_project_scenario(const std::string& name, const ScenarioOve
   return apply_overrides(load_scenario(BRAIDCAST_SOURCE_DIRECTORY "/scenarios/" + name + ".toml"), overrides);
 }
 
+// How many seeds a property test tries: BRAIDCAST_SEED_COUNT, if that is set.
+inline int get_seed_count(int default_count) {
+  const char* text = std::getenv("BRAIDCAST_SEED_COUNT");
+  return text != nullptr ? std::stoi(text) : default_count;
+}
+
 // Succeeds if every promise and every limit held.
 inline testing::AssertionResult check_report(const Report& report) {
   return testing::AssertionResult(report.has_passed()) << format_report_summary(report);

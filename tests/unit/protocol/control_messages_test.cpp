@@ -77,6 +77,21 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
   expect_authenticated_round_trip(Relay{kMember.endpoint, kMember, encode_bytes(Heartbeat{})});
 }
 
+TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
+  Inventory inventory{.sender = kMember.endpoint,
+                      .is_reply = true,
+                      .send_time = TimePoint{1s},
+                      .echo_time = TimePoint{2s},
+                      .group_size = 2,
+                      .members = std::vector(Inventory::kMaxMemberCount, kMember)};
+  for (int index = 0; index < SegmentSet::kMaxRangeCount; ++index)
+    inventory.segments.append_segment(INT64_MAX - 2 * index);
+  inventory.scarce_segments = inventory.segments;
+  expect_authenticated_round_trip(inventory);
+  inventory.group_size = Inventory::kMaxMemberCount + 1;
+  EXPECT_FALSE(decode_control_message<Inventory>(encode_bytes(inventory)));
+}
+
 TEST(ControlMessageTest, LargestReplyFitsARelay) {
   expect_authenticated_round_trip(Relay{.message = encode_bytes(make_largest_reply())});
 }

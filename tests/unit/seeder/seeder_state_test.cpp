@@ -165,6 +165,23 @@ TEST_F(ReplicaStoreTest, KeepsALowerEpochThatWasPublishedLater) {
   EXPECT_NE(store_.get_window().find_commit(20), nullptr);
 }
 
+TEST_F(ReplicaStoreTest, DatesALateCommitByANewerOneWithoutTheClock) {
+  store_.add_commit(TimePoint{25s}, sample::seal_segment({}, {40, 10, 0, StreamTime{20s}}).commit, std::nullopt);
+  store_.add_commit(TimePoint{25s}, segment_.commit, std::nullopt);
+  store_.evict_segments(TimePoint{38s});
+  EXPECT_NE(store_.get_window().find_commit(20), nullptr);
+  store_.evict_segments(TimePoint{39s});
+  EXPECT_EQ(store_.get_window().find_commit(20), nullptr);
+}
+
+TEST_F(ReplicaStoreTest, DoesNotAskAgainForAnExpiredSegmentWithoutACommit) {
+  for (const PartPointer& part : segment_.parts) store_.add_part({}, part);
+  EXPECT_THAT(store_.find_promised_segments(TimePoint{5s}, TimePoint{7s}), SizeIs(1));
+  store_.evict_segments(TimePoint{34s});
+  EXPECT_TRUE(store_.get_stored_segments().is_empty());
+  EXPECT_TRUE(store_.has_stored_segment(20));
+}
+
 TEST_F(ReplicaStoreTest, DatesALateCommitByTheStreamClock) {
   store_.add_commit(TimePoint{25s}, segment_.commit, 0s);
   store_.evict_segments(TimePoint{34s});

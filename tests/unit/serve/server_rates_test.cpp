@@ -142,6 +142,29 @@ TEST(GrantTest, RequestThatWaitedOutAPauseDoesNotRenewItsGrant) {
   EXPECT_EQ(harness.server.get_statistics().committed_rate, DataRate{});
 }
 
+TEST(BackgroundJobTest, RestorationPrecedesViewersAndSpareCopiesFollowThem) {
+  ServerHarness harness(4);
+  harness.add_all_parts();
+  TestClient spare = harness.connect_client(0.1, kSeederClaims);
+  TestClient viewer = harness.connect_client(0.1);
+  TestClient second = harness.connect_client(0, kSeederClaims);
+  TestClient first = harness.connect_client(0, kSeederClaims);
+  for (const auto& [client, deadline_delay] : {std::pair<TestClient*, Duration>{&spare, kSpareDeadlineDelay + 1s},
+                                               {&viewer, 2s},
+                                               {&second, kBackgroundDeadlineDelay + 4s},
+                                               {&first, kBackgroundDeadlineDelay + 2s}}) {
+    harness.send_request(*client, {.jobs = {client->make_job(0, ~PacketMask{0}, 0ms, deadline_delay)}});
+  }
+  harness.advance_time(1s);
+  std::vector<Endpoint> destinations;
+  for (const SentBurst& burst : harness.sent) {
+    if (burst.packet_count > 0 && (destinations.empty() || destinations.back() != burst.destination)) {
+      destinations.push_back(burst.destination);
+    }
+  }
+  EXPECT_THAT(destinations, testing::ElementsAre(first.endpoint, second.endpoint, viewer.endpoint, spare.endpoint));
+}
+
 TEST(BacklogTest, TellsAViewerThatItsJobIsWaiting) {
   ServerHarness harness(4);
   harness.add_all_parts();
