@@ -36,6 +36,19 @@ fetch's results there. With more slack it waits for the size, for two reasons: a
 percentile 318 ms against 484 ms beyond the round trip in `match`), and a stream that alternates between 20 kB and 1 MB
 is paced for what it is, where a prediction must assume the largest.
 
+## A commit that is overdue
+
+While a pool has two seeders they still receive every segment, and the commits follow when a third returns. A viewer
+that waited for the commit then skipped what an early fetch played. It now also fetches early once a sender announces a
+later segment, and an announced segment's predicted deadline no longer moves with the present.
+
+Simulated, three seeders at 55% utilization, 21 outages of 1 to 4.4 s, clean links of 20 and 150 ms: segments published
+0.3 to 0.9 s before their deadline were skipped by 67 to 100% of the viewers, and now by none.
+
+After a partition of the publisher nobody has the data, and such segments are still skipped. At 55% utilization, so are
+half of those with 1.8 s left at 10% loss and 300 ms. Neither giving up a doubtful segment sooner nor replanning when
+the signed deadline arrives changed that.
+
 ## The cost of a safe clock
 
 The viewer's clock is early by the uplink's delay, 150 ms on the worst link. Halving the round trip would give that back,

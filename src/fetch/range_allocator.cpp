@@ -62,6 +62,11 @@ bool RangeAllocator::needs_early_fetch(const Download& download) const {
   if (state_.policy.early_fetch != FetchPolicy::EarlyFetch::kAuto) {
     return state_.policy.early_fetch == FetchPolicy::EarlyFetch::kOn;
   }
+  // The next segment has begun, so the commit is overdue. If it still comes, little time will be left.
+  const auto has_later_segment = [&](const Path* path) {
+    return path->get_status().edge.segment > download.get_segment();
+  };
+  if (std::ranges::any_of(state_.senders, has_later_segment)) return true;
   // A rate that can hardly make up a delay needs all the time that there is.
   if (get_max_rate() < state_.profile.get_rate() * kAmpleRateFactor) return true;
   // Ingest and transfer each take a segment's duration; the commit and the request take two round trips between them.

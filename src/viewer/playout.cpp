@@ -188,9 +188,13 @@ void Playout::update_times(TimePoint now) {
     if (entry->ingest_time && offset) {
       entry->local_ingest_time = TimePoint{entry->ingest_time->time_since_epoch() - *offset};
     } else if (entry->segment > newest_.segment) {
-      // While the encoder stalls, the prediction follows the present.
-      entry->local_ingest_time = std::max(predict_next_ingest_time(now, segment_duration).value_or(now),
-                                          now - std::min(2 * segment_duration, live_delay_ * 3 / 4));
+      // While the encoder stalls, the prediction follows the present. An announcement shows that the stall has ended.
+      const Announcement* announcement = reporter_.find_announcement(entry->segment);
+      const TimePoint min_ingest_time = announcement != nullptr
+                                            ? announcement->ingest_time
+                                            : now - std::min(2 * segment_duration, live_delay_ * 3 / 4);
+      entry->local_ingest_time =
+          std::max(predict_next_ingest_time(now, segment_duration).value_or(now), min_ingest_time);
     } else if (entry->segment == newest_.segment) {
       entry->local_ingest_time = now - segment_duration;
     } else {

@@ -142,6 +142,16 @@ TEST(StandbyTest, TwoActivePublishersNeverMixBytesInAViewer) {
   }
 }
 
+TEST(SeederShortageTest, ViewersPlayASegmentThatIsPublishedJustBeforeItsDeadline) {
+  Scenario scenario = make_pool_scenario(3, 20);
+  scenario.viewers[0].rtt_ms = {20, 60};
+  // Segment 8 is due at 12 s. The pool needs 0.45 s to send it to all viewers.
+  scenario.faults = {make_fault(8.5, FaultAction::kKill, "edge", 3)};
+  const Report report = simulate_scenario(scenario).report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
 TEST(SeederShortageTest, NothingIsPublishedAndPublicationResumesByItself) {
   Scenario scenario = make_pool_scenario(4, 30);
   scenario.seeders[0].upload_cap_mbps = {60};
