@@ -50,6 +50,10 @@ A line-by-line comparison with the six promises found these differences. Each ha
 | `load` took the last play for the deadline. | Viewers release 200 ms early, so a report 874 ms after the deadline counted as late. | From the seeders' clock readings. |
 | A viewer that missed a whole epoch owed reports for all of it. | It cannot know where that epoch began. | Only for the segment that the next epoch names. |
 
+The first bound for "could not have arrived" was one round trip plus the transfer on the viewer's link. It ignored that
+all viewers need the late segment at once: a pool at 55% utilization takes 0.55 s to send it, against 0.08 s for a
+50 Mbit/s link. The bound now has that time, and one repair round on a lossy link.
+
 Removing the 1 s after an outage altogether failed the random test: a restarted publisher discards the segment that
 begins before its epoch does. The allowance stays for segments without a number only.
 

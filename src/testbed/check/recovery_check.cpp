@@ -72,7 +72,7 @@ RecoveryChecker::RecoveryChecker(const RunTimeline& timeline, ViolationLog& viol
     const TimeInterval unpublished{segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s),
                                    std::min<RecordTime>(segment.deadline, segment.publish_time + 1ms)};
     const auto overlaps_segment = [&](TimeInterval outage) { return outage.overlaps_interval(unpublished); };
-    conditions_.push_back({.is_overloaded = compute_peak_utilization(timeline, segment) > kMaxUtilization,
+    conditions_.push_back({.utilization = compute_peak_utilization(timeline, segment),
                            .has_outage = std::ranges::any_of(publisher_outages, overlaps_segment) ||
                                          std::ranges::any_of(timeline.get_pool_states(unpublished), is_pool_outage)});
   }
@@ -153,12 +153,14 @@ RecordTime RecoveryChecker::find_insufficient_link_time(const ViewerProfile& pro
 std::optional<RecoveryExemption> RecoveryChecker::find_segment_exemption(const ViewerProfile& profile,
                                                                          const StreamSegment& segment) const {
   const SegmentConditions& conditions = conditions_[segment.source_index];
-  if (conditions.is_overloaded) return RecoveryExemption::kUtilization;
+  if (conditions.utilization > kMaxUtilization) return RecoveryExemption::kUtilization;
   if (!conditions.has_outage) return std::nullopt;
-  // No viewer fetches a segment in less than one round trip and its transfer time.
-  const Duration transfer_duration = scale_duration(
-      kSegmentDuration, timeline_.compute_demand(profile.loss) / compute_link_share(profile, profile.downlink_rate));
-  if (segment.publish_time + profile.rtt + transfer_duration <= segment.deadline) return std::nullopt;
+  // A fetch takes a round trip, another for repairs on a lossy link, and the transfer: through the viewer's link, and
+  // from the pool to the whole audience.
+  const double link_load = timeline_.compute_demand(profile.loss) / compute_link_share(profile, profile.downlink_rate);
+  const Duration fetch_duration = profile.rtt * (profile.loss > 0 ? 2 : 1) +
+                                  scale_duration(kSegmentDuration, std::max(link_load, conditions.utilization));
+  if (segment.publish_time + fetch_duration <= segment.deadline) return std::nullopt;
   return RecoveryExemption::kPublicationOutage;
 }
 

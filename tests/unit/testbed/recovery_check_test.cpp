@@ -119,6 +119,18 @@ TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTi
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
 }
 
+TEST_F(RecoveryCheckTest, FetchAfterAnOutageNeedsThePoolsTransferTimeAndOneRepairRound) {
+  // 100 ms for each of two round trips, and 500 ms for five seeders to send the segment.
+  get_viewer().profile.rtt = 100ms;
+  get_viewer().profile.loss = 0.01F;
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.696);
+  add_fault(NodeRole::kPublisher, 0, 12500ms, 15s);
+  skip_segment_published_at(12, 15310ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  records.publishers[0].segments[12].publish_time = 15290ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
 TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochBegins) {
   skip_segment_published_at(12, kNoRecordTime);
   add_fault(NodeRole::kPublisher, 0, 10s, 11001ms);
