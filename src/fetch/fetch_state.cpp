@@ -105,7 +105,7 @@ bool FetchState::drop_jobs(TimePoint now, SegmentNumber segment) {
   for (const auto& path : paths) {
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
       if (job.segment != segment) return false;
-      // A seeder drops only jobs for parts that do not exist.
+      // What a seeder leaves in a queue selects no packets, so a cancellation would only add to the load.
       if (job.send_time + (is_replica ? 0ms : path->get_backlog()) > now) {
         path->cancel_job(job);
         path->schedule_request();

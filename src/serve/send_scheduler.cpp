@@ -164,6 +164,8 @@ void SendScheduler::send_bursts(TimePoint now) {
 
 // Traffic above the rates is not charged, so that it does not demote the client's later traffic.
 void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize size) {
+  // What a viewer takes while no one waits is at no one's expense.
+  if (connection.role == Claims::Role::kViewer && !is_saturated(now)) return;
   if (connection.job_kind == JobKind::kForeground && connection.committed_bucket.has_tokens(now, {1})) {
     connection.committed_bucket.consume_tokens(now, size);
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
@@ -214,7 +216,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .burst_packet_count = static_cast<std::uint8_t>(plan.packet_count),
                 .burst_job_count = static_cast<std::uint8_t>(plan.job_indexes.size()),
                 .sent_jobs = connection.jobs.get_sent_jobs()};
-  status.load.is_saturated = now - rate_limit_time_ > kSaturationDuration;
+  status.load.is_saturated = is_saturated(now);
   const Commit* commit = plan.commit;
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;

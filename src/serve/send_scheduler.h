@@ -37,6 +37,7 @@ class SendScheduler {
 
  private:
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
+  [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
   void send_bursts(TimePoint now);
   DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);

@@ -7,6 +7,9 @@
 namespace braidcast {
 namespace {
 
+constexpr double kLossMargin = 1.2;
+constexpr double kMaxReservedLoss = 0.2;
+
 // Water-filling: every sender is asked for the same share, raised until the limited ones are made up for.
 DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
   std::ranges::sort(ceilings);
@@ -23,8 +26,12 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 
 DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.profile.get_rate();
-  return std::max({stream_rate / (1 - std::min(1.2 * state.rate_controller.get_link_loss(), 0.2)),
-                   stream_rate * state.request_ratio, kTokenRate * kMaxSenderCount});
+  const double loss = state.rate_controller.get_link_loss();
+  // In a saturated pool, a margin would take the grants that other viewers lack.
+  const double factor = state.is_pool_saturated()
+                            ? 1 / (1 - std::min(loss, kMaxReservedLoss))
+                            : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.request_ratio);
+  return std::max(stream_rate * factor, kTokenRate * kMaxSenderCount);
 }
 
 SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) {

@@ -16,6 +16,8 @@ constexpr Duration kUrgencyDuration = 10s;  // The period of the recovery promis
 constexpr double kReplacementScoreRatio = 2;
 constexpr double kReplacementProbability = 0.3;
 constexpr Duration kMeanChangeInterval = 40s;
+// After a failure or an overload, a candidate may be dead or full whatever its Welcome said, so no working sender goes.
+constexpr Duration kSettlingDuration = 3s;
 
 // A sender takes a bounded number of bursts per segment, so the smallest bursts need more senders.
 std::size_t compute_min_sender_count(const FetchState& state) {
@@ -55,6 +57,11 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   if (is_playing) add_emergency_sender(now, ranking);
   const bool has_enough_senders = (is_playing || admission_.check_admission(now)) && add_senders(now, ranking);
   if (has_enough_senders) admission_.mark_senders_sufficient();
+  const bool has_doubtful_sender =
+      std::ranges::any_of(state_.paths, [&](const auto& path) { return is_doubtful(now, *path); });
+  if (state_.policy.hysteresis && (has_doubtful_sender || !has_enough_senders || state_.is_pool_saturated())) {
+    change_time_ = std::max(change_time_, now + kSettlingDuration);
+  }
   if (is_playing) improve_senders(now, ranking, has_enough_senders);
   has_new_ticket_ = false;
   share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
@@ -63,8 +70,6 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
     if (path->has_urgent_rate_change()) fetcher_.poll_sender(now, path->get_endpoint());
   }
 
-  const bool has_doubtful_sender =
-      std::ranges::any_of(state_.paths, [&](const auto& path) { return is_doubtful(now, *path); });
   // The senders may all be cut off from the publisher, which only a newer commit in a Welcome can show.
   const bool is_commit_overdue = is_playing && now - senders_.get_fetcher().get_newest_commit_time() >
                                                    state_.profile.get_segment_duration() * 3 / 2;

@@ -66,7 +66,7 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
 
 bool SenderSet::lacks_grants() const {
   return compute_capacity().granted_rate < compute_demand(get_state()) * kSufficientGrantRatio &&
-         std::ranges::any_of(get_state().paths, &Path::is_grant_partial);
+         (std::ranges::any_of(get_state().paths, &Path::is_grant_partial) || get_state().paths.empty());
 }
 
 TimePoint SenderSet::find_failure_time(TimePoint now) const {

@@ -29,7 +29,7 @@ class SenderSet {
   [[nodiscard]] SenderCapacity compute_capacity(const Path* excluded_path = nullptr) const;
   // Whether the senders that are not doubtful, except `excluded_path`, offer too little to carry the stream.
   [[nodiscard]] bool is_starved(TimePoint now, const Path* excluded_path = nullptr) const;
-  // Whether senders are full, and the others cannot make up for them.
+  // Whether there is no sender, or some are full and the others cannot make up for them.
   [[nodiscard]] bool lacks_grants() const;
   // When a sender that is now doubtful was last heard, or kDistantPast.
   [[nodiscard]] TimePoint find_failure_time(TimePoint now) const;
