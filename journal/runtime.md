@@ -72,7 +72,7 @@ a suspend, and timers use a `timerfd` on the same clock.
 
 Handling sockets before timers is not enough either, since the pause can fall between the two, and the node would then
 declare senders dead whose packets are in its buffer. A timeout that runs over 5 ms after the last poll first drains its
-socket. Ordinary reads stop after 512 messages, so that a flood cannot keep a seeder from sending.
+socket, for at most 100 ms. Ordinary reads stop after 512 messages, so that a flood cannot keep a seeder from sending.
 
 ## Reply addresses
 

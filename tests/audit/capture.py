@@ -14,7 +14,7 @@ SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 HEADER_SIZE = 28  # IPv4 and UDP.
 MAX_PAYLOAD_SIZE = 1232
-MEDIA, REQUEST = 1, 5
+MEDIA, WELCOME, REQUEST, STATUS = 1, 3, 5, 6
 SAMPLE_INTERVAL = 500  # In datagrams.
 
 
@@ -35,7 +35,8 @@ def capture_datagrams(capture_socket, stop_event, connection):
         first_byte = buffer[HEADER_SIZE]
         job_payload = bytes(buffer[HEADER_SIZE:size]) if first_byte == REQUEST else b""
         segment = struct.unpack_from("<Q", buffer, HEADER_SIZE + 1)[0] if first_byte == MEDIA else 0
-        rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], ip_size, first_byte, segment, job_payload))
+        rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], ip_size, first_byte, segment, job_payload,
+                     decode_newest_segment(buffer[HEADER_SIZE:size]) if first_byte in (WELCOME, STATUS) else 0))
         if first_byte == MEDIA and len(rows) % SAMPLE_INTERVAL == 0:
             media_samples.append(bytes(buffer[HEADER_SIZE:]))
     _, drop_count = struct.unpack("II", capture_socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
@@ -69,6 +70,16 @@ def decode_varint(payload, offset):
         return payload[offset], offset + 1
     high_bits, end_offset = decode_varint(payload, offset + 1)
     return payload[offset] & 0x7F | high_bits << 7, end_offset
+
+
+def decode_newest_segment(payload):
+    """Returns the segment number of a Welcome's commit or a Status's newest part, or 0."""
+    if payload[0] == WELCOME:
+        return struct.unpack_from("<Q", payload, 45)[0] if payload[44] & 2 else 0
+    offset = 39
+    for _ in range(4):  # The fourth is the segment number.
+        delta, offset = decode_varint(payload, offset)
+    return struct.unpack_from("<Q", payload, 17)[0] + (-(delta + 1) // 2 if delta % 2 else delta // 2)
 
 
 def decode_request(payload):

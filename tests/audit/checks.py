@@ -113,6 +113,17 @@ def list_arrival_times(record, viewer):
     return {segment: times[burst_index] for segment, times in burst_times.items() if len(times) > burst_index}
 
 
+def find_announcement_time(record, viewer, segment):
+    """Returns when a seeder named `segment` or a later one of its epoch to the viewer, or None.
+
+    The third time counts for a viewer with an emulated link, as in list_arrival_times.
+    """
+    times = (datagram.time for datagram in record.datagrams
+             if datagram.receiver == viewer.name and 0 <= datagram.newest_segment - segment < EPOCH_DISTANCE
+             and not any(partition.is_discarded(datagram) for partition in record.partitions))
+    return max(itertools.islice(times, 3 if viewer.has_emulated_link else 1), default=None)
+
+
 def check_deadline(record):
     publications = record.get_publications()
     ingest_times = {segment: publication["ingest_time"] for segment, publication in publications.items()}
@@ -139,6 +150,10 @@ def check_deadline(record):
             # In a split network both publishers number the same media, and a viewer follows only one.
             is_split = any(split.includes(viewer.name, ingest_time, 1) for split in record.splits)
             is_unknown = is_split and segment not in reports and segment not in arrival_times
+            if is_split and segment not in arrival_times:
+                if announcement_time := find_announcement_time(record, viewer, segment):
+                    limit = max(limit, announcement_time + REPORT_TIMEOUT_S)
+                    is_unknown = is_unknown and viewer.has_emulated_link
             if segment < first_segment or limit > record.end or is_unknown:
                 continue
             events, problem = reports[segment], None

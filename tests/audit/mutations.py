@@ -83,7 +83,7 @@ def omit_report_during_split(record):
     partition = record.partitions[0]
     side = partition.names if viewer.name in partition.names else partition.other_names
     seeder_name = next(name for name in side if name.startswith("seeder"))
-    record.datagrams.append(Datagram(partition.start + 0.5, seeder_name, viewer.name, 1260, MEDIA, 2**62, b""))
+    record.datagrams.append(Datagram(partition.start + 0.5, seeder_name, viewer.name, 1260, MEDIA, 2**62, b"", 0))
 
 
 @register_mutation("replication")

@@ -13,7 +13,9 @@ EPOCH_DISTANCE = 10_000
 
 # `first_byte` is the message type. `segment` is that of a burst's first media packet, and otherwise 0.
 # `job_payload` is the whole datagram of a Request, and otherwise empty.
-Datagram = collections.namedtuple("Datagram", "time sender receiver ip_size first_byte segment job_payload")
+# `newest_segment` is the one that a Welcome or a lone Status names, and otherwise 0.
+Datagram = collections.namedtuple("Datagram",
+                                  "time sender receiver ip_size first_byte segment job_payload newest_segment")
 
 
 @dataclasses.dataclass

@@ -11,17 +11,20 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
  protected:
   void handle_part(TimePoint /*now*/, const PartPointer& /*part*/) override {}
   void handle_commit(TimePoint /*now*/, const Commit& /*commit*/) override { ++commit_count; }
+  void handle_edge(TimePoint /*now*/, const Edge& edge) override { edge_segment = edge.segment; }
   void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) override {
     ADD_FAILURE() << "a Welcome for no recent Hello gave a ticket";
   }
 
-  void receive_welcome(const MacKey& key) {
-    const Welcome welcome{.upload_cap = DataRate::from_mbps(1), .newest_commit = sample::seal_segment({}).commit};
+  void receive_welcome(const MacKey& key, const SegmentDescriptor& descriptor = sample::kDescriptor) {
+    const Welcome welcome{.upload_cap = DataRate::from_mbps(1),
+                          .newest_commit = sample::seal_segment({}, descriptor).commit};
     MessageBuffer buffer;
     fetcher.receive_datagram(TimePoint{100s}, {Endpoint::from_ipv4(1, 7000), encode_message(welcome, key, buffer)});
   }
 
   int commit_count = 0;
+  SegmentNumber edge_segment = 0;
   ControlOutput output;
   Fetcher fetcher{{.verifier = Verifier(derive_signer(sample::kPublisherKey).get_public_key())}, output, *this};
 };
@@ -31,6 +34,14 @@ TEST_F(StaleWelcomeTest, DeliversItsCommitOnlyWithAValidMac) {
   EXPECT_EQ(commit_count, 0);
   receive_welcome(derive_handshake_key(Credential{}.secret));
   EXPECT_EQ(commit_count, 1);
+}
+
+TEST_F(StaleWelcomeTest, AnnouncesACommitOfAnEarlierEpoch) {
+  const MacKey key = derive_handshake_key(Credential{}.secret);
+  receive_welcome(key);
+  receive_welcome(key, {.segment = 105, .epoch = 100});
+  EXPECT_EQ(commit_count, 1);
+  EXPECT_EQ(edge_segment, 105);
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+# Reporting skips in time
+
+## Problem
+
+Two runs broke `deadline`. `load` counted 1 to 29 violations when the seeders' CPU was saturated, and on 1,000 machines
+with an overloaded publisher, 3 reports came 1.1 to 1.8 s after their deadline.
+
+## Reproduction
+
+| method | before | after |
+| --- | --- | --- |
+| Real processes: 600 `load` viewers, six seeders on one core that are each stopped for 90% of 3 s | 41, 200 and 50 violations | 0, 0 and 0 |
+| The same seeders beside 12 or 40 busy loops, never stopped | 0 | not run |
+| Simulated: 2,000 random schedules that repeatedly pause, cut off or slow most seeders, the publisher or the viewers | 1,623 violations in 158 schedules | 0 |
+
+The last row is by the checker of that time, and its skips rose from 214,116 to 214,599 of 854,580. The records of the
+1,000 machines are gone, so which cause applied there is unknown. A publisher that is reachable for 0.2 s of every 4.7 s
+gave 20 late reports in two of four seeds, and is now a test.
+
+`load` also had false positives: it took the latest play for the deadline, which was up to 203 ms early. Against the
+signed ingest times, 181 of one run's 207 violations were real.
+
+## Causes
+
+| cause | change |
+| --- | --- |
+| Only the segment after the newest signed one could be reported, and only if most senders announced it. Saturated seeders announce several, and then fall silent. | Every announced segment is reported, on one sender's word. |
+| An announcement was dated by its arrival, which is seconds late if the sender lags. Dating it by prediction instead would discard the first segment after each stall of the encoder. | A Status states its edge's ingest time. |
+| A gap was dated backward from the next signed segment, which is too late across a stall. An epoch without a clock reading was never due. | A segment without a signed time is reported 700 ms after the earliest deadline that it can have, or after the viewer learned of it. |
+| A removed sender's last Statuses, and a Welcome from before a pause, were discarded. Without the former, 17 of the 2,000 schedules still failed. | Both count as evidence. |
+| Segments of an epoch that the viewer had left were never reported. | They are, up to 128 for each change of epoch. In a split network, `load` then reported about twice as many skips, for media that it had played under other numbers. |
+| A last commit that arrived after its deadline did not finish the viewer. | It does. |
+
+The clock estimate was not a cause. A delayed exchange makes it err early, never late.
+
+## Wrong guesses
+
+- An honest seeder holds at most five segments beyond its newest commit, so five would bound a liar's effect. A publisher
+  without a quorum discards any number of segments and then publishes one: with that limit, 6 of 400 schedules failed.
+- An edge belongs to the sender's newest epoch. A seeder may know an epoch of which it holds nothing, so the Status
+  names the edge's epoch.
+- The mean duration is good enough to date the segments before an edge. After one long segment it made a report 45 ms
+  late, so bounds use half of the mean.
+
+## What a liar gains
+
+Nothing while signed records arrive, because no report precedes the deadline of the segment after the last signed one.
+When they stop for 3.7 s, one seeder can cause up to 128 false reports. The viewer still plays a segment whose signed
+time proves that it was announced before it existed, because a false report is the lesser harm.
+
+## `live_edge` in a starved viewer
+
+Thirty `watch` processes were each stopped for 10 to 350 ms, about four times a second. A stop during decryption made
+the play late, so `watch` now checks the deadline again before it hands the segment over, and logs the time of that.
+
+| late plays | first run | second run |
+| --- | --- | --- |
+| before | 2 of 1,593, by up to 126 ms | 3 of 1,981, by up to 131 ms |
+| after | 0 of 1,957 | 0 of 1,945 |
+
+A process can still be stopped between that check and the end of its write. Beside four busy loops, with no stops, none
+of 1,894 plays was late even before the change.
