@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "fetch/job_monitor.h"
 
@@ -29,8 +30,7 @@ constexpr Duration kJobTimeout = 1500ms;
 // A part waits for its best source instead of going to one that is this much slower. The origin has twice this credit,
 // because the peers' capacity is for viewers and for the segments that the origin lacks.
 constexpr Duration kMaxExtraDuration = 200ms;
-// Above this loss, the sender's link may be narrower than its cap, and drops all priorities alike. Windows then shrink,
-// and jobs that are not urgent go one at a time.
+// Above this loss, the windows of urgent jobs shrink too, and the other jobs are delayed.
 constexpr double kCongestionLoss = 0.25;
 constexpr Duration kCongestedJobDelay = 200ms;
 // A repair is repeated until it fails with at most this probability, if its sender has nothing else to send.
@@ -58,20 +58,21 @@ int count_pending_packets(const Path& path, BackfillPriority min_priority) {
   return packet_count;
 }
 
-// The share of the sender's cap that its link seems to carry. Corrupt packets have crossed the link.
-double estimate_link_share(TimePoint now, const Path& path) {
-  if (now - path.get_corruption_time() < kJobTimeout) return 1;
-  const double ratio = std::min((1 - path.get_estimates().get_recent_loss().get_loss()) / (1 - kCongestionLoss), 1.0);
-  return ratio * ratio * ratio;
+// The recent loss that a link narrower than the sender's cap could explain. Corrupt packets have crossed the link.
+double get_link_loss(TimePoint now, const Path& path) {
+  return now - path.get_corruption_time() < kJobTimeout ? 0 : path.get_estimates().get_recent_loss().get_loss();
 }
 
-int compute_window_packet_count(TimePoint now, const Path& path) {
-  const DataSize size = path.get_upload_cap() * estimate_link_share(now, path) * (path.get_rtt() + kQueueDuration);
-  return std::max(static_cast<int>(std::min<double>(size / kMaxIpPacketSize, kMaxPacketCount)), kMinWindowPacketCount);
-}
+bool is_urgent(BackfillPriority priority) { return priority < BackfillPriority::kTakeover; }
 
-bool yields_link(TimePoint now, const Path& path, BackfillPriority priority) {
-  return priority >= BackfillPriority::kTakeover && estimate_link_share(now, path) < 1;
+// An overflowing link drops all priorities alike, so the windows of the lower ones shrink first: by half at 6% loss.
+int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriority priority) {
+  const double delivery_ratio = 1 - get_link_loss(now, path);
+  const DataSize size = path.get_upload_cap() * (path.get_rtt() + kQueueDuration);
+  const double packet_count = std::clamp<double>(size / kMaxIpPacketSize, kMinWindowPacketCount, kMaxPacketCount);
+  if (!is_urgent(priority)) return 1 + static_cast<int>(packet_count * std::pow(delivery_ratio, 12));
+  const double share = std::pow(std::min(delivery_ratio / (1 - kCongestionLoss), 1.0), 3);
+  return std::max(static_cast<int>(packet_count * share), kMinWindowPacketCount);
 }
 
 bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
@@ -81,8 +82,7 @@ bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
   return std::ssize(jobs) < kMaxPendingJobCount - kLiveJobCount * divisor * divisor &&
          std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
              kMaxRequestJobCount - kLiveJobCount * divisor &&
-         count_pending_packets(path, priority) <
-             (yields_link(now, path, priority) ? 1 : compute_window_packet_count(now, path));
+         count_pending_packets(path, priority) < compute_window_packet_count(now, path, priority);
 }
 
 // How long a new job would take. A lost share counts as that share of a second.
@@ -294,14 +294,15 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
   const bool is_repair = part.assembler.get_stored_mask() != 0;
   // In the last round trip a loss costs more time than the copies do.
-  const bool is_final =
-      candidate.priority != BackfillPriority::kSpareCopy && missing_count < compute_window_packet_count(now, *path);
+  const bool is_final = candidate.priority != BackfillPriority::kSpareCopy &&
+                        missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
+  const bool is_delayed = !is_urgent(candidate.priority) && get_link_loss(now, *path) > kCongestionLoss;
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
     path->add_job({.segment = candidate.segment,
                    .part_index = static_cast<std::uint8_t>(candidate.part_index),
                    .packets = packets,
-                   .send_time = now + (yields_link(now, *path, candidate.priority) ? kCongestedJobDelay : 0ms),
+                   .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
                    .deadline = now + get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms),
                    .backfill_priority = candidate.priority},
                   is_final ? 2 : 1);

@@ -180,7 +180,7 @@ struct Inventory {
   bool is_reply = false;  // Any other Inventory gets one.
   TimePoint send_time{};
   std::optional<TimePoint> echo_time;  // The recipient's latest `send_time`. It shows that this one is no replay.
-  SegmentSet segments;                 // Of which it has all parts.
+  SegmentSet segments;                 // Of which it has all parts, or which have just left its window.
   SegmentSet scarce_segments;
   std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
   std::vector<MemberRecord> members;

@@ -12,6 +12,8 @@ constexpr std::size_t kMaxExpiredUncommittedCount = 256;
 constexpr Duration kSpreadDuration = 1s;
 // A commit can be missed for each segment that awaited its quorum when this seeder lost contact.
 constexpr int kMaxMissedCommitCount = 3;
+// A seeder that fetched a segment late keeps it up to kMaxCommitDelay longer than the others, and must not recruit.
+constexpr int kListedExpiredCount = 16;
 
 }  // namespace
 
@@ -86,6 +88,9 @@ SegmentSet ReplicaStore::get_stored_segments() const {
   SegmentSet segments;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     if (entry->second.is_stored()) segments.append_segment(entry->first);
+    SegmentNumber segment = entry->first - 1;
+    for (int count = 0; count < kListedExpiredCount && has_expired(segment); ++count)
+      segments.append_segment(segment--);
   }
   return segments;
 }

@@ -33,6 +33,7 @@ class ReplicaStore {
   [[nodiscard]] bool is_settled(SegmentNumber segment) const;
   // Whether it holds all parts of `segment`, or has held them for the whole window.
   [[nodiscard]] bool has_stored_segment(SegmentNumber segment) const;
+  // Includes the few that expired last.
   [[nodiscard]] SegmentSet get_stored_segments() const;
   // The stored segments that are or may be published, and are still in their window at `time`. Newest first.
   [[nodiscard]] std::vector<PromisedSegment> find_promised_segments(TimePoint now, TimePoint time) const;

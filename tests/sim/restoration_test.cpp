@@ -1,4 +1,5 @@
 // Failures that leave a whole window of segments with one copy.
+#include "protocol/control_messages.h"
 #include "sim/pool_fixture.h"
 #include "sim/restoration_bound.h"
 
@@ -112,6 +113,33 @@ TEST(RestorationTest, PublisherFinishesTheCopiesBeforeItExits) {
   scenario.faults = {make_fault(32.5, FaultAction::kKill, "edge", 3, 3),
                      make_fault(32.5, FaultAction::kKill, "holder", 3)};
   expect_restoration(scenario);
+}
+
+// Adds the size of the Inventories that a seeder sends from 40 s on to `size`.
+class InventoryMeter : public WrappedNode {
+ public:
+  InventoryMeter(const NodeContext& context, NodeOutput& output, DataSize* size)
+      : WrappedNode(context, output), size_(size) {}
+
+  void send_burst(const Burst& burst) override {
+    if (get_true_time() >= 40s && decode_control_message<Inventory>(burst.message)) {
+      *size_ += DataSize{std::ssize(burst.message)} + kSimulatedHeaderSize;
+    }
+    WrappedNode::send_burst(burst);
+  }
+
+ private:
+  DataSize* size_;
+};
+
+// Its copies are dated late, so it keeps them longer than the other seeders do.
+TEST(RestorationTest, RestartedSeederDoesNotRecruitForSegmentsThatHaveExpired) {
+  Scenario scenario = make_sole_holder_scenario(200, 11, 200);
+  scenario.duration_s = 50;
+  scenario.faults = {make_fault(33.3, FaultAction::kKill, "holder", 1)};
+  DataSize size;
+  simulate_scenario(scenario, {.wrap_node = wrap_group<InventoryMeter>("holder", &size)});
+  EXPECT_THAT((size / 10s).to_kbps(), testing::AllOf(testing::Gt(10), testing::Lt(150)));
 }
 
 TEST(RestorationBoundTest, LoadIsTheWindowOverWhatTheHolderCanSendInTwoSeconds) {
