@@ -75,11 +75,13 @@ loss and a size variation of up to 0.5, at 1.27, 1.4, 1.6 and 2 times their dema
 | without: a queue is the viewer's own while it receives 85% of the capacity | 1,787 | 128 |
 | without: under jitter, the delivery rate behind a long queue limits the capacity | 1,248 | 98 |
 | the own-queue rule ends after a second verdict of contention | 260 | 15 |
-| final: also at most 1.2 times the stream's rate until the link is measured | 173 | 6 |
+| also at most 1.2 times the stream's rate until the link is measured | 173 | 6 |
+| final: the own-queue rule needs 90% of the capacity | 212 | 11 |
 
-Without that restriction, a viewer on 5 Mbit/s with CoDel, 200 ms and two TCP flows took 2.0 to 2.2 shares per sender.
-It now takes 1.8 to 1.95, and took 1.0 to 1.1 before the rule. Seeds 1 and 3 have 9 and 15 violations, from 509
-and 387. Most remaining skips are at 1.27 times the demand, behind a 20 ms queue or with jitter.
+At 85%, a viewer on 5 Mbit/s with CoDel, 200 ms and two TCP flows took 1.9 to 2.3 shares per sender, because it kept the
+link full and so never saw contention. At 90% it takes 1.3 to 1.4, against 1.0 to 1.1 without the rule. Seeds 1 and 3
+have 24 and 10 violations, from 509 and 387. Most remaining skips are at 1.27 times the demand, behind a 20 ms queue or
+with jitter.
 
 | rejected | result |
 | --- | --- |
@@ -88,6 +90,16 @@ and 387. Most remaining skips are at 1.27 times the demand, behind a 20 ms queue
 | Delaying the next segment by the queueing delay | No gain. |
 | A first estimate after 4 bursts in place of 16 | Under 10% fewer skips: the first two segments are planned before any burst. |
 | A limit from any delivery rate above 0.95 times the stream's | Skips beside four TCP flows on 10 Mbit/s, where there were none. |
+
+## A longer route in the first seconds
+
+A round trip that rises for good reads as a standing queue. With a loss baseline that is harmless. In a viewer's first
+4 s there was none, so all random loss counted as congestion for the rest of the run: 496 skips in 1,710 at 1% loss.
+Intervals with an empty queue now give a provisional baseline when a queue appears before they are confirmed. Over 36
+runs with a step 3.2 s into the stream, `recovery` violations fell from 66 to 7, and skips from 653 to 74.
+
+Taking every unconfirmed interval left 4 violations, but learned other flows' loss under CoDel, and a viewer beside 16
+flows took 2.3 to 2.8 shares. Requiring a varying delay for the verdict left 42.
 
 ## Left as it is
 

@@ -17,10 +17,13 @@ constexpr double kMaxQueueNoiseMs = 5;
 // Without a baseline, only loss beyond that of the worst home links is evidence by itself.
 constexpr double kMaxRandomLoss = 0.12;
 constexpr double kMinBaselinePacketCount = 600;
+// A queue may appear before that many are confirmed. The intervals with less delay than this then serve as a baseline.
+constexpr double kMaxEmptyQueueDelayMs = 1;
+constexpr double kMinProvisionalPacketCount = 100;
 // A queue that stands this long counts even if the loss gives no evidence, as under CoDel.
 constexpr int kPersistentIntervalCount = 12;
 // A viewer that receives this much of the link's capacity has built the queue itself, and pacing is the remedy.
-constexpr double kSaturationRatio = 0.85;
+constexpr double kSaturationRatio = 0.9;
 constexpr Duration kSaturationMemory = 1500ms;  // Its queue and its losses outlast a large segment by this much.
 // Backing off removes the evidence, so the verdict is held, and twice as long each time that it proves right again.
 constexpr int kMinHoldIntervalCount = 8;
@@ -56,9 +59,10 @@ bool CongestionDetector::add_burst(TimePoint now, const BurstSample& sample, boo
   return true;
 }
 
+bool CongestionDetector::has_baseline() const { return baseline_loss_.get_packet_count() >= kMinBaselinePacketCount; }
+
 bool CongestionDetector::has_excess_loss() const {
-  const bool has_baseline = baseline_loss_.get_packet_count() >= kMinBaselinePacketCount;
-  const double baseline = has_baseline ? baseline_loss_.get_loss() : kMaxRandomLoss;
+  const double baseline = has_baseline() ? baseline_loss_.get_loss() : kMaxRandomLoss;
   return recent_loss_.get_loss() > baseline + 4 * recent_loss_.get_standard_error(std::max(baseline, 0.001));
 }
 
@@ -83,6 +87,7 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
   if (quiet_interval_count_ >= hold_interval_count_) is_contended_ = false;
   if (quiet_interval_count_ >= 2 * kMaxHoldIntervalCount) hold_interval_count_ = 0;
 
+  interval_.had_empty_queue = mean_delay_ms_ < kMaxEmptyQueueDelayMs;
   update_baseline(!is_standing && !is_contended_ && !is_overflowing && interval_loss_ < 1.5 * kMaxRandomLoss);
   interval_ = {};
   interval_start_time_ = now;
@@ -96,7 +101,10 @@ void CongestionDetector::mark_contended() {
 
 void CongestionDetector::update_baseline(bool is_uncongested) {
   if (!is_uncongested) {
-    unconfirmed_intervals_ = {};
+    for (const Interval& interval : std::exchange(unconfirmed_intervals_, {})) {
+      if (!has_baseline() && interval.had_empty_queue)
+        baseline_loss_.add_packets(interval.packet_count, interval.lost_count);
+    }
     return;
   }
   baseline_loss_.add_packets(unconfirmed_intervals_.back().packet_count, unconfirmed_intervals_.back().lost_count);
@@ -107,9 +115,10 @@ void CongestionDetector::update_baseline(bool is_uncongested) {
 double CongestionDetector::get_congestive_fraction() const {
   const double loss = recent_loss_.get_loss();
   if (!is_contended_ || loss <= 0) return 0;
-  if (baseline_loss_.get_packet_count() < kMinBaselinePacketCount) return 1;
+  if (baseline_loss_.get_packet_count() < kMinProvisionalPacketCount) return 1;
   const double baseline = baseline_loss_.get_loss();
-  return std::max(1 - (baseline + 2 * recent_loss_.get_standard_error(baseline)) / loss, 0.0);
+  const double baseline_error = has_baseline() ? 0 : baseline_loss_.get_standard_error(std::max(baseline, 0.01));
+  return std::max(1 - (baseline + 2 * (recent_loss_.get_standard_error(baseline) + baseline_error)) / loss, 0.0);
 }
 
 }  // namespace braidcast

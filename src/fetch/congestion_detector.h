@@ -35,8 +35,10 @@ class CongestionDetector {
   struct Interval {
     int packet_count = 0;
     int lost_count = 0;
+    bool had_empty_queue = false;
   };
 
+  [[nodiscard]] bool has_baseline() const;
   [[nodiscard]] bool has_excess_loss() const;
   void finish_interval(TimePoint now, bool is_overflowing);
   void update_baseline(bool is_uncongested);

@@ -107,6 +107,12 @@ TEST_F(CongestionDetectorTest, CountsOnlyLossAboveBaselineBehindStandingQueue) {
   EXPECT_EQ(get_detector().get_congestive_fraction(), 0);
 }
 
+TEST_F(CongestionDetectorTest, LongerRouteInTheFirstSecondsDoesNotMakeRandomLossCongestive) {
+  EXPECT_FALSE(add_bursts(2s, 0.05, 0ms, 0ms));
+  EXPECT_TRUE(add_bursts(20s, 0.05, 60ms, 60ms));
+  EXPECT_LT(get_detector().get_congestive_fraction(), 0.1);
+}
+
 TEST(LinkCapacityEstimatorTest, IgnoresTimingNoiseAndExpires) {
   LinkCapacityEstimator estimator;
   for (int index = 0; index < 32; ++index) estimator.add_sample(TimePoint{}, DataRate::from_mbps(index == 20 ? 9 : 3));
