@@ -86,9 +86,8 @@ class RegisteredSessionTest : public testing::Test {
 
 TEST_F(RegisteredSessionTest, SlowSessionBacksOffToItsOwnPhase) {
   register_session(kSlowHeartbeatInterval);
-  std::vector<Duration> send_times;
-  for (int count = 0; count < 8; ++count)
-    send_times.push_back(send_heartbeat(session_.get_next_send_time()).send_time.time_since_epoch());
+  std::array<Duration, 8> send_times{};
+  for (Duration& time : send_times) time = send_heartbeat(session_.get_next_send_time()).send_time.time_since_epoch();
   EXPECT_THAT(send_times, ElementsAre(300ms, 340ms, 420ms, 580ms, 900ms, 1540ms, 2300ms, 3300ms));
 }
 
