@@ -45,7 +45,8 @@ struct FetchState {
   RateController rate_controller;
 
   Random random;
-  double request_ratio = 1;  // Packets requested per packet needed, over the latest complete segments.
+  double request_ratio = 1;                // Packets requested per packet needed, over the latest complete segments.
+  TimePoint overload_time = kDistantPast;  // When a fetched segment last failed in a saturated pool.
   SegmentNumber newest_epoch = 0;
   SegmentNumber newest_segment = 0;  // The newest that is known to exist.
 

@@ -117,6 +117,8 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;
   const bool is_complete = download->has_all_parts();
+  if (!is_complete && download->planned_count > 0 && download->has_commit() && state_.is_pool_saturated())
+    state_.overload_time = now;
   if (state_.drop_jobs(now, segment)) schedule_timeout(now);
   if (!state_.is_replica && download->planned_count > 0 && download->has_commit() &&
       (is_complete || !download->is_backlog)) {
@@ -304,6 +306,7 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
 void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
   detect_pause(now);
+  is_playing_ = is_playing_ || (!state_.is_replica && has_granted_stream(state_));
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
   next_timeout_ = range_allocator_.allocate_downloads(now);

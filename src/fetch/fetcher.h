@@ -83,6 +83,9 @@ class Fetcher {
 
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
+  // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
+  // away.
+  [[nodiscard]] bool is_playing() const { return is_playing_; }
 
   // Handles media packets, Welcome, Refusal, Status, Challenge and Reset.
   void receive_datagram(TimePoint now, const Datagram& datagram);

@@ -16,14 +16,16 @@ constexpr Duration kTolerableMargin = 100ms;
 // not help against the home link, and would add to the load of seeders that are merely late.
 constexpr Duration kMaxStallDuration = 600ms;
 constexpr int kStallRoundCount = 5;
-// A sender near its capacity reports a job that waits in its queue, so only missing notices show a failure. These
+// A sender near its capacity reports a job that waits in its queue, so only missing notices show a failure. The
 // timeouts allow for the loss of one. A lost burst is detected earlier, because the next Status lists it as sent.
-constexpr Duration kFirstNoticeTimeout = kBacklogNoticeDelay + kBacklogNoticeInterval - 10ms;
-constexpr Duration kNoticeTimeout = 2 * kBacklogNoticeInterval + 40ms;
+constexpr Duration kFirstNoticeTimeout = 140ms;
+constexpr Duration kNoticeMargin = 40ms;
 // If another sender has capacity, a job moves when it is this much later than the reported backlog explains, or when
 // only this many rounds are left.
 constexpr Duration kMaxQueueDelayError = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
+// Between saturated senders, only a queue that is longer by this much is worth leaving.
+constexpr Duration kMaxBacklogDifference = 700ms;
 // A longer delay at a sender near its capacity is a backlog, which it reports, and which ends abruptly.
 constexpr Duration kMaxSchedulingDelay = 60ms;
 
@@ -50,11 +52,16 @@ TimePoint JobMonitor::get_due_time(const Path& path, const PendingJob& job, cons
 TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job, TimePoint expected_time) const {
   const bool is_queued = path.get_backlog() > kMinBacklog;
   if (job.received != 0 && !is_queued) return kDistantPast;
-  const TimePoint silence_timeout = is_queued ? std::max(expected_time, path.get_last_receive_time()) + kNoticeTimeout
+  const TimePoint silence_timeout = is_queued ? std::max(expected_time, path.get_last_receive_time()) +
+                                                    2 * compute_backlog_notice_interval(path.get_committed_rate()) +
+                                                    kNoticeMargin
                                               : expected_time + kFirstNoticeTimeout;
   const Duration round_duration = state_.rtt + kRepairMargin;
   // Elsewhere the job would only wait again, and could be sent twice.
-  if (std::ranges::all_of(state_.senders, &Path::is_saturated))
+  const auto is_no_faster = [&](const Path* other) {
+    return other->is_saturated() && other->get_backlog() + kMaxBacklogDifference > path.get_backlog();
+  };
+  if (std::ranges::all_of(state_.senders, is_no_faster))
     return std::min(silence_timeout, job.deadline - round_duration);
   // The jobs at the head of the queue would be sent before a cancellation arrives, so those at its tail move.
   const TimePoint arrival_time = expected_time + path.get_backlog();
@@ -118,8 +125,8 @@ void JobMonitor::record_silence(TimePoint now, Path& path, const PendingJob& job
   // A full queue drops small bursts whole. Under heavy loss that is likelier than a dead sender or a lost request.
   const bool is_link_alive =
       std::ranges::any_of(state_.paths, [&](const auto& other) { return other->get_silence(now) < now - due_time; });
-  if (!state_.is_replica && is_link_alive && packet_count < 2 * kSuspicionPacketCount &&
-      state_.rate_controller.get_link_loss() > kHeavyLoss) {
+  if (!state_.is_replica && is_link_alive && path.is_open() && !path.is_suspected() &&
+      packet_count < 2 * kSuspicionPacketCount && state_.rate_controller.get_link_loss() > kHeavyLoss) {
     state_.rate_controller.add_burst(now, path, {.send_time = job.send_time, .requested = job.packets});
   }
   if (path.get_silence(now) < now - due_time) {

@@ -17,6 +17,7 @@ constexpr double kMaxRateFactor = 4;            // Of the stream's rate, when th
 constexpr int kSufficientRoundCount = 6;        // Repair rounds with which duplicate requests are rarely needed.
 constexpr int kOverloadRoundCount = 3;          // With fewer, repairs need copies, which add to the load.
 constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sender in four is still to be replaced.
+constexpr Duration kOverloadMemory = 1500ms;    // Covers the plan of the next segment.
 constexpr int kStandingPartCount = 8;           // How far a seeder's jobs at the origin run ahead.
 
 }  // namespace
@@ -164,6 +165,10 @@ bool RangeAllocator::is_feasible(const Download& download, const Schedule& sched
     const bool is_slight = get_max_rate() > state_.profile.get_rate() * kSlightShortageFactor;
     repair_round_count = kOverloadRoundCount - (is_slight ? 1 : 0);
   }
+  // With whole grants too, viewers that all fetch at the last moment keep the pool saturated with copies and late
+  // packets.
+  if (state_.is_pool_saturated() && schedule.start_time - state_.overload_time < kOverloadMemory)
+    repair_round_count = std::max(repair_round_count, kOverloadRoundCount - 1);
   return schedule.duration <= get_remaining_time(download, schedule.start_time, repair_round_count);
 }
 

@@ -8,8 +8,8 @@ namespace {
 
 constexpr int kMaxCopyCount = 9;
 constexpr int kMaxBatchPacketCount = 240;
-constexpr int kMaxSaturatedBatchPacketCount = 60;
-constexpr int kLargeBatchSize = 48;  // More packets than random loss takes from a few bursts.
+constexpr int kSaturatedBatchDivisor = 8;  // Of a segment's size: the limit of a batch while the pool is saturated.
+constexpr int kLargeBatchSize = 48;        // More packets than random loss takes from a few bursts.
 // Repairs wait, to share a request and a burst, as long as that leaves this many rounds or costs none.
 constexpr int kBatchingRoundCount = 6;
 constexpr Duration kBatchingMargin = 40ms;
@@ -159,7 +159,10 @@ TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
 
   const double loss = state_.rate_controller.get_link_loss();
   // Copies of a large batch would only add to the congestion or the outage that caused it.
-  const int max_packet_count = state_.is_pool_saturated() ? kMaxSaturatedBatchPacketCount : kMaxBatchPacketCount;
+  const int max_packet_count =
+      state_.is_pool_saturated()
+          ? std::max(kMaxCopyCount, state_.profile.get_high_packet_count() / kSaturatedBatchDivisor)
+          : kMaxBatchPacketCount;
   const int max_copy_count = state_.policy.repair_copies ? std::max(max_packet_count / missing_count, 1) : 1;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     const PacketMask missing = download.get_missing_packets(part_index);

@@ -23,6 +23,12 @@ constexpr double kMinWeight = 0.25;  // Of a sender with a long backlog, which n
 
 double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.rate_controller.get_link_loss(), 0.75); }
 
+DataRate sum_committed_rates(const FetchState& state) {
+  DataRate total_rate;
+  for (const Path* path : state.senders) total_rate += path->get_committed_rate();
+  return total_rate;
+}
+
 // Repairs included.
 DataRate compute_sustainable_rate(const Path& path) {
   const double utilization = std::clamp<double>(path.get_status().load.utilization, 0.01, kFullUtilization);
@@ -92,10 +98,13 @@ bool has_ample_spare_capacity(const FetchState& state) {
   return total_rate > state.profile.get_rate();
 }
 
+bool has_granted_stream(const FetchState& state) {
+  return state.profile.has_samples() && std::ranges::all_of(state.senders, &Path::is_open) &&
+         sum_committed_rates(state) >= state.profile.get_rate();
+}
+
 bool has_insufficient_grants(const FetchState& state) {
-  DataRate committed_rate;
-  for (const Path* path : state.senders) committed_rate += path->get_committed_rate();
-  return committed_rate < state.profile.get_rate() * 0.97 &&
+  return sum_committed_rates(state) < state.profile.get_rate() * 0.97 &&
          std::ranges::any_of(state.senders, &Path::is_grant_partial);
 }
 

@@ -19,6 +19,8 @@ using SenderRates = absl::InlinedVector<DataRate, 12>;
 [[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);
 // Whether the senders that are far from their capacity could carry the stream by themselves.
 [[nodiscard]] bool has_ample_spare_capacity(const FetchState& state);
+// Whether the senders have confirmed grants for the whole of a running stream.
+[[nodiscard]] bool has_granted_stream(const FetchState& state);
 // Whether the senders are full, and have committed less than the stream's rate.
 [[nodiscard]] bool has_insufficient_grants(const FetchState& state);
 

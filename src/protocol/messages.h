@@ -168,9 +168,13 @@ inline constexpr int kStatusJobCount = 8;
 inline constexpr Duration kSaturationDuration = 200ms;
 // A job that has waited this long is queued, and not merely behind a few bursts.
 inline constexpr Duration kMinBacklog = 30ms;
-// While the cap delays a viewer's job, the server sends it a Status after this delay, and then at this interval.
+// While the cap delays a viewer's job, the server sends it a Status after this delay, and then at an interval.
 inline constexpr Duration kBacklogNoticeDelay = 50ms;
-inline constexpr Duration kBacklogNoticeInterval = 100ms;
+// Notices take about 1% of a grant.
+inline Duration compute_backlog_notice_interval(DataRate committed_rate) {
+  constexpr DataSize kSizePerNotice{12'500};
+  return std::clamp<Duration>(kSizePerNotice / std::max(committed_rate, DataRate::from_kbps(1)), 100ms, 400ms);
+}
 
 // Authenticated with the connection key. It follows the last packet of each burst that completes a job, in the same
 // UDP_SEGMENT message, and is also sent alone. It is the only per-client data on the send path.

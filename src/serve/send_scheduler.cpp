@@ -26,7 +26,7 @@ TimePoint compute_notice_time(const Connection& connection) {
   const TimePoint first_time = connection.oldest_due_time + kBacklogNoticeDelay;
   if (connection.status_time < connection.oldest_due_time + kMinBacklog)
     return std::max(first_time, connection.status_time + kBacklogNoticeDelay);
-  return connection.status_time + kBacklogNoticeInterval;
+  return connection.status_time + compute_backlog_notice_interval(connection.grant.committed_rate);
 }
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
@@ -72,7 +72,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   if (schedule.kind == JobKind::kForeground) {
     const TimePoint notice_time = compute_notice_time(connection);
     connection.needs_status |= notice_time <= now && is_rate_limited();
-    timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeInterval : notice_time);
+    timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeDelay : notice_time);
   }
   if (schedule.due_deadline != kNever || connection.needs_status) {
     const DataSize allowance = get_allowance(now, connection);

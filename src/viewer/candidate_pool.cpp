@@ -66,7 +66,7 @@ bool CandidatePool::has_unanswered_probe(TimePoint time) const {
 }
 
 void CandidatePool::send_probes(TimePoint now, const Fetcher& fetcher, int count, Shortage shortage) {
-  const int member_count =
+  int member_count =
       candidates_.size() < kSmallCandidateCount && count > 1 ? kMaxWelcomeMemberCount : kRefreshMemberCount;
   // A viewer whose only live candidates are its senders learns of others from them. Otherwise a routine probe goes to
   // another seeder, which may know an epoch that the senders are cut off from.
@@ -92,7 +92,9 @@ void CandidatePool::send_probes(TimePoint now, const Fetcher& fetcher, int count
     candidate->is_verified = true;
     candidate->probe_time = now;
     if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->ticket = {};
-    fetcher.send_probe(now, candidate->get_endpoint(), member_count);
+    // One sample of members at a time is enough, and a full seeder has no capacity for more.
+    fetcher.send_probe(now, candidate->get_endpoint(),
+                       fetcher.is_playing() ? std::exchange(member_count, 0) : member_count);
   }
 }
 
