@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/client_report.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -101,7 +102,9 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
     const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});
     const DataRate arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
     // Near the sender's cap, the narrowest link may be the sender's own, and the home link's rate is unknown.
-    sample.arrival_rate = arrival_rate < path.get_upload_cap() * 0.7 ? arrival_rate : kUnlimitedRate;
+    const bool is_home_rate =
+        arrival_rate < path.get_upload_cap() * 0.7 && !is_bottleneck_remote(now, path, state_.senders);
+    sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
   }
 
   // A seeder's paths have no bottleneck in common, and their servers' grants limit them.

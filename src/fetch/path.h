@@ -6,6 +6,7 @@
 
 #include "fetch/backfill_segment.h"
 #include "fetch/client_connection.h"
+#include "fetch/packet_pair_estimator.h"
 #include "fetch/path_estimates.h"
 #include "fetch/request_budget.h"
 #include "fetch/tfrc.h"
@@ -92,6 +93,8 @@ class Path {
   [[nodiscard]] double get_loss() const { return estimates_.get_long_term_loss().get_loss(); }
   [[nodiscard]] const PathEstimates& get_estimates() const { return estimates_; }
   PathEstimates& get_estimates() { return estimates_; }
+  [[nodiscard]] const PacketPairEstimator& get_packet_pairs() const { return packet_pairs_; }
+  PacketPairEstimator& get_packet_pairs() { return packet_pairs_; }
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
   [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_; }
@@ -208,6 +211,7 @@ class Path {
   DataRate burst_rate_;
   DataRate allowed_rate_;
   PathEstimates estimates_;
+  PacketPairEstimator packet_pairs_;
   TfrcFlow flow_;
   RequestBudget budget_;
   Status status_;

@@ -141,6 +141,17 @@ void read_message(WireReader& reader, Refusal& refusal) {
   refusal = {reader.read_u64(), reader.read_bounded(Refusal::Reason::kUnsupportedVersion)};
 }
 
+// A rate as the microseconds that a packet of kMaxIpPacketSize takes. 0 stands for an unknown rate.
+void write_packet_spacing(WireWriter& writer, DataRate rate) {
+  const double spacing_us = rate > DataRate{} ? kMaxIpPacketSize / Duration{1us} / rate : 0;
+  writer.write_u16(saturate_cast<std::uint16_t>(std::round(spacing_us)));
+}
+
+DataRate read_packet_spacing(WireReader& reader) {
+  const Duration spacing{reader.read_u16()};
+  return spacing > 0us ? kMaxIpPacketSize / spacing : DataRate{};
+}
+
 void read_message(WireReader& reader, Request& request) {
   read_type(reader, MessageType::kRequest);
   request.connection_id = reader.read_u64();
@@ -148,13 +159,13 @@ void read_message(WireReader& reader, Request& request) {
   bool has_opening = false;
   bool has_address_token = false;
   reader.read_flags(has_opening, has_address_token, request.needs_status, request.needs_announcements,
-                    request.is_playing, request.is_closing);
+                    request.is_playing, request.is_closing, request.report.is_bottleneck_remote);
   if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), reader.read_claims()};
   if (has_address_token) request.address_token = reader.read_u64();
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();
-  request.report = {read_loss(reader), read_loss(reader), read_milliseconds(reader), reader.read_u8(),
-                    reader.read_u8()};
+  request.report = {read_loss(reader), read_loss(reader), read_packet_spacing(reader),
+                    reader.read_u8(),  reader.read_u8(),  request.report.is_bottleneck_remote};
   request.jobs.resize(reader.read_bounded(kMaxRequestJobCount));
   SegmentNumber previous_segment = 0;
   for (Job& job : request.jobs) {
@@ -258,7 +269,8 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u64(request.connection_id);
   writer.write_u32(request.sequence);
   writer.write_u8(pack_flags(request.opening.has_value(), request.address_token.has_value(), request.needs_status,
-                             request.needs_announcements, request.is_playing, request.is_closing));
+                             request.needs_announcements, request.is_playing, request.is_closing,
+                             request.report.is_bottleneck_remote));
   if (request.opening) {
     writer.write_u64(request.opening->nonce);
     writer.write_claims(request.opening->claims);
@@ -270,7 +282,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
                                                             : DataRate{});
   writer.write_u16(quantize_fraction(request.report.path_loss, kLossScale));
   writer.write_u16(quantize_fraction(request.report.other_paths_loss, kLossScale));
-  write_milliseconds(writer, request.report.excess_queue_delay);
+  write_packet_spacing(writer, request.report.bottleneck_rate);
   writer.write_u8(request.report.played_count);
   writer.write_u8(request.report.skipped_count);
   write_count(writer, "job count", request.jobs.size(), kMaxRequestJobCount);

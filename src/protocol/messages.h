@@ -115,9 +115,10 @@ struct ConnectionOpening {
 struct ClientReport {
   float path_loss = 0;            // On this path, over about the last second.
   float other_paths_loss = 0;     // On the client's other paths, over the same time.
-  Duration excess_queue_delay{};  // Of this path over the client's least delayed path; whole milliseconds.
+  DataRate bottleneck_rate;       // Of this path's narrowest link, from the spacing of packets; 0 if unknown.
   std::uint8_t played_count = 0;  // Segments since the last report. A viewer reports each to one seeder only.
   std::uint8_t skipped_count = 0;
+  bool is_bottleneck_remote = false;  // The client's own link is faster than `bottleneck_rate`.
 };
 
 inline constexpr Duration kConnectionIdleTimeout = 3s;

@@ -55,31 +55,40 @@ bool is_near(double rate, double reference_rate) { return std::abs(rate - refere
 
 }  // namespace
 
-void CapacityEstimator::add_report(const ClientReport& report, std::uint32_t& last_interval) {
-  if (last_interval == interval_index_) return;
+bool CapacityEstimator::add_report(const ClientReport& report, std::uint32_t& last_interval) {
+  if (last_interval == interval_index_) return false;
   last_interval = interval_index_;
   const double loss = std::clamp<double>(report.path_loss - report.other_paths_loss, -kMaxClientLoss, kMaxClientLoss);
   ++report_count_;
   loss_sum_ += loss;
   squared_loss_sum_ += loss * loss;
+  return true;
+}
+
+void CapacityEstimator::restart_estimate(TimePoint now) {
+  capacity_ = 1;
+  link_rate_ = baseline_loss_ = 0;
+  is_link_rate_confirmed_ = false;
+  trial_.reset();
+  next_trial_time_ = now + kTrialDuration;
 }
 
 bool CapacityEstimator::update_estimate(TimePoint now, DataSize sent_size, DataRate upload_cap) {
   const Duration interval = now - interval_start_;
   if (interval < kInterval) return false;
-  const double send_rate = (sent_size - interval_start_size_) / interval / upload_cap;
+  send_rate_ = (sent_size - interval_start_size_) / interval / upload_cap;
   // After a pause of the process, the reports describe the pause and not the link.
   const bool was_paused = interval >= 2 * kInterval;
   const bool has_measurement = report_count_ >= kMinReportCount && !was_paused;
   has_carried_reports_ = !has_measurement && !was_paused && !has_carried_reports_;
   if (has_measurement) {
-    process_measurement(now, summarize_reports(send_rate));
+    process_measurement(now, summarize_reports(send_rate_));
   } else if (!has_carried_reports_) {
     if (trial_) capacity_ = trial_->previous_capacity;
     trial_.reset();
     smoothed_loss_ = baseline_loss_;
     is_link_rate_confirmed_ = false;
-    increase_capacity(send_rate);
+    increase_capacity(send_rate_);
   }
   ++interval_index_;
   interval_start_ = now;

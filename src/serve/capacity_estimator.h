@@ -13,10 +13,16 @@ namespace braidcast {
 class CapacityEstimator {
  public:
   // `last_interval` is the client's own state, 0 at first. It limits each client to one report per interval.
-  void add_report(const ClientReport& report, std::uint32_t& last_interval);
+  // Returns whether the report counted.
+  bool add_report(const ClientReport& report, std::uint32_t& last_interval);
   // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
   bool update_estimate(TimePoint now, DataSize sent_size, DataRate upload_cap);
 
+  // For a change of `upload_cap` that makes the measurements so far obsolete.
+  void restart_estimate(TimePoint now);
+
+  // In the last interval, as a fraction of the upload cap.
+  [[nodiscard]] double get_send_fraction() const { return send_rate_; }
   // A fraction of the upload cap. It limits both the pacing rate and the grants.
   [[nodiscard]] double get_capacity_fraction() const { return capacity_; }
   [[nodiscard]] bool is_in_trial() const { return trial_.has_value(); }
@@ -51,6 +57,7 @@ class CapacityEstimator {
   double squared_loss_sum_ = 0;
 
   int measurement_count_ = 0;  // Saturates.
+  double send_rate_ = 0;
   double capacity_ = 1;
   double link_rate_ = 0;  // From the last trial that found significant congestion, or 0.
   bool is_link_rate_confirmed_ = false;

@@ -21,6 +21,9 @@ constexpr DataRate kBusyHelloRate = DataRate::from_mbps(2);
 constexpr Duration kSeederBucketDuration = 1s;
 constexpr Duration kViewerBucketDuration = 4s;
 
+// A fall of the link's measured rate to below this ratio explains the loss so far.
+constexpr double kSignificantRateRatio = 0.9;
+
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
@@ -59,7 +62,7 @@ void Server::set_cpu_utilization(TimePoint now, double utilization) {
 
 void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (datagram.payload.empty()) return;
-  if (estimator_.update_estimate(now, output_.get_sent_size(), upload_budget_)) update_limits(now);
+  update_estimates(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
   if (type == MessageType::kHello) receive_hello(now, datagram);
@@ -214,7 +217,9 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
   statistics_.reported_played_count += request.report.played_count;
   statistics_.reported_skipped_count += request.report.skipped_count;
-  if (connection.has_sent_media) estimator_.add_report(request.report, connection.report_interval);
+  if (connection.has_sent_media && estimator_.add_report(request.report, connection.report_interval)) {
+    uplink_estimator_.add_report(request.report);
+  }
 }
 
 void Server::close_connection(TimePoint now, std::uint32_t index) {
@@ -228,9 +233,18 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
   free_indexes_.push_back(index);
 }
 
+void Server::update_estimates(TimePoint now) {
+  const double fraction = uplink_estimator_.get_rate_fraction();
+  if (!estimator_.update_estimate(now, output_.get_sent_size(), upload_budget_ * fraction)) return;
+  uplink_estimator_.update_estimate(upload_cap_ * fraction * estimator_.get_send_fraction(), upload_cap_);
+  if (uplink_estimator_.get_rate_fraction() < fraction * kSignificantRateRatio) estimator_.restart_estimate(now);
+  update_limits(now);
+}
+
 void Server::update_limits(TimePoint now) {
   const ServerContent& content = scheduler_.get_content();
-  const DataRate capacity = std::max(kMinUploadRate, upload_budget_ * estimator_.get_capacity_fraction());
+  const DataRate capacity = std::max(
+      kMinUploadRate, upload_budget_ * uplink_estimator_.get_rate_fraction() * estimator_.get_capacity_fraction());
   output_.set_limit(now, capacity);
   ledger_.set_capacity(capacity);
   scheduler_.set_capacity(now, capacity);

@@ -9,6 +9,7 @@
 #include "serve/capacity_estimator.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
+#include "serve/uplink_estimator.h"
 
 namespace braidcast {
 
@@ -49,6 +50,7 @@ class Server {
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
   void close_connection(TimePoint now, std::uint32_t index);
+  void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
   [[nodiscard]] bool can_open_connection(Claims::Role role) const;
   [[nodiscard]] ServerLoad get_load() const;
@@ -58,7 +60,8 @@ class Server {
   ServerStatistics statistics_;
   Authenticator authenticator_;
   MemberSampler member_sampler_;
-  CapacityEstimator estimator_;
+  UplinkEstimator uplink_estimator_;
+  CapacityEstimator estimator_;  // Of what the link loses below the rate of `uplink_estimator_`.
   GrantLedger ledger_;
   PacedOutput output_;
   std::optional<TokenBucket> hello_bucket_;  // Of viewers' Hellos, while the thread is busy.

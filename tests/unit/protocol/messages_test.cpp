@@ -73,7 +73,7 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
                         .desired_rate = DataRate::from_kbps(300),
                         .needs_status = true,
                         .is_playing = true,
-                        .report = {0.1F, 0.002F, 5ms, 6, 7},
+                        .report = {0.1F, 0.002F, kMaxIpPacketSize / Duration{5us}, 6, 7},
                         .jobs = {{8, 100, 1, 0xF0, 9ms, 10ms}, {9, 99, kCommitPartIndex}},
                         .canceled_jobs = {4}};
   MessageBuffer buffer;
@@ -97,7 +97,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                   true,
                   false,
                   true,
-                  {0.5F, 1, 30ms, 1, 2}};
+                  {0.5F, 1, kMaxIpPacketSize / Duration{30ms}, 1, 2, true}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
                             static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s});
@@ -109,8 +109,8 @@ TEST(MessageTest, LargestRequestRoundTrips) {
     return std::tie(value.connection_id, value.sequence, value.opening.value().nonce, value.opening.value().claims,
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
-                    value.report.other_paths_loss, value.report.excess_queue_delay, value.report.played_count,
-                    value.report.skipped_count, value.canceled_jobs);
+                    value.report.other_paths_loss, value.report.bottleneck_rate, value.report.is_bottleneck_remote,
+                    value.report.played_count, value.report.skipped_count, value.canceled_jobs);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
@@ -122,13 +122,13 @@ TEST(MessageTest, LargestRequestRoundTrips) {
 TEST(MessageTest, OutOfRangeNumbersSaturate) {
   const Request decoded = transcode_message(Request{.desired_rate = {1e30},
                                                     .pacing_rate = {1},
-                                                    .report = {2, std::numeric_limits<float>::quiet_NaN(), -1s},
+                                                    .report = {2, std::numeric_limits<float>::quiet_NaN(), {-1}},
                                                     .jobs = {{.send_delay = 1999us, .deadline_delay = 1h}}});
   EXPECT_EQ(decoded.desired_rate.to_kbps(), UINT32_MAX);
   EXPECT_EQ(decoded.pacing_rate.to_kbps(), 1);
   EXPECT_EQ(decoded.report.path_loss, 1);
   EXPECT_EQ(decoded.report.other_paths_loss, 0);
-  EXPECT_EQ(decoded.report.excess_queue_delay, 0ms);
+  EXPECT_EQ(decoded.report.bottleneck_rate.to_kbps(), 0);
   EXPECT_EQ(decoded.jobs[0].send_delay, 1ms);
   EXPECT_EQ(decoded.jobs[0].deadline_delay, 65'535ms);
 }

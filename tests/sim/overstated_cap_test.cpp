@@ -1,0 +1,29 @@
+// Pools in which seeders advertise more than their links carry.
+#include <fmt/core.h>
+
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+Report simulate_pool(std::string_view seeder_groups, int viewer_count) {
+  return run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
+      seeders = [{}]
+      viewers = [{{name = "home", count = {}, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 150]}}]
+      faults = [{{action = "kill", target = "edge", at_s = 13.4, duration_s = 4, repeat_every_s = 9.3}}])",
+                                                         seeder_groups, viewer_count))));
+}
+
+TEST(OverstatedCapTest, SeedersWithFewViewersFindTheirLinksRates) {
+  EXPECT_TRUE(check_report(simulate_pool(R"({name = "edge", count = 20, upload_cap_mbps = 3},
+      {name = "overstated", count = 7, upload_cap_mbps = 11, uplink_mbps = 3})",
+                                         12)));
+}
+
+TEST(OverstatedCapTest, AllSendersMayHaveTheSameLinkRate) {
+  EXPECT_TRUE(
+      check_report(simulate_pool(R"({name = "edge", count = 30, upload_cap_mbps = 10, uplink_mbps = 3.1})", 14)));
+}
+
+}  // namespace
+}  // namespace braidcast
