@@ -71,11 +71,7 @@ broke no other promise. Seed 161 of the random-scenario test passes; which chang
 
 ## What remains
 
-- `replication`, capacity: one holder of 70 to 130 Mbit/s is left, and two to four seeders need its segments. Perfect
-  forwarding between them would often fit in 2 s, so this is a limit of the design, not of the links. `docs/guarantees.md`
-  states the condition.
-- `replication`, other: the only holder corrupts packets; or restarted seeders reach no publisher, and the holders no longer
-  list them. In one schedule one of two holders corrupted for the first 0.6 s, and the other was 97 ms away.
+- `replication`: the failures that remained here are resolved in replication.md, under "Cooperative restoration".
 - `deadline`, in the checker: it identifies a segment by its source media. If two epochs number the same media, and a
   viewer plays one copy and reports the other as `superseded`, as documented, it counts "both played and skipped". That
   occurred in 1 of about 1,350 schedules.

@@ -156,7 +156,7 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   inventory.sender = reader.read_endpoint();
   inventory.recipient = reader.read_endpoint();
   bool has_echo = false;
-  reader.read_flags(inventory.is_reply, has_echo);
+  reader.read_flags(inventory.is_reply, has_echo, inventory.needs_records);
   inventory.send_time = TimePoint{reader.read_duration()};
   if (has_echo) inventory.echo_time = TimePoint{reader.read_duration()};
   inventory.segments = reader.read_segment_set(0);
@@ -261,7 +261,7 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   WireWriter writer = begin_message(ControlType::kInventory, buffer);
   writer.write_endpoint(inventory.sender);
   writer.write_endpoint(inventory.recipient);
-  writer.write_u8(pack_flags(inventory.is_reply, inventory.echo_time.has_value()));
+  writer.write_u8(pack_flags(inventory.is_reply, inventory.echo_time.has_value(), inventory.needs_records));
   writer.write_duration(inventory.send_time.time_since_epoch());
   if (inventory.echo_time) writer.write_duration(inventory.echo_time->time_since_epoch());
   writer.write_segment_set(inventory.segments, 0);

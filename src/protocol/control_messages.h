@@ -175,9 +175,10 @@ struct Relay {
 struct Inventory {
   static constexpr int kMaxMemberCount = 8;  // With full segment sets, this many fit one datagram.
 
-  Endpoint sender;  // Both as a publisher lists them.
+  Endpoint sender;  // Both as a publisher lists them. An unset sender stands for the datagram's source.
   Endpoint recipient;
-  bool is_reply = false;  // Any other Inventory gets one.
+  bool is_reply = false;       // Any other Inventory gets one.
+  bool needs_records = false;  // No publisher has told the sender of itself or of the other members.
   TimePoint send_time{};
   std::optional<TimePoint> echo_time;  // The recipient's latest `send_time`. It shows that this one is no replay.
   SegmentSet segments;                 // Of which it has all parts, or which have just left its window.

@@ -22,6 +22,7 @@ constexpr int kMaxSearchCount = 16;
 // A pool this small also needs the members that return without reaching a publisher, as relays and for its quorum.
 constexpr std::size_t kMaxRejoinPoolSize = 6;
 constexpr std::size_t kRejoinCandidateCount = 4;
+constexpr double kListedRecordShare = 0.75;  // Of the records for a peer that has no publisher.
 constexpr std::size_t kMaxContactCount = 32;
 constexpr Duration kInvitationLifetime = 500ms;
 // An Inventory that repeats an older time may be a replay. It is above the longest probe interval.
@@ -59,6 +60,7 @@ bool HolderMonitor::receive_inventory(TimePoint now, const Inventory& inventory)
   }
 
   contact->echo_time = inventory.send_time;
+  contact->needs_records = inventory.needs_records;
   if (!inventory.is_reply) contact->exchange_time = now;
   if (inventory.echo_time && *inventory.echo_time <= now && now - *inventory.echo_time < kMaxEchoAge) {
     // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
@@ -82,7 +84,6 @@ void HolderMonitor::process_timeouts(TimePoint now) {
   });
   const bool has_new_group = assess_holders(now);
   next_timeout_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
-  if (!own_endpoint_ || members_.find_record(*own_endpoint_) == nullptr) return;
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
     const bool is_due = now - contact.exchange_time >= get_probe_interval(contact) - kRecruitingInterval / 2;
@@ -192,6 +193,7 @@ DataSize HolderMonitor::send_inventory(TimePoint now, const MemberRecord& recipi
   Inventory inventory{.sender = own_endpoint_.value_or(Endpoint{}),
                       .recipient = recipient.endpoint,
                       .is_reply = is_reply,
+                      .needs_records = !is_registered_,
                       .send_time = now,
                       .echo_time = contact == nullptr ? std::nullopt : std::optional(contact->echo_time),
                       .segments = store_.get_stored_segments(),
@@ -201,10 +203,13 @@ DataSize HolderMonitor::send_inventory(TimePoint now, const MemberRecord& recipi
   inventory.group_size = static_cast<std::uint8_t>(inventory.members.size());
   const MemberRecord* own_record = is_reply ? nullptr : members_.find_record(inventory.sender);
   if (own_record != nullptr) inventory.members.push_back(*own_record);
-  // A peer that has restarted may have no other source of its own record, or of those of failed members.
-  if (!is_known || !scarce_segments_.is_empty()) inventory.members.push_back(recipient);
-  if (const auto others = members_.get_unlisted_members(now);
-      !is_reply && !others.empty() && members_.get_members()->size() <= kMaxSmallPoolSize) {
+  // A peer that has restarted may have no other source of its own record, or of the other members'.
+  const bool needs_records = !is_known || contact->needs_records;
+  if (needs_records) inventory.members.push_back(recipient);
+  const bool shares_members = needs_records && random_.draw_bernoulli(kListedRecordShare);
+  const std::span<const MemberRecord> others =
+      shares_members ? *members_.get_members() : members_.get_unlisted_members(now);
+  if (!others.empty() && (needs_records || (!is_reply && members_.get_members()->size() <= kMaxSmallPoolSize))) {
     inventory.members.push_back(others[random_.draw_index(others.size())]);
   }
   MessageBuffer buffer;

@@ -26,7 +26,10 @@ class HolderMonitor {
                 MemberTable& members, NodeOutput& output);
 
   // `endpoint` is the address under which a publisher lists this seeder. Until then it believes its peers.
-  void set_own_endpoint(const Endpoint& endpoint) { own_endpoint_ = endpoint; }
+  void set_own_endpoint(const Endpoint& endpoint) {
+    own_endpoint_ = endpoint;
+    is_registered_ = true;
+  }
   [[nodiscard]] std::optional<Endpoint> get_own_endpoint() const { return own_endpoint_; }
 
   // `inventory` is authenticated. Returns whether it is an invitation.
@@ -48,6 +51,7 @@ class HolderMonitor {
     TimePoint echo_time{};
     Invitation invitation;
     TimePoint invitation_time = kDistantPast;
+    bool needs_records = false;
     bool is_witness = false;  // It counts as one of the three holders of a segment.
   };
 
@@ -68,6 +72,7 @@ class HolderMonitor {
   NodeOutput& output_;
   Random random_;
   std::optional<Endpoint> own_endpoint_;
+  bool is_registered_ = false;
   std::vector<Contact> contacts_;  // Oldest first.
   SegmentSet scarce_segments_;
   std::vector<MemberRecord> group_;

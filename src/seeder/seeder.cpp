@@ -145,7 +145,8 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     receive_records(now, notice->epoch_record, notice->commit);
   } else if (const auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     publisher_client_.receive_relay(now, datagram.source, *relay);
-  } else if (const auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
+  } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
+    if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
     receive_inventory(now, *inventory);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);

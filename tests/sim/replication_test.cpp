@@ -1,3 +1,4 @@
+#include "protocol/control_messages.h"
 #include "sim/pool_fixture.h"
 
 namespace braidcast {
@@ -116,6 +117,35 @@ TEST(ReplicationTest, WithholdingPeersStarveNoSeeder) {
     expect_continued_playback(result, 0);
     expect_full_replication(result, 1500ms);
   }
+}
+
+// Invites every peer to fetch segments that do not exist.
+class FalselyInvitingSeeder : public WrappedNode {
+ public:
+  using WrappedNode::WrappedNode;
+
+  void send_burst(const Burst& burst) override {
+    std::optional<Inventory> inventory = decode_control_message<Inventory>(burst.message);
+    if (!inventory) return WrappedNode::send_burst(burst);
+    inventory->scarce_segments.ranges = {{1000, 200}};
+    MessageBuffer buffer;
+    WrappedNode::send_burst({burst.destination, {}, encode_message(*inventory, key_, buffer)});
+  }
+
+ private:
+  MacKey key_ = derive_control_key(derive_seeder_key(get_context().world.derive_publisher_key()));
+};
+
+TEST(ReplicationTest, FalseInvitationsDelayNoSegment) {
+  Scenario scenario = make_pool_scenario(4, 20);
+  scenario.seeders[0].upload_cap_mbps = {40};
+  scenario.seeders.push_back({.name = "inviting", .count = 2, .upload_cap_mbps = {40}});
+  scenario.faults = {make_fault(4.5, FaultAction::kIsolateFromPublisher, "edge", 12, 3)};
+  const SimulationResult result =
+      simulate_scenario(scenario, {.wrap_node = wrap_group<FalselyInvitingSeeder>("inviting")});
+  EXPECT_TRUE(check_report(result.report));
+  expect_continued_playback(result, 0);
+  expect_full_replication(result, 1500ms);
 }
 
 TEST(ReplicationTest, RestartedSeederRestoresThreeHoldersNewestFirst) {

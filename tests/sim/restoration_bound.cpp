@@ -87,6 +87,7 @@ std::vector<Deficit> RestorationBound::find_deficits() const {
     }
   }
   std::vector<Deficit> result;
+  result.reserve(deficits.size());
   for (const auto& [step, deficit] : deficits) result.push_back(deficit);
   return result;
 }

@@ -90,6 +90,20 @@ TEST(RestorationTest, HolderFindsMembersThatFailedBeforeItStarted) {
   expect_restoration(scenario);
 }
 
+TEST(RestorationTest, HolderThatHasNeverReachedAPublisherFindsTheOthers) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario = make_sole_holder_scenario(200, 3, 200);
+    scenario.seed = seed;
+    scenario.duration_s = 18;
+    scenario.faults = {make_fault(8.3, FaultAction::kKill, kPublisherTarget, std::nullopt),
+                       make_fault(9.3, FaultAction::kKill, "holder", 0.05),
+                       make_fault(13.3, FaultAction::kKill, "edge", 0.5, 3)};
+    const SimulationResult result = simulate_scenario(scenario);
+    EXPECT_TRUE(check_report(result.report));
+  }
+}
+
 TEST(RestorationTest, FetchesTheOnlyCopyFromAPublisherThatHasSteppedDown) {
   Scenario scenario = make_sole_holder_scenario(200, 2, 200);
   scenario.duration_s = 20;

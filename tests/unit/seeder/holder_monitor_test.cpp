@@ -39,7 +39,7 @@ class HolderMonitorTest : public testing::Test {
       for (const auto& [endpoint, probe] : output_.take_messages<Inventory>()) {
         if (now_ > end_time - 200ms) probes[endpoint] = probe;
         if (!holds_segment_.contains(endpoint)) continue;
-        Inventory reply{endpoint, probe.sender, true, now_, probe.send_time - echo_age_};
+        Inventory reply{endpoint, probe.sender, true, false, now_, probe.send_time - echo_age_};
         if (holds_segment_.at(endpoint)) reply.segments.append_segment(kSegment);
         monitor_.receive_inventory(now_, reply);
       }
