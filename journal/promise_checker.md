@@ -43,6 +43,7 @@ A line-by-line comparison with the six promises found these differences. Each ha
 | Media with a number in two epochs was one segment. | "Both played and skipped" on a correct viewer; playing it twice passed; the two numbers' holders added up. | Each number is checked alone, and played media must advance. |
 | Utilization in whole seconds, with viewers that were down. | Up to 1 s more exemption on each side, and a restarted seeder counted up to 1 s early. | An exact step function. |
 | Utilization at the nominal media rate. | With a size variation of 0.3, a real 98% counted as 89%, and a real 80% could be exempt. | At the real mean size of the segments within one live delay. |
+| A seeder's lost and corrupt packets counted as capacity, and a publisher kept its copy after the stream's end. | Violations that no system could avoid. | Both corrected. |
 | Any outage within 1 s of a segment that was unpublished after 1.5 s exempted it. A dead standby, or a dead primary after the takeover, was an outage. | Hid the skip of a segment that is published 0.6 to 1.3 s before its deadline, when a pool of three resumes. | Only a segment that could not have arrived, and the report counts them. |
 | A narrow link anywhere in the 10 s exempted all of them. | Excused earlier skips. | From that moment on. |
 | A skip whose deadline followed the viewer's exit was ignored. | A viewer exits 15 ms before the last deadline, so the last segment was never checked. | A reported skip counts. |
@@ -53,6 +54,11 @@ A line-by-line comparison with the six promises found these differences. Each ha
 The first bound for "could not have arrived" was one round trip plus the transfer on the viewer's link. It ignored that
 all viewers need the late segment at once: a pool at 55% utilization takes 0.55 s to send it, against 0.08 s for a
 50 Mbit/s link. The bound now has that time, and one repair round on a lossy link.
+
+That bound is an ideal, and the viewer misses it when a partitioned publisher returns after 1.5 to 4.7 s. In 144 such
+runs with one seeder failure, 474 of the 2,260 skips of published segments break `recovery`. A bound 0.5 s longer would
+leave 87, and 1 s longer 29. The viewer has no standing request for the later segments of the backlog, which costs a
+round trip. Planning at the pool's real spare rate, giving up sooner and doubling the top rate each changed under 10%.
 
 Removing the 1 s after an outage altogether failed the random test: a restarted publisher discards the segment that
 begins before its epoch does. The allowance stays for segments without a number only.

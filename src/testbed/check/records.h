@@ -60,7 +60,8 @@ struct SourceSegmentRecord {
 struct PublisherRecord {
   std::vector<SourceSegmentRecord> segments;
   std::int64_t sent_bytes = 0;
-  int index = 0;  // 0 for the primary, 1 for the standby.
+  int index = 0;                           // 0 for the primary, 1 for the standby.
+  RecordTime finish_time = kNoRecordTime;  // When it exited by itself, as at the end of the stream.
 };
 
 struct SeederProfile {
@@ -69,6 +70,7 @@ struct SeederProfile {
   Endpoint endpoint;
   DataRate upload_cap;
   DataRate uplink_rate;
+  float loss = 0;  // Of its link, from 0 to 1.
 };
 
 // A seeder received every packet of the segment, claimed to hold it, and failed no audit of it.
@@ -196,6 +198,7 @@ struct FaultRecord {
   std::optional<DataRate> link_rate;  // From set_link: a seeder's uplink, or a viewer's downlink.
   std::optional<float> loss;          // From set_link. A viewer's includes that of a mean path.
   ProcessState process_state = ProcessState::kPaused;
+  std::optional<float> corrupt_ratio;  // From corrupt.
 };
 
 struct RunRecords {

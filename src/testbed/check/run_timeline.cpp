@@ -40,7 +40,8 @@ void RunTimeline::collect_source_segments() {
   std::vector<StreamSegment> sources;
   for (const PublisherRecord& publisher : records_.publishers) {
     for (const SourceSegmentRecord& source : publisher.segments) {
-      sources.push_back({source, source.ingest_time + to_record_time(config_.live_delay), 0, publisher.index});
+      sources.push_back(
+          {source, source.ingest_time + to_record_time(config_.live_delay), 0, publisher.index, publisher.finish_time});
     }
   }
   std::ranges::sort(sources, {}, [](const StreamSegment& source) {
@@ -123,7 +124,10 @@ void RunTimeline::compute_pool_states() {
       if (intervals.empty() || intervals.back().end_time < period.interval.start_time)
         intervals.push_back(period.interval);
       intervals.back().end_time = period.interval.end_time;
-      const DataRate capacity = std::min(profile.upload_cap, period.link_rate.value_or(profile.uplink_rate));
+      // What a seeder's link loses or corrupts must be sent again.
+      const double delivery_ratio = (1 - period.loss.value_or(profile.loss)) * (1 - period.corrupt_ratio);
+      const DataRate capacity =
+          std::min(profile.upload_cap, period.link_rate.value_or(profile.uplink_rate)) * delivery_ratio;
       add_period(period.interval, {.live_count = 1,
                                    .connected_count = period.is_isolated ? 0 : 1,
                                    .capacity = std::llround(capacity.bytes_per_second)});
@@ -183,6 +187,7 @@ std::vector<NodePeriod> RunTimeline::list_periods(NodeRole role, int index, Time
       period.is_down |= fault.effect == FaultRecord::Effect::kDown;
       period.is_isolated |= fault.effect == FaultRecord::Effect::kIsolated;
       if (fault.link_rate) period.link_rate = fault.link_rate;
+      period.corrupt_ratio = fault.corrupt_ratio.value_or(period.corrupt_ratio);
       if (fault.loss) period.loss = fault.loss;
     }
   }

@@ -26,6 +26,7 @@ struct StreamSegment : SourceSegmentRecord {
   RecordTime deadline{};
   std::size_t source_index = 0;  // In RunTimeline::get_segments.
   int publisher_index = 0;
+  RecordTime publisher_finish_time = kNoRecordTime;
 
   [[nodiscard]] bool is_published() const { return publish_time != kNoRecordTime; }
 };
@@ -37,6 +38,7 @@ struct NodePeriod {
   bool is_isolated = false;
   std::optional<DataRate> link_rate;  // As in FaultRecord.
   std::optional<float> loss;
+  float corrupt_ratio = 0;
 };
 
 // The seeders and their audience at one instant.

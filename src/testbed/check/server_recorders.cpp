@@ -51,6 +51,8 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
       source->publish_time = std::min(source->publish_time, to_record_time(time));
       source->ingest_end_time = source->ingest_time + to_record_time(published->commit.ingest_duration);
     }
+  } else if (std::holds_alternative<FinishedEvent>(event)) {
+    record_.finish_time = to_record_time(time);
   }
 }
 

@@ -54,6 +54,7 @@ std::vector<SegmentHolders> collect_holders(const RunTimeline& timeline) {
 
 // The publisher keeps the window too, until its process ends.
 bool has_publisher_copy(const RunTimeline& timeline, const StreamSegment& segment, RecordTime time) {
+  if (time >= segment.publisher_finish_time) return false;
   return std::ranges::none_of(timeline.get_faults(NodeRole::kPublisher, segment.publisher_index),
                               [&](const FaultRecord& fault) {
                                 const bool loses_copy = fault.process_state == FaultRecord::ProcessState::kEnded;

@@ -48,7 +48,8 @@ SeederProfile make_seeder_profile(const World& world, NodeIndex seeder, const En
           .group_index = node.group_index,
           .endpoint = endpoint,
           .upload_cap = node.upload_cap,
-          .uplink_rate = node.link.uplink};
+          .uplink_rate = node.link.uplink,
+          .loss = static_cast<float>(node.link.loss_ratio)};
 }
 
 ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
@@ -73,6 +74,7 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
   if (fault.action == FaultAction::kRebind) record.end_time = record.start_time;
   if (holds_node_down(fault.action)) record.effect = FaultRecord::Effect::kDown;
   if (fault.action == FaultAction::kIsolateFromPublisher) record.effect = FaultRecord::Effect::kIsolated;
+  if (fault.action == FaultAction::kCorrupt) record.corrupt_ratio = static_cast<float>(fault.corrupt_percent / 100);
   const LinkProfile link = schedule.get_condition(change.node).link;
   if (record.role == NodeRole::kViewer && fault.downlink_mbps) record.link_rate = link.downlink;
   if (record.role != NodeRole::kViewer && fault.uplink_mbps) record.link_rate = link.uplink;

@@ -172,6 +172,10 @@ TEST_F(PromiseCheckerTest, PublisherKeepsItsCopyUntilItsProcessEnds) {
   EXPECT_EQ(count_violations(Promise::kReplication), 0);
   fault.index = 1;
   EXPECT_EQ(count_violations(Promise::kReplication), 1);
+  records.publishers[0].finish_time = 23001ms;
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+  records.publishers[0].finish_time = 23s;
+  EXPECT_EQ(count_violations(Promise::kReplication), 0);
 }
 
 TEST_F(PromiseCheckerTest, HoldersMustBeRestoredWithinTwoSecondsIfThreeSeedersExist) {

@@ -98,6 +98,18 @@ TEST_F(RecoveryCheckTest, UtilizationFollowsTheSizesOfTheSegmentsWithinOneLiveDe
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
 }
 
+TEST_F(RecoveryCheckTest, LostAndCorruptPacketsUseASeedersCapacity) {
+  skip_segment(12);
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1);  // 84%.
+  records.seeders[1].profile.loss = 0.2F;
+  FaultRecord& fault = add_fault(NodeRole::kSeeder, 2, 5s, 20s);
+  fault.effect = FaultRecord::Effect::kDegraded;
+  fault.corrupt_ratio = 0.12F;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  fault.corrupt_ratio = 0.15F;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
 TEST_F(RecoveryCheckTest, PausedViewerAddsNoUtilization) {
   skip_segment(12);
   for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.5);
