@@ -87,6 +87,7 @@ that must cross the narrowest cut, over what the links carry in 2 s. The schedul
 | --- | --- | --- | --- |
 | before | 100,001 to 101,000 | 103 | 74 |
 | after, without the last remedy below | the same | 20 | 1 |
+| after | 300,001 to 302,000 | 35 | 2 |
 
 ### Design
 
