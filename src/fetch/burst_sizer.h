@@ -9,6 +9,7 @@ namespace braidcast {
 class BurstSizer {
  public:
   static constexpr int kMinBurstSize = 4;
+  static constexpr int kInitialBurstSize = 10;
 
   void add_burst(TimePoint now, const BurstSample& sample);
 
@@ -28,7 +29,7 @@ class BurstSizer {
   // Evidence is a log-likelihood ratio, so random loss reaches the threshold t in about one of e^t trials.
   static constexpr double kOverflowThreshold = 12;
 
-  int max_burst_size_ = 10;
+  int max_burst_size_ = kInitialBurstSize;
   int overflow_size_ = kPacketsPerPart;  // The size that last overflowed.
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   TimePoint shrink_time_ = kDistantPast;

@@ -31,7 +31,8 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       former_senders_(output),
       job_monitor_(state_, output),
       range_allocator_(state_),
-      repair_planner_(state_) {}
+      repair_planner_(state_),
+      link_pacer_(state_) {}
 
 Path* Fetcher::find_path(const Endpoint& endpoint) const {
   for (const auto& path : state_.paths) {
@@ -311,9 +312,11 @@ void Fetcher::process_timeouts(TimePoint now) {
   is_playing_ = is_playing_ || (!state_.is_replica && has_granted_stream(state_));
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
-  next_timeout_ = range_allocator_.allocate_downloads(now);
+  link_pacer_.update_mode(now);
+  next_timeout_ = state_.is_paced ? kNever : range_allocator_.allocate_downloads(now);
   schedule_timeout(backfill_scheduler_.update_jobs(now));
   schedule_timeout(repair_planner_.request_repairs(now));
+  if (state_.is_paced) schedule_timeout(link_pacer_.request_packets(now));
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
   schedule_timeout(job_monitor_.get_next_timeout());
@@ -321,11 +324,11 @@ void Fetcher::process_timeouts(TimePoint now) {
 }
 
 void Fetcher::send_requests(TimePoint now) {
-  const bool needs_announcements = state_.is_replica || now - last_packet_time_ > kIdleDuration;
+  const bool needs_announcements = state_.is_replica || state_.is_paced || now - last_packet_time_ > kIdleDuration;
   if (!needs_announcements) schedule_timeout(last_packet_time_ + kIdleDuration + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate =
-      state_.rate_controller.has_shallow_queue() ? state_.profile.get_rate() * 0.6 : DataRate{};
+      state_.rate_controller.has_shallow_queue() && !state_.is_paced ? state_.profile.get_rate() * 0.6 : DataRate{};
   for (const auto& path : state_.paths) {
     if (needs_announcements && !path->has_announcements()) path->schedule_request();
     if (now >= path->get_next_send_time()) {

@@ -4,6 +4,7 @@
 #include "fetch/clock_estimator.h"
 #include "fetch/former_senders.h"
 #include "fetch/job_monitor.h"
+#include "fetch/link_pacer.h"
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
 
@@ -120,6 +121,7 @@ class Fetcher {
   JobMonitor job_monitor_;
   RangeAllocator range_allocator_;
   RepairPlanner repair_planner_;
+  LinkPacer link_pacer_;
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;

@@ -225,7 +225,7 @@ void JobMonitor::reassign_jobs(TimePoint now, Path& path) {
     path.cancel_job(job);
     Download* download = find_download(state_.downloads, job.segment);
     // A seeder's repair planner asks whichever peer announces the part.
-    if (job.part_index == kCommitPartIndex || state_.is_replica) continue;
+    if (job.part_index == kCommitPartIndex || state_.is_replica || state_.is_paced) continue;
     const PacketMask packets = job.packets & ~download->get_part(job.part_index).assembler.get_stored_mask();
     const TimePoint send_time = std::max(job.send_time, now);
     Path* best_path = nullptr;

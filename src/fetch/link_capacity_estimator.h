@@ -14,6 +14,8 @@ class LinkCapacityEstimator {
   // `delivery_rate` is what arrived in an interval with a long queue. It counts only while the bursts' rates disagree.
   void add_saturated_interval(TimePoint now, DataRate delivery_rate);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
+  // Whether the bursts' rates agree, as they do behind a bottleneck without jitter.
+  [[nodiscard]] bool is_consistent() const { return is_consistent_; }
 
  private:
   static constexpr int kSampleCount = 32;

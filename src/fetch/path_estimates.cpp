@@ -12,6 +12,7 @@ constexpr Duration kMaxLateness = 400ms;
 constexpr double kLatenessDecay = 0.97;  // Per burst: a peak halves in about 6 s.
 // The base delay may rise at this rate, which exceeds clock drift and follows a route change within minutes.
 constexpr int kInverseBaseDelayRise = 3000;
+constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
 constexpr Duration kReceiveRateMemory = 2s;
 
 }  // namespace
@@ -19,6 +20,7 @@ constexpr Duration kReceiveRateMemory = 2s;
 void PathEstimates::add_rtt(Duration rtt) {
   rtt = std::clamp(rtt, kMinRtt, kMaxRtt);
   rtt_ = has_rtt_ ? rtt_ + (rtt - rtt_) / 4 : rtt;
+  base_rtt_ = has_rtt_ ? std::min(rtt, base_rtt_ + (rtt - base_rtt_) / kInverseBaseRttGain) : rtt;
   has_rtt_ = true;
 }
 

@@ -32,6 +32,8 @@ class PathEstimates {
   void add_packets(TimePoint now, int packet_count, int lost_count);
 
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
+  // The round trip without queueing and jitter.
+  [[nodiscard]] Duration get_base_rtt() const { return base_rtt_; }
   // How long after its due time a burst is presumed lost.
   [[nodiscard]] Duration get_timeout_margin() const;
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
@@ -41,6 +43,7 @@ class PathEstimates {
 
  private:
   Duration rtt_ = 100ms;
+  Duration base_rtt_ = rtt_;
   bool has_rtt_ = false;
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;

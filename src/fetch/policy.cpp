@@ -31,6 +31,7 @@ constexpr FetchPolicy kTfrcPolicy{.rate_control = FetchPolicy::RateControl::kTfr
                                   .repair_elsewhere = false,
                                   .request_copies = false,
                                   .repair_copies = false,
+                                  .link_pacing = false,
                                   .fast_failover = false};
 
 void apply_switch(FetchPolicy& policy, const std::string& name, const std::string& value) {
@@ -45,6 +46,7 @@ void apply_switch(FetchPolicy& policy, const std::string& name, const std::strin
                                                       {"repair_elsewhere", &FetchPolicy::repair_elsewhere},
                                                       {"request_copies", &FetchPolicy::request_copies},
                                                       {"repair_copies", &FetchPolicy::repair_copies},
+                                                      {"link_pacing", &FetchPolicy::link_pacing},
                                                       {"fast_failover", &FetchPolicy::fast_failover}},
                                                      name, "a policy switch");
   if (flag != nullptr) {

@@ -22,6 +22,7 @@ struct FetchPolicy {
   bool repair_elsewhere = true;                // Repair from another sender than the one that lost the packet.
   bool request_copies = true;                  // Send requests several times on lossy paths.
   bool repair_copies = true;                   // Request a packet from several senders near its deadline.
+  bool link_pacing = true;                     // On a narrow or shallow home link, request everything on one schedule.
   bool fast_failover = true;                   // Reassign when one burst is overdue, not at the nofeedback timeout.
 };
 

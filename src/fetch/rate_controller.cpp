@@ -121,6 +121,7 @@ void RateController::update_link_rate(TimePoint now) {
   link_rate_ = breaker_rate_;
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
   detector_.set_link_capacity(capacity);
+  has_exact_capacity_ = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
   if (capacity) link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
   const double recovery = get_overflow_recovery(now);
   if (recovery < 2) link_rate_ = std::min(link_rate_, overflow_rate_ + stream_rate_ * (recovery * recovery));

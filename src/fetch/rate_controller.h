@@ -33,6 +33,9 @@ class RateController {
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
   // Whether enough has arrived for a narrow link to show in `get_link_rate`.
   [[nodiscard]] bool has_measured_link() const { return has_measured_link_; }
+  [[nodiscard]] Duration get_queue_delay() const { return detector_.get_queue_delay(); }
+  // Whether bursts have measured the link's rate, which a policer and jitter prevent.
+  [[nodiscard]] bool has_exact_capacity() const { return has_exact_capacity_; }
   [[nodiscard]] int get_max_burst_size() const;
   [[nodiscard]] bool has_shallow_queue() const { return burst_sizer_.is_limited(); }
 
@@ -68,6 +71,7 @@ class RateController {
   DataRate delivery_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
+  bool has_exact_capacity_ = false;
   bool is_lossy_ = false;
   int severe_interval_count_ = 0;
   double flow_count_ = 8;

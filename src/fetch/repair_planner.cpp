@@ -61,7 +61,8 @@ TimePoint RepairPlanner::request_repairs(TimePoint now) {
   TimePoint next_time = kNever;
   for (Download* download : downloads) {
     next_time = std::min(next_time, schedule_final_round(now, *download));
-    next_time = std::min({next_time, repair_download(now, *download), request_commit(now, *download)});
+    if (!state_.is_paced) next_time = std::min(next_time, repair_download(now, *download));
+    next_time = std::min(next_time, request_commit(now, *download));
   }
   return next_time;
 }

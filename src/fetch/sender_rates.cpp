@@ -55,7 +55,7 @@ DataRate compute_max_link_rate(const FetchState& state) {
   return std::max(state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare), kMinRate);
 }
 
-DataRate compute_max_fetch_rate(const FetchState& state) {
+DataRate compute_max_sender_rate(const FetchState& state) {
   DataRate total_rate;
   for (const Path* path : state.senders) total_rate += compute_max_path_rate(state, *path);
   // A suspected sender soon answers or is replaced. No segment is given up for that moment.
@@ -63,7 +63,11 @@ DataRate compute_max_fetch_rate(const FetchState& state) {
     if (!path->is_suspected() || !path->is_open() || path->is_retiring()) continue;
     total_rate += std::min(compute_max_path_rate(state, *path), path->get_committed_rate() * get_delivery_ratio(state));
   }
-  return std::clamp(total_rate, kMinRate, compute_max_link_rate(state));
+  return std::max(total_rate, kMinRate);
+}
+
+DataRate compute_max_fetch_rate(const FetchState& state) {
+  return std::min(compute_max_sender_rate(state), compute_max_link_rate(state));
 }
 
 SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {

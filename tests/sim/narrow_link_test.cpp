@@ -30,5 +30,15 @@ TEST(NarrowLinkTest, JitterDoesNotHideTheLinksRate) {
       check_report(simulate_narrow_link(0.2, "downlink_mbps = 6, loss_percent = 5, rtt_ms = 200, jitter_ms = 20")));
 }
 
+TEST(NarrowLinkTest, RepairsDoNotCollideWithFirstTransmissionsInAShortQueue) {
+  EXPECT_TRUE(
+      check_report(simulate_narrow_link(0, "downlink_mbps = 6.2, loss_percent = 9, rtt_ms = 290, queue_ms = 12")));
+}
+
+TEST(NarrowLinkTest, BurstsFitATokenBucketOfThreePackets) {
+  EXPECT_TRUE(check_report(simulate_narrow_link(
+      0, R"(downlink_mbps = 7, loss_percent = 7, rtt_ms = 60, queue_type = "policer", queue_ms = 5.5)")));
+}
+
 }  // namespace
 }  // namespace braidcast
