@@ -1,14 +1,11 @@
 #include "serve/uplink_estimator.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cmath>
 
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kMaxReportCount = 64;
 constexpr double kRateTolerance = 0.06;
 // One client's bottleneck may be anywhere on its path, and a few clients may lie.
 constexpr int kMinAgreeingCount = 2;
@@ -23,9 +20,8 @@ constexpr double kMinProbingUtilization = 0.8;
 
 }  // namespace
 
-void UplinkEstimator::add_report(const ClientReport& report) {
-  if (reports_.size() < kMaxReportCount) reports_.push_back(report);
-}
+// A sample of the first reports would favor the clients that send the most requests.
+void UplinkEstimator::add_report(const ClientReport& report) { reports_.push_back(report); }
 
 void UplinkEstimator::update_estimate(DataRate send_rate, DataRate upload_cap) {
   const DataRate limit = upload_cap * fraction_;
@@ -67,14 +63,16 @@ std::optional<DataRate> UplinkEstimator::find_uplink_rate(DataRate send_rate) co
 
 // Returns 0 if no report has a rate.
 DataRate UplinkEstimator::find_median_rate(bool requires_remote) const {
-  absl::InlinedVector<DataRate, kMaxReportCount> rates;
+  std::vector<DataRate> rates;
   for (const ClientReport& report : reports_) {
     if (report.bottleneck_rate > DataRate{} && (report.is_bottleneck_remote || !requires_remote)) {
       rates.push_back(report.bottleneck_rate);
     }
   }
-  std::ranges::sort(rates);
-  return rates.empty() ? DataRate{} : rates[rates.size() / 2];
+  if (rates.empty()) return {};
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  return *median;
 }
 
 }  // namespace braidcast

@@ -44,6 +44,11 @@ TEST(UplinkEstimatorTest, IgnoresAFewLyingClients) {
   EXPECT_EQ(run_interval(estimator, {{4, 20}}, 30), 100);
 }
 
+TEST(UplinkEstimatorTest, GivesNoExtraWeightToTheClientsThatReportFirst) {
+  UplinkEstimator estimator;
+  EXPECT_EQ(run_interval(estimator, {{16, 20}, {400, 8, false}}), 100);
+}
+
 TEST(UplinkEstimatorTest, RaisesALimitThatOnlyItsPacingConfirms) {
   UplinkEstimator estimator;
   double limit_mbps = run_interval(estimator, {{3, 30}});
