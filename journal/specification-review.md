@@ -76,3 +76,47 @@ With the tighter audit, `split_network` passed with seeds 1, 4 and 7, and `split
 viewer never reported one segment: 1 of 766 items. On the final code that failure is the audit's error: it counted bursts
 that the partition had discarded. It now counts only delivered bursts, and requires a report after one, or three on an
 emulated link. All 15 scenarios pass with seeds 7 and 11; see [promise-check.md](promise-check.md).
+
+## Second review of changed checks
+
+This covers every changed test and check after commit e8b5f6c, and three older changes. It replaces the last two rows of
+the table above. "Probed" means run against an altered record or a lying node; the other verdicts are from reading.
+
+| change | against the earlier check | verdict |
+| --- | --- | --- |
+| Utilization as an exact step function, without viewers that are down | Stricter | Faithful. |
+| Utilization scaled by the segments within one live delay | Either, by the sizes | Faithful. It assumes 1 s segments, which every scenario has. |
+| A seeder's lost and corrupt packets are no capacity | Laxer | Faithful: they must be sent again. |
+| Exemption for an outage of the publisher or the pool | Stricter, except in one case | A third exemption beside the promise's two. Probed: at a 2 s live delay, a 10 ms outage exempted a segment that was published on time, which the old rule counted. Under both rules it exempts a segment that is never published. |
+| `is_superseded` is replaced by the time at which the viewer learned of a segment | Stricter | Faithful. A viewer that sends but receives nothing still counts as cut off. |
+| `load` takes deadlines from clock readings | Later by the 200 ms release guard | Faithful. The error is the least one-way delay. |
+| Media with numbers in two epochs | Stricter | Faithful. Playing it twice now fails, and each number needs its own holders. |
+| The publisher's copy ends with its process, and not with any fault | Stricter for a pause, laxer after the stream's end | Faithful. |
+| The audit dates a split viewer's knowledge by Welcomes and Statuses | Laxer in time, stricter about missing reports | Faithful. It overlooked the Statuses inside bursts of later segments. |
+| The Status size bound, 70 to 80 bytes | 10 bytes more | Exactly the least size of the three new fields. |
+| `Holdings`, `DirectoryChange` and `HeartbeatSessionTest` | The same assertions | As strict. The heartbeat phase has a test of its own. |
+| The margin of the random restoration test | A new test | Laxer than the promise; see below. |
+| The crashed sample's duration follows from its size | The same 0.4 s tolerance | As strict. The expected value does not come from the code under test. |
+| 7 and 4 copies in the last round, for 6 and 3 | Exact values | As strict. They follow the risk constant, which fell from 2e-6 to 5e-7. |
+| The loss average 0.026906 is replaced by 6/173 | The same formula and tolerance | As strict. With discounting always on, the old input gives 0.021957, which is tested. |
+
+### The restoration margin
+
+Of seeds 1 to 500 (simulated), 8 violate `replication`, and the margin excuses all 8. None is among the 40 that
+`make test` runs. With the full link rates, two round trips and 50 ms, four of them have a load under 1: seeds 88, 372,
+421 and 426, at 0.70, 0.52, 0.91 and 0.93. So the margin describes this protocol, and not the links' limit. The test also
+compares counts, and in two of the 8 it would have excused one more violation of any kind.
+
+### New code that handles network input
+
+| finding | result |
+| --- | --- |
+| The network fuzzer never edited an Inventory. | Fixed. |
+| `UplinkEstimator` kept the first 64 reports of an interval, so 16 connections that poll often formed its quorum on a seeder of any size. Probed: 16 of 416 reports lowered the capacity to 20%. | Fixed. A viewer that holds a quarter of a seeder's connections can still do that. |
+| One seeder that announces an edge 100 segments ahead, with a publisher paused for 6 s. Probed with 40 seeders and 80 viewers: 294 `deadline` violations, against 0 with an honest seeder, and no more skips. | Open. A segment that is reported and then played breaks `deadline`. A report needs a signed descriptor or a second sender. |
+| A false edge between two epochs causes up to 128 reports even while signed records arrive, and can mark a gap as reported. | Open. |
+| An Inventory's sender is not compared with its source, so one seeder can answer for both witnesses of another and hide a deficit, or fill its 32 contacts. | Open. |
+| An Inventory's invitation and recipient are not checked against a replay. The reply goes only to a signed address, but can be over three times the probe's size. | Open. |
+| False invitations to every seeder, five times a second. Probed at live delays of 2 s and 4 s. | No skip and no violation. |
+
+The state of `HolderMonitor` and `SkipReporter` is bounded, and the message fuzzer covers every new decoder.
