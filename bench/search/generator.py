@@ -134,4 +134,6 @@ class ScenarioGenerator:
         if self.draw_flag(0.2):
             scenario["publisher"] = {"standby": True}
         scenario["faults"] = [self.generate_fault(scenario) for _ in range(self.random.randint(1, 5))]
+        if self.draw_flag(0.1):
+            scenario["stream"]["live_delay_ms"] = self.random.choice([2000, 3000, 6000, 10000])
         return scenario
