@@ -45,6 +45,7 @@ A line-by-line comparison with the six promises found these differences. Each ha
 | Utilization at the nominal media rate. | With a size variation of 0.3, a real 98% counted as 89%, and a real 80% could be exempt. | At the real mean size of the segments within one live delay. |
 | A seeder's lost and corrupt packets counted as capacity, and a publisher kept its copy after the stream's end. | Violations that no system could avoid. | Both corrected. |
 | Any outage within 1 s of a segment that was unpublished after 1.5 s exempted it. A dead standby, or a dead primary after the takeover, was an outage. | Hid the skip of a segment that is published 0.6 to 1.3 s before its deadline, when a pool of three resumes. | Only a segment that could not have arrived, and the report counts them. |
+| A seeder raised the quorum only after 3 s. | Excused a small quorum for twice as long as registration takes. | 1.5 s, with no violation in 800 random scenarios. |
 | A narrow link anywhere in the 10 s exempted all of them. | Excused earlier skips. | From that moment on. |
 | A skip whose deadline followed the viewer's exit was ignored. | A viewer exits 15 ms before the last deadline, so the last segment was never checked. | A reported skip counts. |
 | Holders were sampled every 50 ms; any publisher fault lost the publisher's copy; a restarted seeder acknowledged twice. | Up to 2.05 s passed. | Exact. |
@@ -62,6 +63,16 @@ round trip. Planning at the pool's real spare rate, giving up sooner and doublin
 
 Removing the 1 s after an outage altogether failed the random test: a restarted publisher discards the segment that
 begins before its epoch does. The allowance stays for segments without a number only.
+
+## The search over random scenarios
+
+The random test draws lightly loaded pools of 8 or more, wide links and small faults, and it passed. The first 1,000
+scenarios of `bench/search_scenarios.py` broke `recovery` in 196, `deadline` in 90 and `replication` in 26. Rerunning
+each failure without its faults separated the causes: overload, narrow links, small or overstated caps, the backlog after
+an outage, a step in the round trip, and corruption on most seeders.
+
+With other live delays, `recovery` broke in 95 of 264 scenarios at 2 s, 25 of 124 at 3 s, and 14 of 412 at 6 to 20 s.
+The search also found that the parser refused `faults = []`.
 
 ## Limits
 

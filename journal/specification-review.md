@@ -69,8 +69,8 @@ Three lies were suspected from reading, and each now has a case in `tests/sim/ly
 | --- | --- |
 | The audit counts only traffic through the relay as a corrupt seeder's. | Yes. Only the harness's own probe bypasses the relay, and a mutation still trips the check. |
 | The audit gave a viewer one live delay after a split to report the other side's segments, and excused any unreported segment of a split. | No. Both are tightened: 2 s, as for any viewer that was cut off, and no excuse for a segment of which the viewer received three bursts. |
-| `ViewerChecker::is_superseded` requires no report for a segment that the next epoch does not follow. | No. It also excuses a viewer that had seen the segment, which `docs/guarantees.md` does not. Such segments still count as skipped, and the audit now checks the case. |
-| `ViewerChecker::is_exempt_segment` leaves out of `recovery` a segment that a publisher outage held up. | It is a third exemption beside the promise's two, but no viewer could have played that segment, and it still counts as skipped. |
+| `ViewerChecker::is_superseded` requires no report for a segment that the next epoch does not follow. | No. It also excuses a viewer that had seen the segment, which `docs/guarantees.md` does not. Such segments still count as skipped, and the audit now checks the case. Since replaced; see [promise_checker.md](promise_checker.md). |
+| `ViewerChecker::is_exempt_segment` leaves out of `recovery` a segment that a publisher outage held up. | It is a third exemption beside the promise's two, but no viewer could have played that segment, and it still counts as skipped. Since narrowed. |
 
 With the tighter audit, `split_network` passed with seeds 1, 4 and 7, and `split_audience` with 1 and 4. With seed 7, one
 viewer never reported one segment: 1 of 766 items. On the final code that failure is the audit's error: it counted bursts

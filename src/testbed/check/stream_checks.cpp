@@ -12,7 +12,7 @@ constexpr int kMaxRequiredAcknowledgmentCount = 5;
 constexpr RecordTime kWindowDuration = 30s;
 constexpr RecordTime kRestoreLimit = 2s;
 // A seeder counts toward the acknowledgments required only once it has had this long to register.
-constexpr RecordTime kRegistrationDuration = 3s;
+constexpr RecordTime kRegistrationDuration = 1500ms;
 
 struct HolderChange {
   RecordTime time{};

@@ -153,6 +153,14 @@ TEST_F(PromiseCheckerTest, PublicationNeedsAllButOneOfSixLiveSeeders) {
   EXPECT_EQ(check_records().diagnostics.at("segments_with_unverified_replication"), 1);
 }
 
+TEST_F(PromiseCheckerTest, SeederRaisesTheQuorumOnceItHasHadTimeToRegister) {
+  for (int index = 0; index < 2; ++index) records.seeders[index].holdings[7].start_time += 1s;
+  fail_seeder(0, 6s, 6601ms);
+  EXPECT_EQ(count_violations(Promise::kReplication), 0);
+  records.faults[0].end_time = 6600ms;
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+}
+
 TEST_F(PromiseCheckerTest, RestartedSeederAcknowledgesOnce) {
   for (int index = 0; index < 2; ++index) records.seeders[index].holdings[7].start_time += 1s;
   records.seeders.push_back({records.seeders[2].profile, 7500ms, 8s, {{kFirstNumber + 7, 7900ms}}});
