@@ -114,12 +114,13 @@ def list_arrival_times(record, viewer):
 
 
 def find_announcement_time(record, viewer, segment):
-    """Returns when a seeder named `segment` or a later one of its epoch to the viewer, or None.
+    """Returns when a seeder named or sent `segment` or a later one of its epoch to the viewer, or None.
 
     The third time counts for a viewer with an emulated link, as in list_arrival_times.
     """
     times = (datagram.time for datagram in record.datagrams
-             if datagram.receiver == viewer.name and 0 <= datagram.newest_segment - segment < EPOCH_DISTANCE
+             if datagram.receiver == viewer.name
+             and 0 <= max(datagram.newest_segment, datagram.segment) - segment < EPOCH_DISTANCE
              and not any(partition.is_discarded(datagram) for partition in record.partitions))
     return max(itertools.islice(times, 3 if viewer.has_emulated_link else 1), default=None)
 
