@@ -129,3 +129,67 @@ Single constants, on those seeds after the later changes to replication (108 vio
 | Repeated requests raise the reserved rate by at most 10%, not 40% | 108 | 7,793 |
 
 None removes the violations, so none is kept.
+
+## The problem was wider
+
+One scenario had hidden how general the failure was. I generated 64 more: 5 to 24 seeders at 82 to 90% after the fault,
+with single failures, overlapping restarts, short outages of a quarter of the pool, and outages of 30 to 60% of it for 2
+to 9 s. With 16 seeds of `near_saturation`, 40 of the 80 broke `recovery`, with 4,345 violations and 28,863 skips.
+Tuning constants could not have helped. Traces of seeders and viewers after a 4 s outage of half the pool showed that an
+overload left false measurements behind, and that these lasted for up to 20 s:
+
+- Viewers took a seeder's queue for a failure or for loss. They repeated its jobs, left it, and tripped the circuit breaker.
+- Repeated requests raised their reservations, so seeders were 92% committed while they sent 68%.
+- Reports of that loss lowered the seeders' baselines below 0. A later loss of 0 then started a capacity trial.
+- A seeder that continued after a pause renewed the grants of viewers that had left, from the requests in its socket.
+- A Welcome showed only the rate for new viewers, so the reserve between 90 and 96% was invisible to those it was for.
+
+## The seeder reports its queue
+
+A Status now carries the client's backlog and a saturation flag, and a waiting viewer gets notices. The viewer plans
+with a rate that falls from 1.25 times its grant to the grant as the backlog grows. Cumulative, on those 80 runs:
+
+| change | violations | skips |
+| --- | --- | --- |
+| none | 4,345 | 28,863 |
+| plan within the grant at a full seeder; no breaker or loss for its lateness | 3,001 | 16,896 |
+| one queue for all viewers, and more of the spare capacity each | 2,246 | 11,945 |
+| the reserve in a Welcome; three probes at a time; no stale grants after a pause | 1,932 | 11,406 |
+| priority for a restarted seeder's newest segments; no negative baseline | 1,141 | 9,030 |
+| notices; the next segment starts when the unsent work ends, not when the plan does | 1,391 | 9,135 |
+| the checker no longer counts a seeder as live before it restarts | 988 | 9,135 |
+| queued jobs count as unsent; grants are kept until replaced; three rounds in an overload | 67 | 5,986 |
+| a saturation flag; lateness samples capped at full seeders | 41 | 5,385 |
+
+Each of these removed from the version with 67 violations: three rounds in an overload, 450; notices, 344; keeping
+grants, 233; waiting when all senders are saturated, 106; early fetch at a low rate, 82.
+
+The later steps used the 27 hardest of 900 generated runs and four seeds of `near_saturation`. A change of about 15
+violations on that set is noise, so I also judged by skips.
+
+| change | violations | skips |
+| --- | --- | --- |
+| start, on 24 of the 27 | 136 | 5,910 |
+| a suspected sender counts in the rate; less work for a longer backlog | 96 | 5,960 |
+| jobs move from the tail of a queue, not from its head | 62 | 5,470 |
+| changed rates are sent at once; the spare capacity of a committed seeder is used; all 27 | 66 | 5,021 |
+| no voluntary change of sender during a failover | 25 and 53 | 4,983 and 5,080 |
+| no margin in a saturated pool; excess is charged only under saturation | 20 | 4,734 |
+| after a failed segment, two rounds; copies and notices scale with the stream | 13 | 4,467 |
+
+### What failed
+
+| attempt | result |
+| --- | --- |
+| A factor that falls below 1 with the backlog | 1,391 to 2,406 violations, and metastable at 88%. Counting the queued jobs as unsent work drains a queue without oscillation. |
+| Move jobs between saturated seeders, from the head | 36 to 93. They were sent twice: duplicates were 12% of the traffic just when a seeder returned. |
+| Be strict only for segments ingested during the shortage | 238 against 265, with 15% more skips |
+| Token grants at full seeders, to use their real spare capacity | 79 to 120, and 29% more skips. They filled the eight sender slots. |
+| Add the new sender before retiring the old one | 50 to 79. Both grants were held just when the pool had none to spare. |
+| No catching up at full seeders | no change |
+| Three or four rounds after a repeated failure | At 91% after a restart of the whole pool, the last 5% of skips ended. But on another set, violations rose from 180 to between 223 and 316: the extra skips fell on segments that were not exempt. |
+| Saturation after 30 ms | At a 2 s live delay every new part saturated a half-idle seeder, and 10 of 35,256 segments were skipped. |
+
+Wrong guesses: that control traffic took the missing capacity (it was 1%), and that a smaller bucket for committed
+traffic helped. It seemed to, but a multiplication had truncated its depth to 0, which put all viewers in one queue. A
+real bucket of 0.3 s was worse than one of 4 s, by 273 violations to 176.

@@ -63,13 +63,16 @@ TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job,
     return other->is_saturated() && other->get_backlog() + kMaxBacklogDifference > path.get_backlog();
   };
   if (std::ranges::all_of(state_.senders, is_no_faster))
-    return std::min(silence_timeout, job.deadline - round_duration);
+    return is_queued ? silence_timeout : std::min(silence_timeout, job.deadline - round_duration);
   // The jobs at the head of the queue would be sent before a cancellation arrives, so those at its tail move.
   const TimePoint arrival_time = expected_time + path.get_backlog();
   if (arrival_time > std::max(expected_time, path.get_last_receive_time()) + path.get_rtt() + kTolerableBacklog)
     return kDistantPast;
-  return std::min(
-      {silence_timeout, arrival_time + kMaxQueueDelayError, job.deadline - round_duration * kQueuedJobRoundCount});
+  TimePoint move_time = job.deadline - round_duration * kQueuedJobRoundCount;
+  // A job that is about to be sent, and will leave a round for its repairs, would only be duplicated.
+  if (is_queued && arrival_time + kTolerableBacklog < job.deadline - round_duration)
+    move_time = std::max(move_time, arrival_time + kTolerableBacklog);
+  return std::min({silence_timeout, arrival_time + kMaxQueueDelayError, move_time});
 }
 
 TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const Download& download) const {

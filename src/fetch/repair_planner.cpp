@@ -8,8 +8,9 @@ namespace {
 
 constexpr int kMaxCopyCount = 9;
 constexpr int kMaxBatchPacketCount = 240;
-constexpr int kSaturatedBatchDivisor = 8;  // Of a segment's size: the limit of a batch while the pool is saturated.
-constexpr int kLargeBatchSize = 48;        // More packets than random loss takes from a few bursts.
+constexpr int kSaturatedBatchDivisor = 8;   // Of a segment's size: the limit of a batch while the pool is saturated.
+constexpr int kMaxSaturatedHedgeCount = 8;  // What a seeder serves ahead of its queue.
+constexpr int kLargeBatchSize = 48;         // More packets than random loss takes from a few bursts.
 // Repairs wait, to share a request and a burst, as long as that leaves this many rounds or costs none.
 constexpr int kBatchingRoundCount = 6;
 constexpr Duration kBatchingMargin = 40ms;
@@ -88,6 +89,10 @@ TimePoint RepairPlanner::schedule_final_round(TimePoint now, Download& download)
   if (now < call_time) return call_time;
   download.has_final_requests = true;
   download.repair_time = now;
+  // Saturated senders have many pending packets in their queues, where copies would only follow them.
+  int pending_count = 0;
+  for (const PartDownload& part : download.get_parts()) pending_count += std::popcount(part.pending & ~part.hedged);
+  if (state_.is_pool_saturated() && pending_count > kMaxSaturatedHedgeCount) return kNever;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     PartDownload& part = download.get_part(part_index);
     part.pending &= part.hedged;

@@ -9,13 +9,14 @@ constexpr double kFirstTransmissionShare = 0.85;       // Of a path's limit. The
 constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite.
 
 // Multiples of the committed rate. Few viewers exceed their grants at once, so each may take more than its share of the
-// uncommitted capacity; when many do, the sender's backlog returns them to their grants.
+// uncommitted capacity; when many do, the sender's backlog returns them to that share.
 constexpr double kFullSenderFactor = 1.25;
 constexpr double kSpareCapacityGain = 3;
 constexpr double kMaxFactor = 4;
+constexpr double kMaxFairFactor = 2;
 constexpr double kMaxPartialGrantFactor = 2.2;
 constexpr double kFullUtilization = 0.96;
-// Between these backlogs, the factor falls to 1.
+// Between these backlogs, the rate falls to that share.
 constexpr Duration kLowBacklog = 50ms;
 constexpr Duration kHighBacklog = 200ms;
 
@@ -39,7 +40,8 @@ DataRate compute_sustainable_rate(const Path& path) {
   // While segments are small, a sender is fully committed and yet not saturated. That makes up for a partial grant.
   const DataRate needed_rate = std::min(path.get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
   const DataRate idle_rate = std::max(committed_rate * factor, path.is_saturated() ? DataRate{} : needed_rate);
-  return idle_rate + (committed_rate - idle_rate) * std::clamp(backlog_fraction, 0.0, 1.0);
+  const DataRate fair_rate = committed_rate * std::min(kFullUtilization / utilization, kMaxFairFactor);
+  return idle_rate + (fair_rate - idle_rate) * std::clamp(backlog_fraction, 0.0, 1.0);
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {

@@ -55,7 +55,10 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
   for (const Path* path : paths) {
     const bool is_stalled = has_suspect && path->get_silence(now) > path->get_rtt() + ContactMonitor::kPollTimeout;
     if (path == excluded_path || is_stalled || is_doubtful(now, *path)) continue;
-    offered_rate += path->get_burst_rate();
+    // A full sender's burst limit is not capacity that it has.
+    offered_rate += path->is_grant_partial() && path->is_near_capacity()
+                        ? path->get_committed_rate() * kRequiredBurstFactor
+                        : path->get_burst_rate();
     ++sender_count;
     is_lossy = path->get_estimates().get_recent_loss().get_loss() > kMaxSoleSenderLoss;
   }

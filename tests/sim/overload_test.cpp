@@ -1,6 +1,8 @@
 // Skips are exempt while the seeders are above 90% utilization, and must end as soon as they no longer are.
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -17,6 +19,32 @@ TEST(OverloadTest, RecoversFromRepeatedShortOverloads) {
     expect_promises_hold(
         simulate_scenario(load_project_scenario("near_saturation", {.seed = seed, .duration_s = 45})).report);
   }
+}
+
+// Utilization is 80%. Half of the seeders corrupt packets for a moment, and their viewers then avoid them.
+TEST(OverloadTest, UsesAvoidedSeedersWhenTheOthersAreFull) {
+  const Report report = simulate_scenario(R"(duration_s = 30
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 42}]
+      viewers = [{name = "home", count = 60, join_s = [0, 3], loss_percent = [0, 3], rtt_ms = [20, 200]}]
+      faults = [{at_s = 8, action = "corrupt", target = "edge", count = 4, corrupt_percent = 20, duration_s = 0.5}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+// All viewers resume at the last moment. Their copies and late packets must not keep the pool saturated.
+TEST(OverloadTest, DoesNotCollapseAfterTheWholePoolRestarts) {
+  const Report report = simulate_scenario(R"(duration_s = 30
+      stream = {bitrate_kbps = 860}
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 14, rtt_ms = 60}]
+      viewers = [{name = "home", count = 100, join_s = [0, 3], loss_percent = 10, rtt_ms = [250, 280]}]
+      faults = [{at_s = 7.9, action = "kill", target = "edge", count = "all", duration_s = 5.3}])")
+                            .report;
+  // At 91% utilization some skips remain. In a collapse, nearly all of the last ten segments are skipped.
+  std::int64_t late_skip_count = 0;
+  for (const std::int64_t count : report.skips_by_second | std::views::drop(24)) late_skip_count += count;
+  EXPECT_LT(late_skip_count, 100) << format_report_summary(report);
+  EXPECT_GE(report.total.viewer_segments, 2900);
 }
 
 class MassFailureTest : public testing::TestWithParam<const char*> {};
