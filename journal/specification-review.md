@@ -93,6 +93,7 @@ the table above. "Probed" means run against an altered record or a lying node; t
 | Media with numbers in two epochs | Stricter | Faithful. Playing it twice now fails, and each number needs its own holders. |
 | The publisher's copy ends with its process, and not with any fault | Stricter for a pause, laxer after the stream's end | Faithful. |
 | The audit dates a split viewer's knowledge by Welcomes and Statuses | Laxer in time, stricter about missing reports | Faithful. It overlooked the bursts of later segments, which now count too. |
+| A seeder raises the quorum after 1.5 s, for 3 s | Stricter | Faithful. |
 | The Status size bound, 70 to 80 bytes | 10 bytes more | Exactly the least size of the three new fields. |
 | `Holdings`, `DirectoryChange` and `HeartbeatSessionTest` | The same assertions | As strict. The heartbeat phase has a test of its own. |
 | The margin of the random restoration test | A new test | Laxer than the promise; see below. |
