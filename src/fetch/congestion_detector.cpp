@@ -13,6 +13,11 @@ constexpr double kNoiseFactor = 2.2;       // Uniform jitter has a mean of 1.5 t
 
 // Noise above this is a radio link's jitter. Packets keep their order there, which correlates successive delays.
 constexpr double kMaxQueueNoiseMs = 5;
+// Small bursts in close succession have nearly the same jitter, which would then pass for a standing queue.
+constexpr int kMaxSmallBurstSize = 8;
+constexpr Duration kMinDelaySampleInterval = 25ms;
+// With less loss, an overflow may be the viewer's own bursts in a short queue, and the delay may be jitter.
+constexpr double kMinCrowdedQueueLoss = 0.2;
 
 // Without a baseline, only loss beyond that of the worst home links is evidence by itself.
 constexpr double kMaxRandomLoss = 0.12;
@@ -37,7 +42,10 @@ bool CongestionDetector::has_standing_queue() const {
 }
 
 bool CongestionDetector::add_burst(TimePoint now, const BurstSample& sample, bool is_overflowing) {
-  if (sample.queue_delay) {
+  const bool is_independent = !may_have_jitter_ || std::popcount(sample.requested) > kMaxSmallBurstSize ||
+                              sample.send_time - delay_sample_time_ >= kMinDelaySampleInterval;
+  if (sample.queue_delay && is_independent) {
+    delay_sample_time_ = sample.send_time;
     const double delay_ms = to_milliseconds(*sample.queue_delay);
     mean_delay_ms_ += (delay_ms - mean_delay_ms_) * kDelayGain;
     delay_noise_ms_ += (std::abs(delay_ms - last_delay_ms_) - delay_noise_ms_) * kDelayGain;
@@ -71,7 +79,9 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
   interval_loss_ = static_cast<double>(interval_.lost_count) / interval_.packet_count;
   // An overflow shows that the delay is a queue's, however noisy it is.
   const bool is_full =
-      is_overflowing && (mean_delay_ms_ > kMinStandingDelayMs || (is_contended_ && interval_loss_ > kMaxRandomLoss));
+      is_overflowing &&
+      ((mean_delay_ms_ > kMinStandingDelayMs && (!may_have_jitter_ || interval_loss_ > kMinCrowdedQueueLoss)) ||
+       (is_contended_ && interval_loss_ > kMaxRandomLoss));
   // After a second verdict, a full link more likely means that the viewer has displaced other flows.
   const bool may_be_alone = hold_interval_count_ <= kMinHoldIntervalCount;
   if (may_be_alone && link_capacity_ && delivery_rate_ > *link_capacity_ * kSaturationRatio) {

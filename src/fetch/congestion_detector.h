@@ -17,6 +17,8 @@ class CongestionDetector {
   // The queueing delay that most paths have. A longer one on a few paths is their seeders', not the home link's.
   void set_common_delay(Duration delay) { common_delay_ = delay; }
   void set_link_capacity(std::optional<DataRate> capacity) { link_capacity_ = capacity; }
+  // Whether the bursts are paced, and so small, on a link whose arrival rates disagree.
+  void set_jitter(bool may_have_jitter) { may_have_jitter_ = may_have_jitter; }
   void mark_contended();
 
   [[nodiscard]] bool is_contended() const { return is_contended_; }
@@ -46,6 +48,7 @@ class CongestionDetector {
   double mean_delay_ms_ = 0;
   double delay_noise_ms_ = 0;  // The mean difference between successive delays, which is high for jitter only.
   double last_delay_ms_ = 0;
+  TimePoint delay_sample_time_ = kDistantPast;
   Duration common_delay_{};
   LossEstimator recent_loss_{600};
   LossEstimator baseline_loss_{4000};
@@ -61,6 +64,7 @@ class CongestionDetector {
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;
+  bool may_have_jitter_ = false;
   bool is_contended_ = false;
 };
 

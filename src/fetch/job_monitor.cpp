@@ -129,8 +129,10 @@ void JobMonitor::record_silence(TimePoint now, Path& path, const PendingJob& job
   if (path.is_near_capacity()) path.schedule_request();  // The job may still be in the sender's queue.
   const int packet_count = std::popcount(job.packets);
   // A full queue drops small bursts whole. Under heavy loss that is likelier than a dead sender or a lost request.
-  const bool is_link_alive =
-      std::ranges::any_of(state_.paths, [&](const auto& other) { return other->get_silence(now) < now - due_time; });
+  // All paced bursts are small, so those of a dead sender would prove the heavy loss by themselves.
+  const bool is_link_alive = std::ranges::any_of(state_.paths, [&](const auto& other) {
+    return (!state_.is_paced || other.get() == &path) && other->get_silence(now) < now - due_time;
+  });
   if (!state_.is_replica && is_link_alive && path.is_open() && !path.is_suspected() &&
       packet_count < 2 * kSuspicionPacketCount && state_.rate_controller.get_link_loss() > kHeavyLoss) {
     state_.rate_controller.add_burst(now, path, {.send_time = job.send_time, .requested = job.packets});

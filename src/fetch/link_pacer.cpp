@@ -12,6 +12,7 @@ namespace {
 // and the range allocator selects them.
 constexpr double kNarrowLinkFactor = 2;
 constexpr double kMinRateFactor = 0.95;
+constexpr double kExitRateFactor = 0.8;      // Each change of mode disturbs the schedule.
 constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for it.
 // A paced fetch starts a round trip after a part exists, so the live delay must leave this many repair rounds beyond.
 constexpr int kMinRoundCount = 3;
@@ -63,11 +64,13 @@ void LinkPacer::update_mode(TimePoint now) {
     const Duration fetch_duration = scale_duration(state_.profile.get_segment_duration(), kLastPartDelayFactor) +
                                     rtt * 3 / 2 + (rtt + kRepairMargin) * kMinRoundCount;
     return newest.ingest_time + fetch_duration < newest.deadline &&
-           std::min(controller.get_link_rate(), compute_max_sender_rate(state_)) > stream_rate * kMinRateFactor;
+           std::min(controller.get_link_rate(), compute_max_sender_rate(state_)) >
+               stream_rate * (state_.is_paced ? kExitRateFactor : kMinRateFactor);
   };
   const bool is_paced = now - constraint_time_ < kModeHoldDuration && is_sufficient();
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
   state_.is_paced = is_paced;
+  state_.rate_controller.set_paced(is_paced);
 }
 
 // The jobs that were planned before the link was known would overflow it for another second.

@@ -120,8 +120,10 @@ void RateController::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
   link_rate_ = breaker_rate_;
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
-  detector_.set_link_capacity(capacity);
   has_exact_capacity_ = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
+  // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
+  detector_.set_link_capacity(is_paced_ && has_exact_capacity_ ? std::nullopt : capacity);
+  detector_.set_jitter(is_paced_ && capacity && !has_exact_capacity_);
   if (capacity) link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
   const double recovery = get_overflow_recovery(now);
   if (recovery < 2) link_rate_ = std::min(link_rate_, overflow_rate_ + stream_rate_ * (recovery * recovery));

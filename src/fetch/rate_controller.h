@@ -21,6 +21,7 @@ class RateController {
   // Reports whether a fetched segment arrived in time. `lateness` is how long its senders usually delay a burst.
   void add_segment(TimePoint now, bool is_complete, Duration lateness);
   void update_rates(TimePoint now, const Paths& paths, DataRate stream_rate);
+  void set_paced(bool is_paced) { is_paced_ = is_paced; }
 
   // The loss ratio over all paths. It errs high while there are few samples.
   [[nodiscard]] double get_link_loss() const { return link_loss_.get_loss(0.05, 20); }
@@ -72,6 +73,7 @@ class RateController {
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
   bool has_exact_capacity_ = false;
+  bool is_paced_ = false;
   bool is_lossy_ = false;
   int severe_interval_count_ = 0;
   double flow_count_ = 8;

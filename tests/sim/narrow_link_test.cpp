@@ -40,5 +40,10 @@ TEST(NarrowLinkTest, BurstsFitATokenBucketOfThreePackets) {
       0, R"(downlink_mbps = 7, loss_percent = 7, rtt_ms = 60, queue_type = "policer", queue_ms = 5.5)")));
 }
 
+TEST(NarrowLinkTest, JitterAndAShortQueueAreNotTakenForOtherFlows) {
+  EXPECT_TRUE(check_report(
+      simulate_narrow_link(0, "downlink_mbps = 6.5, loss_percent = 8, rtt_ms = 50, queue_ms = 12, jitter_ms = 23")));
+}
+
 }  // namespace
 }  // namespace braidcast
