@@ -20,6 +20,17 @@ constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sen
 constexpr Duration kOverloadMemory = 1500ms;    // Covers the plan of the next segment.
 constexpr int kStandingPartCount = 8;           // How far a seeder's jobs at the origin run ahead.
 
+// Among many small senders one always has a backlog. Waiting for it would idle the others, and delay every segment.
+constexpr std::size_t kAwaitedSenderCount = 4;
+
+// The time until kAwaitedSenderCount senders, or all if there are fewer, have drained their queues.
+Duration compute_awaited_backlog(const PathList& senders) {
+  absl::InlinedVector<Duration, 12> backlogs;
+  for (const Path* path : senders) backlogs.push_back(path->get_backlog());
+  std::ranges::sort(backlogs);
+  return backlogs.empty() ? 0ms : backlogs[std::min(backlogs.size(), kAwaitedSenderCount) - 1];
+}
+
 }  // namespace
 
 RangeAllocator::RangeAllocator(FetchState& state) : state_(state), phase_(state.random.draw_fraction()) {}
@@ -27,8 +38,7 @@ RangeAllocator::RangeAllocator(FetchState& state) : state_(state), phase_(state.
 // The last plan may have assumed too low a rate or too large a segment, and a backlog delays its end. Waiting for the
 // work that is really left also drains the senders' queues.
 TimePoint RangeAllocator::estimate_idle_time(TimePoint now) const {
-  Duration backlog{};
-  for (const Path* path : state_.senders) backlog = std::max(backlog, path->get_backlog() - kTolerableBacklog);
+  const Duration backlog = std::max<Duration>(compute_awaited_backlog(state_.senders) - kTolerableBacklog, 0ms);
   // Refused repairs have earlier deadlines than the next segment, which would take the senders' limits from them.
   int refused_count = 0;
   for (const Download& download : state_.downloads)

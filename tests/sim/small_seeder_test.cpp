@@ -1,0 +1,24 @@
+// Pools in which a viewer needs eight senders, each of which serves two or three viewers.
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// Utilization is about 85% while a seeder is down, so some sender of each viewer has a backlog at any time.
+TEST(SmallSeederTest, OneSendersBacklogDoesNotDelayTheOthers) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 1075
+      duration_s = 40
+      stream = {size_variation = 0}
+      seeders = [{name = "e", count = 25, rtt_ms = [0, 40], upload_cap_mbps = [1.36, 2.04]}]
+      faults = [{action = "stop", target = "e", at_s = 17.46, duration_s = 4, repeat_every_s = 9.3, select = "busiest"}]
+      [[viewers]]
+      name = "h"
+      count = 8
+      join_s = [0, 2]
+      loss_percent = [0, 10]
+      rtt_ms = [20, 300]
+      downlink_mbps = [15, 100])")))));
+}
+
+}  // namespace
+}  // namespace braidcast
