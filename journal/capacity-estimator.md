@@ -42,3 +42,36 @@ mean, and noise passes. The old, fast growth had been hiding those false results
 
 The clients' excess queueing delay looked like a better signal, but it averaged only 0 to 5 ms on congested links, and
 under 1 ms on one that lost 10% from bursts. The estimator does not use it.
+
+## Packet pairs
+
+Loss reports failed for small seeders. One with 3 to 8 viewers never has 12 reports, and when all of a viewer's senders
+are overstated alike, there is no excess loss. A 20 ms queue on a 3 Mbit/s link holds six packets, so a burst paced at
+the cap overflows it at any load. Viewers took that for their own link's congestion, and skipped up to 60% of the stream.
+
+A link spaces the packets of a burst at its own rate, without any loss. The viewer takes 16 gaps between consecutive
+packets of a path, and reports their rate if the short ones agree within 5%. The spacing does not say whose link it is,
+and a whole audience may have the same home rate. So the viewer also says whether its own link is known to be faster:
+another path has a faster spacing, or other paths' packets arrive between the pairs without widening them.
+
+The seeder limits itself to the median of those reports if at least two clients and a quarter of all agree, few report
+a faster spacing, and it has not delivered more than that rate. The loss estimator continues below that limit.
+
+Random pools at a nominal 50 to 90% utilization, in which one seeder fails every 9.3 s, with home links of 15 to
+100 Mbit/s. A quarter, half or all of the seeders are overstated, by 1.2 to 4 times. Rates are multiples of the stream's.
+
+| seeders' links | runs | runs that break `recovery` | skips | overhead |
+| --- | --- | --- | --- | --- |
+| 0.5 to 2.5, development seeds | 80 | 33, then 1 | 2,224, then 66 | 18.2%, then 10.7% |
+| 2.5 to 20, development seeds | 80 | 4, then 1 | 525, then 238 | 11.8%, then 9.3% |
+| 0.5 to 2.5, fresh seeds | 60 | 22, then 1 | 1,276, then 100 | 16.5%, then 11.2% |
+| 2.5 to 20, fresh seeds | 60 | 0, then 0 | 16, then 0 | 10.3%, then 8.8% |
+
+The later figures include other changes of the same half hour, and those of the fresh seeds the backlog rule of
+[herding.md](herding.md).
+
+- **The fastest overstated seeders can stay undetected.** No other path is faster, and at 50 Mbit/s bursts rarely
+  overlap. In one pool of five, two found their rates only by loss, during a failover. Viewers then avoided them for
+  their loss while the other three were full. Letting viewers that lack grants return after 3 s changed the failing runs
+  from 7 to 5 of 240 and from 15 to 13 of 160, which is within the noise, so I did not keep it.
+- **Jitter hides the spacing,** as does a link that is faster than the viewers'. Only the loss estimator remains then.

@@ -96,3 +96,28 @@ cap. It also had too few clients for the estimator's minimum of 12 reports a sec
 The full scenario, run once at commit 356a0e9 with its own seed, skipped 0 of 1,527,336 viewer-segments. That bounds the
 ratio below 2e-6, which is not yet the target of 1e-6. Its overstated seeders still dropped 4.8%, against 1.2 to 1.7% in
 a pool of 70 that the publisher feeds directly. I suspect replication bursts, but did not confirm it.
+
+## Seeders below the stream's rate
+
+With caps of 0.3 to 0.6 times the stream's rate, a viewer has eight senders, and each of them two or three viewers. I
+expected grants to fragment, or replication to take the capacity. In the pool that I traced, replication was mostly under
+3% of the traffic, control 3%, and the grants sufficed. But one of the eight senders always had a backlog of about
+400 ms, and the next segment waited for it. The viewer made up the delay at 1.25 times the stream's rate, which caused
+the next backlog, and it stayed over a second behind.
+
+Random pools at a nominal 80 to 92% utilization, in which one seeder fails every 9.3 s:
+
+| a segment waits for | runs that break `recovery`, of 120 | of 150 on fresh seeds | skips on those |
+| --- | --- | --- | --- |
+| all senders | 23 | 22 | 1,324 |
+| the first sender | 19 | | |
+| the median, which became "four senders" | 8 | 8 | 1,062 |
+| that, and a viewer with eight saturated senders replaces one at once | | 9 | 1,143 |
+
+On 160 pools in which the median left 13 failing runs, limiting a viewer's excess to the sender's whole spare capacity
+left 11, waiting for three quarters of the senders 17, and shifting load away from a backlog of 50 ms instead of 100 ms
+22. I kept none of them.
+
+**Not solved.** The remaining runs have caps under about 0.55 times the stream's rate, and most a utilization above 80%.
+Viewers ask equal shares of their eight senders, so a seeder with two viewers is at 90% while one with a single viewer
+is at 50%. A newcomer may find no eight seeders whose spare capacities add up to the stream.
