@@ -193,3 +193,10 @@ violations on that set is noise, so I also judged by skips.
 Wrong guesses: that control traffic took the missing capacity (it was 1%), and that a smaller bucket for committed
 traffic helped. It seemed to, but a multiplication had truncated its depth to 0, which put all viewers in one queue. A
 real bucket of 0.3 s was worse than one of 4 s, by 273 violations to 176.
+
+## When most of the pool fails
+
+With 26 of 30 seeders killed and 60% utilization afterward, three probes every 120 ms took over a second to find the
+other four. Twelve at a time for the first second lowered the skips from 25 to 3 of about 23,500, over 16 seeds. Not
+opening a sender whose latest probe is unanswered added nothing. With 29 of 30 down for seconds, `recovery` still fails
+in about a third of the runs.

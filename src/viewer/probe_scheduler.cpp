@@ -6,6 +6,10 @@ namespace braidcast {
 namespace {
 
 constexpr int kSurveyProbeCount = 7;
+constexpr int kShortageProbeCount = 3;
+// A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
+constexpr int kSweepProbeCount = 12;
+constexpr Duration kSweepDuration = 1s;
 // A starvation this soon after the last one continues it, and does not restart the backoff.
 constexpr Duration kStarvationMemory = 1s;
 // An epoch's first commit follows its start within about two segments.
@@ -42,8 +46,11 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
       std::clamp<Duration>((now - urgency_start_time_) / (needs_grants ? 32 : 8), 120ms, 1s);
   if (is_urgent && now - urgent_probe_time_ >= urgent_interval) {
     urgent_probe_time_ = now;
-    senders_.get_pool().send_probes(now, senders_.get_fetcher(), shortage == Shortage::kNone && !needs_grants ? 1 : 3,
-                                    shortage);
+    int probe_count = shortage == Shortage::kNone && !needs_grants ? 1 : kShortageProbeCount;
+    if (shortage == Shortage::kRate && senders_.find_failure_time(now) != kDistantPast &&
+        now - urgency_start_time_ < kSweepDuration)
+      probe_count = kSweepProbeCount;
+    senders_.get_pool().send_probes(now, senders_.get_fetcher(), probe_count, shortage);
   } else if (now >= probe_time_) {
     probe_time_ =
         now + scale_duration(kProbeInterval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));

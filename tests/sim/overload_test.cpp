@@ -47,6 +47,23 @@ TEST(OverloadTest, DoesNotCollapseAfterTheWholePoolRestarts) {
   EXPECT_GE(report.total.viewer_segments, 2900);
 }
 
+// Utilization is 60% afterward, but most viewers lose every sender and 26 of their 30 candidates at once.
+TEST(OverloadTest, FindsTheFewSeedersThatRemain) {
+  std::int64_t skip_count = 0;
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Report report = simulate_scenario(fmt::format(R"(seed = {}
+        duration_s = 20
+        seeders = [{{name = "edge", count = 30, upload_cap_mbps = 110}}]
+        viewers = [{{name = "home", count = 60, join_s = [0, 3], loss_percent = [0, 10], rtt_ms = [20, 300]}}]
+        faults = [{{at_s = 12.3, action = "kill", target = "edge", count = 26}}])",
+                                                        seed))
+                              .report;
+    expect_promises_hold(report);
+    skip_count += report.total.skipped_segments;
+  }
+  EXPECT_LT(skip_count, 5);
+}
+
 class MassFailureTest : public testing::TestWithParam<const char*> {};
 
 // Utilization is 72%, then 145% for 4 s, and 87% after the second fault.
