@@ -101,6 +101,54 @@ runs with a step 3.2 s into the stream, `recovery` violations fell from 66 to 7,
 Taking every unconfirmed interval left 4 violations, but learned other flows' loss under CoDel, and a viewer beside 16
 flows took 2.3 to 2.8 shares. Requiring a varying delay for the verdict left 42.
 
+## One schedule for a narrow link
+
+Random scenarios still broke `recovery` on such links. The traces had one cause in common: first transmissions were
+planned up to a second ahead, and repairs and reassigned jobs were placed on top of them. The bursts collided, the
+losses caused more repairs and copies, and a lower rate took effect only with the next segment. Early jobs for a part
+that did not exist yet also left together when it arrived, which is most of a segment at 700 kbit/s. The rate
+controller's cuts were a consequence, so its limits are unchanged. `LinkPacer` replaces the planning instead.
+
+Each scenario has 6 viewers for 40 s, and two of ten ample seeders fail every 8.3 s. Four in five links carry 1.27 to 1.6
+times the demand. Drawn are the queue type, queues from 5 ms, jitter, loss in runs, narrow uplinks, outages, the bitrate
+and the size variation.
+
+| version | seeds | failing scenarios | `recovery` violations | skips, outages included |
+| --- | --- | --- | --- | --- |
+| before | 0 to 299 | 49 | 458 | 4,968 |
+| the pacer, off while contended | 0 to 299 | 12 | 38 | 846 |
+| also while contended, with probes and a lower rate behind a long queue | 0 to 299 | 6 | 24 | 762 |
+| before | 2000 to 2299, fresh | 44 | 466 | 4,031 |
+| final | 2000 to 2299, fresh | 3 | 10 | 657 |
+
+Most of what the first versions left was jitter with a queue under 20 ms, taken for other flows. Three rules address it:
+delay samples of small bursts at least 25 ms apart, 20% loss before an overflow proves a queue, and no loss counted for a
+silent sender's jobs. The first two cost fairness, so they apply only where the bursts' arrival rates disagree. The
+violations are those of the 46 hardest scenarios. The shares are per sender, on 6 Mbit/s with a 15 ms queue, 200 ms and
+four TCP flows, where the viewer took 1.1 before the pacer and skipped 18%.
+
+| version | violations | TCP shares |
+| --- | --- | --- |
+| none of the three | 87 | 2.3 |
+| the third, a lower threshold for leaving the mode, and no own-queue rule below a measured capacity | 67 | 1.4 |
+| and the first two everywhere | 20 | 3.4 |
+| the first two unless the arrival rates agree | 20 | 2.0 to 2.4, and 2.1 to 2.2 at 40 ms with two flows |
+| final: the first two only if arrival rates exist and disagree | 36 | 1.5 to 2.4, and 1.6 to 1.9 |
+
+| rejected | result |
+| --- | --- |
+| Pacing every viewer until its link is measured | 17 violations against 21 under jitter, in more scenarios. |
+| A horizon of 130 ms in place of 70 | 24 violations against 18. |
+| A lower rate after an interval with 8% excess loss | 18 against 20. |
+| Pacing at a 2 s live delay and 300 ms | 122 skips in 35,256, against none. |
+| Pacing when the rate cannot carry the stream | Four times the requests in `shared_bottleneck`, and twice the overhead on 3 Mbit/s. |
+
+Three weaknesses remain. A token bucket of two or three packets forces bursts of one or two, whose Status messages take
+6 to 11% of a link that has 25% to spare; one Status for several bursts would fix that. Jitter on the uplink shifts a
+request's bursts against the previous sender's, which overflows a queue shorter than the jitter; send times on the
+sender's clock would fix that. And beside TCP flows at 200 ms in a 15 ms queue on 5 or 6 Mbit/s, the viewer takes up to
+3.5 shares per sender, against up to 3.3 before, because such a queue never stands.
+
 ## Left as it is
 
 Beside 32 flows in a drop-tail queue the viewer takes a quarter of a share per sender and plays about 1% of the
