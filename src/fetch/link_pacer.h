@@ -10,7 +10,7 @@ namespace braidcast {
 //
 // Those plan independently and up to a second ahead, so their bursts collide. The pacer keeps one schedule for the
 // link: it requests the missing packets in deadline order, only of parts that exist, and only a few bursts ahead. A
-// repair therefore delays a first transmission instead of adding to it. The cost is about three times as many requests.
+// repair therefore delays a first transmission instead of adding to it. The cost is several times as many requests.
 class LinkPacer {
  public:
   explicit LinkPacer(FetchState& state) : state_(state) {}

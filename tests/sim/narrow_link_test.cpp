@@ -42,7 +42,7 @@ TEST(NarrowLinkTest, BurstsFitATokenBucketOfThreePackets) {
 
 TEST(NarrowLinkTest, JitterAndAShortQueueAreNotTakenForOtherFlows) {
   EXPECT_TRUE(check_report(
-      simulate_narrow_link(0, "downlink_mbps = 6.5, loss_percent = 8, rtt_ms = 50, queue_ms = 12, jitter_ms = 23")));
+      simulate_narrow_link(0, "downlink_mbps = 7, loss_percent = 8, rtt_ms = 45, queue_ms = 9, jitter_ms = 29")));
 }
 
 }  // namespace
