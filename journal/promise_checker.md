@@ -61,6 +61,9 @@ runs with one seeder failure, 474 of the 2,260 skips of published segments break
 leave 87, and 1 s longer 29. The viewer has no standing request for the later segments of the backlog, which costs a
 round trip. Planning at the pool's real spare rate, giving up sooner and doubling the top rate each changed under 10%.
 
+The first version of that rule let a 10 ms outage exempt a segment that was never published, and at a 2 s delay one that
+was published on time. An outage now explains at most 1.5 s after its end, unless the epoch ended with it.
+
 Removing the 1 s after an outage altogether failed the random test: a restarted publisher discards the segment that
 begins before its epoch does. The allowance stays for segments without a number only.
 

@@ -20,6 +20,8 @@ constexpr Duration kSegmentDuration = 1s;
 // After an outage, a publisher without an epoch must ask the seeders before it numbers a segment, and must discard the
 // media that began earlier, which another publisher may have published.
 constexpr RecordTime kEpochStartAllowance = 1s;
+// From a segment's first byte, or from the end of an outage, until it can be published.
+constexpr RecordTime kPublicationAllowance = 1500ms;
 
 DataRate compute_link_share(const ViewerProfile& profile, DataRate link_rate) {
   return link_rate * kMaxSenderCount / (kMaxSenderCount + profile.tcp_flow_count);
@@ -59,6 +61,30 @@ bool is_pool_outage(const PoolState& pool) {
   return pool.live_count < kPromisedHolderCount || pool.connected_count == 0;
 }
 
+// Whether no publisher was active at the segment's first byte, or that publisher published nothing from then on.
+bool is_lost_with_epoch(const RunTimeline& timeline, const StreamSegment& segment) {
+  return std::ranges::none_of(
+      timeline.find_numbered_segments(segment.segment, UINT64_MAX),
+      [&](const StreamSegment& later) { return later.epoch == segment.epoch && later.is_published(); });
+}
+
+// The latest publication of `segment` that an outage explains, if one held it up.
+std::optional<RecordTime> find_delayed_publish_time(const RunTimeline& timeline, const StreamSegment& segment,
+                                                    const std::vector<TimeInterval>& publisher_outages) {
+  if (segment.publish_time - segment.ingest_time <= kPublicationAllowance) return std::nullopt;
+  const RecordTime start_time = segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s);
+  for (RecordTime end_time = std::min(segment.deadline, segment.publish_time); end_time > start_time; end_time -= 1ms) {
+    const TimeInterval instant{end_time - 1ms, end_time};
+    if (is_pool_outage(timeline.get_pool_states(instant).front()) ||
+        std::ranges::any_of(publisher_outages,
+                            [&](TimeInterval outage) { return outage.overlaps_interval(instant); })) {
+      return is_lost_with_epoch(timeline, segment) ? kNoRecordTime
+                                                   : std::min(segment.publish_time, end_time + kPublicationAllowance);
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 RecoveryChecker::RecoveryChecker(const RunTimeline& timeline, ViolationLog& violations)
@@ -69,12 +95,8 @@ RecoveryChecker::RecoveryChecker(const RunTimeline& timeline, ViolationLog& viol
   if (seeder_indexes_.empty()) return;
   const std::vector<TimeInterval> publisher_outages = list_publisher_outages(timeline);
   for (const StreamSegment& segment : timeline.get_segments()) {
-    const TimeInterval unpublished{segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s),
-                                   std::min<RecordTime>(segment.deadline, segment.publish_time + 1ms)};
-    const auto overlaps_segment = [&](TimeInterval outage) { return outage.overlaps_interval(unpublished); };
-    conditions_.push_back({.utilization = compute_peak_utilization(timeline, segment),
-                           .has_outage = std::ranges::any_of(publisher_outages, overlaps_segment) ||
-                                         std::ranges::any_of(timeline.get_pool_states(unpublished), is_pool_outage)});
+    conditions_.push_back(
+        {compute_peak_utilization(timeline, segment), find_delayed_publish_time(timeline, segment, publisher_outages)});
   }
 }
 
@@ -154,13 +176,13 @@ std::optional<RecoveryExemption> RecoveryChecker::find_segment_exemption(const V
                                                                          const StreamSegment& segment) const {
   const SegmentConditions& conditions = conditions_[segment.source_index];
   if (conditions.utilization > kMaxUtilization) return RecoveryExemption::kUtilization;
-  if (!conditions.has_outage) return std::nullopt;
+  if (!conditions.delayed_publish_time) return std::nullopt;
   // A fetch takes a round trip, another for repairs on a lossy link, and the transfer: through the viewer's link, and
   // from the pool to the whole audience.
   const double link_load = timeline_.compute_demand(profile.loss) / compute_link_share(profile, profile.downlink_rate);
   const Duration fetch_duration = profile.rtt * (profile.loss > 0 ? 2 : 1) +
                                   scale_duration(kSegmentDuration, std::max(link_load, conditions.utilization));
-  if (segment.publish_time + fetch_duration <= segment.deadline) return std::nullopt;
+  if (*conditions.delayed_publish_time + fetch_duration <= segment.deadline) return std::nullopt;
   return RecoveryExemption::kPublicationOutage;
 }
 

@@ -29,8 +29,8 @@ class RecoveryChecker {
 
  private:
   struct SegmentConditions {
-    double utilization = 0;   // The peak between its ingest and its deadline.
-    bool has_outage = false;  // Of the publisher or the pool, between its ingest and its publication or deadline.
+    double utilization = 0;                          // The peak between its ingest and its deadline.
+    std::optional<RecordTime> delayed_publish_time;  // As far as an outage explains it.
   };
   using ExemptSkips = absl::flat_hash_map<std::size_t, RecoveryExemption>;  // By segment index.
 

@@ -147,10 +147,25 @@ TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochB
   skip_segment_published_at(12, kNoRecordTime);
   add_fault(NodeRole::kPublisher, 0, 10s, 11001ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.publishers[0].segments[12].segment = 0;
+  records.publishers[0].segments[12].segment = records.publishers[0].segments[12].epoch = 0;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
   records.faults.back().end_time = 11s;
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, OutageDoesNotExemptASegmentThatIsPublishedOnTime) {
+  get_viewer().profile.rtt = 3s;
+  skip_segment(12);
+  add_fault(NodeRole::kPublisher, 0, 12500ms, 12510ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+}
+
+TEST_F(RecoveryCheckTest, ShortOutageExemptsAnUnpublishedSegmentOnlyIfItsEpochEnds) {
+  skip_segment_published_at(12, kNoRecordTime);
+  add_fault(NodeRole::kPublisher, 0, 12500ms, 12510ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.publishers[0].segments.resize(13);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
 TEST_F(RecoveryCheckTest, FailedStandbyIsNoOutage) {
@@ -161,10 +176,10 @@ TEST_F(RecoveryCheckTest, FailedStandbyIsNoOutage) {
 
 TEST_F(RecoveryCheckTest, PoolOutageNeedsUnderThreeLiveSeedersAtOnce) {
   skip_segment_published_at(12, kNoRecordTime);
-  for (int index = 1; index < 3; ++index) fail_seeder(index, 12s, 13s);
-  fail_seeder(3, 13s, 14s);
+  for (int index = 1; index < 3; ++index) fail_seeder(index, 12s, 15s);
+  fail_seeder(3, 15s, 16s);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.faults.back().start_time = 12999ms;
+  records.faults.back().start_time = 14999ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
