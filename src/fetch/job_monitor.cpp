@@ -170,11 +170,9 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
     recent_lateness_ = {lateness, recent_lateness_[0]};
   }
   // The rest of a job that a queued sender has begun is not lost, but not sent yet.
-  if (job.sent_report_time == kNever && job.received != 0 && path.get_backlog() > kMinBacklog) {
-    record_silence(now, path, job, due_time);
-  } else if (job.received != 0 || job.sent_report_time != kNever) {
+  if (job.sent_report_time != kNever || (job.received != 0 && path.get_backlog() <= kMinBacklog)) {
     record_outcome(now, path, job);
-  } else if (now < job.deadline) {
+  } else if (now < job.deadline || job.received != 0) {
     record_silence(now, path, job, due_time);
   }
   PartDownload& part = download->get_part(job.part_index);
