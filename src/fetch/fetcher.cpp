@@ -235,7 +235,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
   }
   if (status.commit) receive_commit(now, *status.commit);
-  observer_.handle_edge(now, status.edge);
+  observer_.handle_edge(now, path.get_endpoint(), status.edge);
   for (Download& download : state_.downloads) mark_announced_parts(now, path, download);
   if (state_.is_replica) return schedule_timeout(now);
   // A sender that was cut off within a segment holds only its first parts.
@@ -251,7 +251,7 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
   const std::optional<Status> status = former_senders_.accept_status(datagram);
   if (!status) return;
   if (status->commit) receive_commit(now, *status->commit);
-  observer_.handle_edge(now, status->edge);
+  observer_.handle_edge(now, datagram.source, status->edge);
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
@@ -289,8 +289,10 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
   const bool is_newest = recent_commits_.empty() || segment > recent_commits_.back().descriptor.segment;
   const bool is_needed = download != nullptr && !download->has_commit();
   // In a split network, seeders on the other side keep naming segments of the earlier epoch.
-  if (const SegmentDescriptor& descriptor = commit.descriptor; descriptor.epoch < state_.newest_epoch) {
-    observer_.handle_edge(now, {.segment = segment, .epoch = descriptor.epoch, .ingest_time = descriptor.ingest_time});
+  if (const SegmentDescriptor& descriptor = commit.descriptor;
+      descriptor.epoch < state_.newest_epoch && verify_record(commit, verifier_)) {
+    observer_.handle_edge(now, std::nullopt,
+                          {.segment = segment, .epoch = descriptor.epoch, .ingest_time = descriptor.ingest_time});
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
   if (is_newest) {

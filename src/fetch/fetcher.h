@@ -25,8 +25,8 @@ class FetchObserver {
   // Called for commits of added segments, and for any commit newer than all before it.
   virtual void handle_commit(TimePoint now, const Commit& commit) = 0;
   virtual void handle_manifest(TimePoint /*now*/, const Manifest& /*manifest*/) {}
-  // Called for each segment that a seeder names as its newest. No signature confirms it.
-  virtual void handle_edge(TimePoint /*now*/, const Edge& /*edge*/) {}
+  // Called for each segment that a seeder names as its newest. `source` is unset if a signature confirms it.
+  virtual void handle_edge(TimePoint /*now*/, const std::optional<Endpoint>& /*source*/, const Edge& /*edge*/) {}
   virtual void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
 };

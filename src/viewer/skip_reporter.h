@@ -11,6 +11,7 @@ struct Announcement {
   SegmentNumber segment = 0;
   TimePoint ingest_time = kDistantPast;  // On the viewer's clock, erring early.
   TimePoint learn_time{};
+  bool is_supported = true;  // As EdgeFilter judges it.
   bool is_reported = false;  // As skipped.
 };
 

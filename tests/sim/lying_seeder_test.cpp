@@ -25,7 +25,8 @@ struct Lie {
   bool claims_backlog = false;  // As the reason for sending no media.
   bool announces_future_parts = false;
   bool resets_connections = false;
-  Duration live_delay = 4s;  // At 2 s, viewers fetch early and have little slack.
+  SegmentNumber edge_lead = 0;  // Added to the edge that viewers are told.
+  Duration live_delay = 4s;     // At 2 s, viewers fetch early and have little slack.
 };
 
 void PrintTo(const Lie& lie, std::ostream* stream) { *stream << lie.name; }
@@ -139,6 +140,11 @@ class LyingSeeder : public WrappedNode {
         status->burst_packet_count = status->burst_job_count = 0;
         status->sent_jobs.clear();
       }
+      if (lie_.edge_lead > 0 &&
+          get_context().world.get_viewers().contains_node(find_simulated_node(burst.destination))) {
+        status->edge.segment += lie_.edge_lead;
+        status->edge.ingest_time = {};
+      }
       if (lie_.announces_future_parts) {
         status->holdings.emplace().partial = {{status->edge.segment, ~PacketMask{0}},
                                               {status->edge.segment + 1, ~PacketMask{0}}};
@@ -162,6 +168,23 @@ class LyingSeeder : public WrappedNode {
   std::map<Endpoint, Client> clients_;
   PartPointer old_part_;
 };
+
+TEST(FalseEdgeTest, CausesNoFalseReportAndNoSkipWhileThePublisherIsPaused) {
+  const auto simulate_lead = [](SegmentNumber edge_lead) {
+    Observations observations;
+    return simulate_scenario(
+               R"(duration_s = 35
+                  seeders = [{name = "liar", count = 1, upload_cap_mbps = 100},
+                             {name = "honest", count = 9, upload_cap_mbps = 50, rtt_ms = [5, 20]}]
+                  viewers = [{name = "home", count = 30, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]}]
+                  faults = [{at_s = 16, target = "publisher", action = "pause", duration_s = 6}])",
+               {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.edge_lead = edge_lead}, &observations)})
+        .report;
+  };
+  const Report report = simulate_lead(100);
+  EXPECT_TRUE(check_report(report));
+  EXPECT_LE(report.total.skipped_segments, simulate_lead(0).total.skipped_segments);
+}
 
 class LyingSeederTest : public testing::TestWithParam<Lie> {};
 
