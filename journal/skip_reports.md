@@ -42,11 +42,32 @@ The clock estimate was not a cause. A delayed exchange makes it err early, never
 - The mean duration is good enough to date the segments before an edge. After one long segment it made a report 45 ms
   late, so bounds use half of the mean.
 
-## What a liar gains
+## False edges
 
-Nothing while signed records arrive, because no report precedes the deadline of the segment after the last signed one.
-When they stop for 3.7 s, one seeder can cause up to 128 false reports. The viewer still plays a segment whose signed
-time proves that it was announced before it existed, because a false report is the lesser harm.
+At first any seeder's word counted. One that announced an edge 100 segments ahead of a paused publisher made viewers
+report segments that they later played. A false edge between two epochs caused up to 128 reports, and marked the true
+segments of that gap as reported. `EdgeFilter` now judges each edge.
+
+Simulated with 40 seeders, one of them lying, 80 viewers, and a publisher paused for 6 s. An honest pool skips 80 of 2,216.
+
+| rule | `deadline` violations | skips | honest seeders |
+| --- | --- | --- | --- |
+| Any seeder's word counts. | 294 | 80 | In time. |
+| A contradicted edge counts up to two segments beyond other evidence. | 0 | 80 | All three `DelayedRecordTest` cases fail. |
+| It also counts if the publisher can have reached it by now (chosen). | 0 | 80 | They pass, and 900 random schedules of pauses, partitions and publisher crashes have no violation, as before. |
+
+The second rule was a wrong guess: after an outage, one honest seeder can be far ahead of all others that the viewer hears.
+
+### What a liar still gains
+
+A plausible lie looks like that honest seeder. The viewer reports such a segment and then does not play it, so `deadline`
+holds at the cost of skips: 122 and 206, for 80, when the liar's edge is 1 and 5 segments ahead in the run above. Asking
+the seeder for the segment's signed manifest would remove those skips, and was not tried.
+
+A viewer that has heard no other seeder for 3 s accepts any edge, and may make up to 128 false reports. It still plays a
+segment whose signed time proves such an edge false, because the alternative is two minutes without media.
+
+A single seeder's edge in an earlier epoch counts only up to two segments beyond other evidence, while others are heard.
 
 ## `live_edge` in a starved viewer
 

@@ -114,8 +114,8 @@ compares counts, and in two of the 8 it would have excused one more violation of
 | --- | --- |
 | The network fuzzer never edited an Inventory. | Fixed. |
 | `UplinkEstimator` kept the first 64 reports of an interval, so 16 connections that poll often formed its quorum on a seeder of any size. Probed: 16 of 416 reports lowered the capacity to 20%. | Fixed. A viewer that holds a quarter of a seeder's connections can still do that. |
-| One seeder that announces an edge 100 segments ahead, with a publisher paused for 6 s. Probed with 40 seeders and 80 viewers: 294 `deadline` violations, against 0 with an honest seeder, and no more skips. | Open. A segment that is reported and then played breaks `deadline`. A report needs a signed descriptor or a second sender. |
-| A false edge between two epochs causes up to 128 reports even while signed records arrive, and can mark a gap as reported. | Open. |
+| One seeder that announces an edge 100 segments ahead, with a publisher paused for 6 s. Probed with 40 seeders and 80 viewers: 294 `deadline` violations, against 0 with an honest seeder, and no more skips. | Fixed for that lie. A plausible one now costs skips; see [skip_reports.md](skip_reports.md#false-edges). |
+| A false edge between two epochs causes up to 128 reports even while signed records arrive, and can mark a gap as reported. | Fixed while a second seeder is heard. |
 | An Inventory's sender is not compared with its source, so one seeder can answer for both witnesses of another and hide a deficit, or fill its 32 contacts. | Open. |
 | An Inventory's invitation and recipient are not checked against a replay. The reply goes only to a signed address, but can be over three times the probe's size. | Open. |
 | False invitations to every seeder, five times a second. Probed at live delays of 2 s and 4 s. | No skip and no violation. |
