@@ -149,3 +149,10 @@ publisher whose link had shrunk to 23 Mbit/s, so that every seeder also took the
 
 `small_caps` failed in 2 of 600 fresh seeds before these changes and in 3 of 300 after. All five were skips by one viewer
 with too few senders, and none violated a promise.
+
+## Four refinements that were not kept
+
+Using an idle lossy relay, priority for first copies with two holders, needed segments before expiring ones, and no
+second fetch of jobs queued while the group forms shortened the mean deficit from 1.70 to 1.47 s when 18 of 20 seeders
+restart. On 600 fresh hard schedules they changed nothing: 13 runs with a violation before, and 14 after. With holders
+whose uplinks are a tenth of their caps, 20 of 24 seeds miss the limit without them and 14 with them.

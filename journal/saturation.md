@@ -200,3 +200,11 @@ With 26 of 30 seeders killed and 60% utilization afterward, three probes every 1
 other four. Twelve at a time for the first second lowered the skips from 25 to 3 of about 23,500, over 16 seeds. Not
 opening a sender whose latest probe is unanswered added nothing. With 29 of 30 down for seconds, `recovery` still fails
 in about a third of the runs.
+
+## Result on fresh seeds
+
+96 new generated scenarios and 24 new seeds of `near_saturation` had no violation in 56,800 checked failures, and 6,983
+skips, all exempt or allowed. On the 256 before them, which I did not tune on but traced, 13 runs still broke `recovery`
+midway through this work, and the hardest of those still do. The cost elsewhere: at a 2 s delay on the worst link, 9 skips
+of 352,603 against 1, and a reassignment in `mid_segment_death` about 60 ms later at the 99th percentile. I did not isolate
+which change caused either.
