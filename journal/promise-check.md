@@ -37,7 +37,7 @@ Home links use the product's own `--emulate-link`.
 | 2 | A viewer that joined with a 25 s live delay ignored the window and played nothing for over 15 s. | Fixed. |
 | 3 | After a split, seeders evicted the lower epoch's segments up to 5.5 s early. | Fixed. |
 | 4 | A viewer whose four senders failed at once never failed over: for 9 s it sent requests only to them, while four other seeders answered its Hellos. | Fixed: 2 skips in 366 segments. |
-| 5 | A corrupting seeder regained 13% of its traffic after 10 s. | Within 10% since. Each viewer that first tries it still takes 0.8 Mbit. |
+| 5 | A corrupting seeder regained 13% of its traffic after 10 s. | **Open**: 11% at 3a9d5c7; see below. Each viewer that first tries it takes 0.8 Mbit. |
 | 6 | With two active publishers and viewers that reach both sides, viewers lose up to 5 s of media that four reachable seeders hold, report the other epoch's segments up to 2.9 s late, or never. `load` counts 4 to 215 `deadline` violations. | Fixed: see fault-handling.md. |
 
 Seen, and not counted as violations:
@@ -77,6 +77,37 @@ The last two runs took under 3 minutes each, and had no violation of any check:
 | `processes`, `confidentiality`: processes, logs and packets | 272, 997 | 277, 1,003 |
 
 `seeder_faults` and `rolling_restart` had no skip in 8,409 viewer-segments, which shows a ratio below 4e-4 and no more.
+
+## After the overload, restoration and pacing changes
+
+Commit 3a9d5c7, each seed run once, at a load average of 16 to 19. Both runs detected all 30 mutations.
+
+| seed | verdict | violation |
+| --- | --- | --- |
+| 101 | `FAIL`, 14 of 15 | `corruption_response`: the seeder had 11% of its traffic 10 to 15 s after it began to corrupt; the limit is 10%. |
+| 102 | `FAIL`, 14 of 15 | The same, 11% at 15 to 20 s. |
+
+No other check had a violation. The two runs together examined 10,709 items of `integrity`, 9,705 of `deadline`, 1,751 of
+`replication`, 1,243 of `upload_cap`, 8,958 of `live_edge` and 295 of `recovery`. `corruption` itself had no skip.
+
+The cause is the product: no process waited over 20 ms for a CPU. The failed runs kept no capture, so `corruption` ran 11
+more times with `--keep-records`, for diagnosis only (seed 101 three times, and 103 to 110). Their worst periods had 4.2 to
+9.8%. No `watch` viewer returned to the seeder, but those that had not used it yet tried it once, mostly for 0.8 to 1.1 Mbit,
+against a baseline of 33 to 50 Mbit in 5 s. About five such trials in one period exceed the limit. Each viewer learns of
+corruption only by itself, and `compute_load_penalty` favors the seeder that the others have left. Not fixed. Whether the
+recent changes made it more frequent was not measured.
+
+The audit has no overload followed by failures, so `lab` ran `MassFailureTest` once per action: seed 101, 40 s, 6 seeders
+of 83 Mbit/s and 80 viewers. Three seeders fail at 10.3 s for 4.1 s (142% utilization), and one is killed at 17.5 s.
+
+| action | violations | skips | exempt for utilization | before the first fault | `recovery_checked_count` |
+| --- | --- | --- | --- | --- | --- |
+| `kill` | 0 | 68 of 3,071 | 65 | 3 | 198 |
+| `pause` | 0 | 106 of 3,050 | 85 | 21 | 204 |
+
+No segment due after 17 s was skipped. The machine's CPU was 85% busy, and the viewers' process was delayed by up to 388
+and 244 ms, which probably explains the skips before the fault. Narrow home links and restoration from a sole holder
+with under 400 Mbit/s were not checked on real processes.
 
 ## What went wrong in the harness
 
