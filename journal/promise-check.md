@@ -130,3 +130,8 @@ with under 400 Mbit/s were not checked on real processes.
   The check is also stricter: one delivered burst, not three, obliges a viewer without an emulated link to report. On an
   emulated link, a segment with one or two bursts in a split is still unchecked, since the harness cannot see that loss.
 - The mutation for that check first gave its single burst to a viewer on an emulated link, and went undetected.
+
+After that check, one corrupt packet in a sender's first 3 s became conclusive. That did not close the breach. Seeds 101
+and 102 then ran at the same time: 101 passed 15 of 15, with at most 6.3% for the corrupting seeder, and 102 failed with
+10.9%. It also had one `continuity` violation in `mixed_faults`, which is not diagnosed. A small first share for a new
+sender is untried.

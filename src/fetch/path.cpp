@@ -12,6 +12,8 @@ constexpr Duration kMinPollInterval = 60ms;
 constexpr Duration kMaxPollInterval = 300ms;
 // One corrupt packet may be a bit error that the UDP checksum missed; two this close together are not.
 constexpr Duration kCorruptionMemory = 30s;
+// Each viewer must find a corrupting seeder out by itself, and a bit error this early in a connection is improbable.
+constexpr Duration kTrialDuration = 3s;
 // A change of the desired rate below this ratio is not sent, so that the sender's answer stays comparable.
 constexpr double kRateTolerance = 0.03;
 constexpr double kUrgentRateChange = 0.15;
@@ -200,7 +202,9 @@ void Path::receive_reset(ByteView payload) {
 }
 
 void Path::add_corrupt_packet(TimePoint now) {
-  is_corrupt_ = is_corrupt_ || (!is_last_resort_ && now - last_corruption_time_ < kCorruptionMemory);
+  const bool is_conclusive =
+      now - last_corruption_time_ < kCorruptionMemory || (is_on_trial_ && now - creation_time_ < kTrialDuration);
+  is_corrupt_ = is_corrupt_ || (!is_last_resort_ && is_conclusive);
   last_corruption_time_ = now;
 }
 

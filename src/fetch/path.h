@@ -87,6 +87,8 @@ class Path {
     is_last_resort_ = true;
     is_corrupt_ = false;
   }
+  // For a viewer's new sender: in its first seconds, one corrupt packet suffices.
+  void mark_on_trial() { is_on_trial_ = true; }
   [[nodiscard]] TimePoint get_corruption_time() const { return last_corruption_time_; }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
@@ -181,6 +183,7 @@ class Path {
   bool is_suspected_ = false;
   bool is_corrupt_ = false;
   bool is_last_resort_ = false;
+  bool is_on_trial_ = false;
   bool is_retiring_ = false;
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;

@@ -111,7 +111,9 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
 
 void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_rate) {
   fetcher_.add_sender(now, candidate.ticket, get_state().policy.grants ? share_rate : kTokenRate);
-  if (now < candidate.avoided_until) fetcher_.find_path(candidate.get_endpoint())->mark_last_resort();
+  Path& path = *fetcher_.find_path(candidate.get_endpoint());
+  path.mark_on_trial();
+  if (now < candidate.avoided_until) path.mark_last_resort();
   // A ticket opens one connection only.
   candidate.ticket.hello_time = kDistantPast;
   output_.emit_event(SenderEvent{candidate.get_endpoint(), true});

@@ -60,6 +60,15 @@ TEST_F(SenderSetTest, BlockedSeederIsNotTakenEvenByAStarvedViewer) {
   EXPECT_EQ(find_best_candidate(kStartTime), nullptr);
 }
 
+TEST_F(SenderSetTest, OneCorruptPacketIsConclusiveOnlyFromANewSender) {
+  Path& new_path = add_sender(kStartTime, 1);
+  new_path.add_corrupt_packet(kStartTime + 1s);
+  EXPECT_TRUE(new_path.is_corrupt());
+  Path& established_path = add_sender(kStartTime, 2);
+  established_path.add_corrupt_packet(kStartTime + 10s);
+  EXPECT_FALSE(established_path.is_corrupt());
+}
+
 TEST_F(SenderSetTest, StarvedViewerPrefersATicketFromAfterTheFailure) {
   Path& path = add_sender(kStartTime + 1s, 1);
   const Candidate& stale_candidate = receive_ticket(kStartTime, 2);
