@@ -97,6 +97,15 @@ RangeAllocator::Schedule RangeAllocator::schedule_whole_fetch(TimePoint now, con
   const Duration slack = get_remaining_time(download, lagged_time + segment_duration, kSufficientRoundCount - 1);
   const TimePoint start_time = std::max(estimate_idle_time(now), lagged_time + std::min<Duration>(slack, 0ms));
 
+  // An encoder that resumes delivers several segments at once, and they share the time until their deadlines.
+  const bool shares_deadline = std::ranges::any_of(state_.downloads, [&](const Download& other) {
+    return other.get_segment() == download.get_segment() + 1 && other.has_commit() &&
+           other.deadline - download.deadline < segment_duration / 4;
+  });
+  if (shares_deadline) {
+    return {packet_count, start_time, size / std::min(get_max_rate(), stream_rate * kMaxRateFactor)};
+  }
+
   // At the stream's mean rate, large and small segments even out, and the seeders' load stays flat.
   // A small one is stretched, because a pause would delay the detection of a dead sender.
   Duration duration = std::max(
