@@ -152,14 +152,34 @@ DataRate read_packet_spacing(WireReader& reader) {
   return spacing > 0us ? kMaxIpPacketSize / spacing : DataRate{};
 }
 
+void write_timing(WireWriter& writer, const RequestTiming& timing, std::span<const Job> jobs) {
+  writer.write_u8(pack_flags(timing.origin_time_us.has_value()));
+  if (timing.origin_time_us) writer.write_u32(*timing.origin_time_us);
+  writer.write_u16(
+      static_cast<std::uint16_t>(std::clamp<Duration>(timing.train_interval, 0us, kMaxTrainInterval).count()));
+  std::uint64_t train_mask = 0;
+  for (std::size_t index = 0; index < jobs.size(); ++index) train_mask |= std::uint64_t{jobs[index].is_train} << index;
+  writer.write_varint(train_mask);
+}
+
+void read_timing(WireReader& reader, RequestTiming& timing, std::span<Job> jobs) {
+  bool has_origin = false;
+  reader.read_flags(has_origin);
+  if (has_origin) timing.origin_time_us = reader.read_u32();
+  timing.train_interval = Duration{reader.read_u16()};
+  const std::uint64_t train_mask = reader.read_varint((std::uint64_t{1} << jobs.size()) - 1);
+  for (std::size_t index = 0; index < jobs.size(); ++index) jobs[index].is_train = (train_mask >> index & 1) != 0;
+}
+
 void read_message(WireReader& reader, Request& request) {
   read_type(reader, MessageType::kRequest);
   request.connection_id = reader.read_u64();
   request.sequence = reader.read_u32();
   bool has_opening = false;
   bool has_address_token = false;
+  bool has_timing = false;
   reader.read_flags(has_opening, has_address_token, request.needs_status, request.needs_announcements,
-                    request.is_playing, request.is_closing, request.report.is_bottleneck_remote);
+                    request.is_playing, request.is_closing, request.report.is_bottleneck_remote, has_timing);
   if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), reader.read_claims()};
   if (has_address_token) request.address_token = reader.read_u64();
   request.desired_rate = reader.read_varint_rate();
@@ -176,6 +196,7 @@ void read_message(WireReader& reader, Request& request) {
   }
   request.canceled_jobs.resize(reader.read_bounded(kMaxPendingJobCount));
   for (JobId& id : request.canceled_jobs) id = reader.read_u16();
+  if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
   reader.skip_mac();
 }
 
@@ -270,7 +291,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u32(request.sequence);
   writer.write_u8(pack_flags(request.opening.has_value(), request.address_token.has_value(), request.needs_status,
                              request.needs_announcements, request.is_playing, request.is_closing,
-                             request.report.is_bottleneck_remote));
+                             request.report.is_bottleneck_remote, request.timing.has_value()));
   if (request.opening) {
     writer.write_u64(request.opening->nonce);
     writer.write_claims(request.opening->claims);
@@ -298,6 +319,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   }
   write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxPendingJobCount);
   for (const JobId id : request.canceled_jobs) writer.write_u16(id);
+  if (request.timing) write_timing(writer, *request.timing, request.jobs);
   return writer.append_mac(key);
 }
 

@@ -103,6 +103,18 @@ struct Job {
   PacketMask packets = 0;
   Duration send_delay{};      // From the request's arrival; whole milliseconds, up to 65 s.
   Duration deadline_delay{};  // The same. Orders the jobs that are due, and the server discards the job after it.
+  bool is_train = false;      // Its packets leave one by one, as the request's RequestTiming says.
+};
+
+inline constexpr Duration kMaxTrainInterval{UINT16_MAX};
+inline constexpr Duration kMaxOriginAge = 100ms;
+
+// For a client whose link cannot absorb bursts or errors in their timing.
+struct RequestTiming {
+  // On the clock of Status::send_time_us. Send delays count from it if it is at most kMaxOriginAge before the request's
+  // arrival, so that jitter and queueing on the way to the server do not shift them.
+  std::optional<std::uint32_t> origin_time_us;
+  Duration train_interval{};  // Between the packets of a train; whole microseconds, up to kMaxTrainInterval.
 };
 
 // Lets the server recompute the connection's ID and key. Sent until the client has received a Status.
@@ -139,6 +151,7 @@ struct Request {
   ClientReport report;
   absl::InlinedVector<Job, 16> jobs;
   absl::InlinedVector<JobId, 8> canceled_jobs;  // Up to kMaxPendingJobCount.
+  std::optional<RequestTiming> timing;
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.

@@ -16,15 +16,23 @@ constexpr int kMaxRepairPacketCount = 8;
 // clients' jobs, and leave gaps between bursts that look like a failure.
 constexpr Duration kMaxPriorityGap = 100ms;
 
+Duration compute_origin_age(TimePoint now, const std::optional<RequestTiming>& timing) {
+  if (!timing || !timing->origin_time_us) return {};
+  const Duration age{static_cast<std::uint32_t>(now.time_since_epoch().count()) - *timing->origin_time_us};
+  return age <= kMaxOriginAge ? age : Duration{};
+}
+
 }  // namespace
 
-void JobList::add_job(TimePoint now, const Job& job) {
+void JobList::add_job(TimePoint now, const Job& job, const std::optional<RequestTiming>& timing) {
   if (jobs_.size() >= kMaxPendingJobCount || !replay_filter_.add_id(job.id)) return;
   const TimePoint deadline = now + job.deadline_delay;
   auto* position = jobs_.end();
   while (position != jobs_.begin() && (position - 1)->deadline > deadline) --position;
   const bool is_repair = job.send_delay == 0ms && std::popcount(job.packets) <= kMaxRepairPacketCount;
-  jobs_.insert(position, {job.segment, job.packets, now + job.send_delay, deadline, job.id, job.part_index, is_repair});
+  const TimePoint due_time = now + std::max<Duration>(job.send_delay - compute_origin_age(now, timing), 0ms);
+  position = jobs_.insert(position, {job.segment, job.packets, due_time, deadline, job.id, job.part_index, is_repair});
+  if (job.is_train && timing) position->train_interval_us = static_cast<std::uint16_t>(timing->train_interval.count());
 }
 
 void JobList::cancel_job(JobId id) {
@@ -74,10 +82,11 @@ BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int ma
     } else {
       const Part* part = window.find_part(job.segment, job.part_index);
       const int packet_count = std::popcount(job.packets);
-      if (plan.packet_count + packet_count > max_packet_count) {
+      const int allowed_count = std::min(max_packet_count - plan.packet_count, count_due_packets(now, job));
+      if (packet_count > allowed_count) {
         if (!plan.job_indexes.empty()) break;
-        return {.selections = {{part, select_lowest_packets(job.packets, max_packet_count)}},
-                .packet_count = max_packet_count,
+        return {.selections = {{part, select_lowest_packets(job.packets, allowed_count)}},
+                .packet_count = allowed_count,
                 .split_job_index = index,
                 .due_time = get_due_time(job)};
       }
@@ -100,8 +109,10 @@ void JobList::complete_burst(TimePoint now, const BurstPlan& plan) {
     job.state = State::kScheduled;  // The rest of a split job is not paced again.
   };
   if (plan.job_indexes.empty()) {
-    start_job(jobs_[plan.split_job_index]);
-    jobs_[plan.split_job_index].packets &= ~plan.selections.front().packets;
+    PendingJob& job = jobs_[plan.split_job_index];
+    start_job(job);
+    job.packets &= ~plan.selections.front().packets;
+    job.due_time += Duration{job.train_interval_us} * plan.packet_count;
   }
   int erased_count = 0;
   for (const int index : plan.job_indexes) {
@@ -132,6 +143,12 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
     job.due_time = now;
   }
   return true;
+}
+
+// A train that was delayed catches up at once, so that a busy server does not lower its rate.
+int JobList::count_due_packets(TimePoint now, const PendingJob& job) {
+  if (job.train_interval_us == 0) return kPacketsPerPart;
+  return 1 + static_cast<int>((now - job.due_time).count() / job.train_interval_us);
 }
 
 JobKind JobList::get_kind(const PendingJob& job) {

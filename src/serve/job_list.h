@@ -32,7 +32,7 @@ struct BurstPlan {
 class JobList {
  public:
   // Ignores a repeated job, and any job while the list is full.
-  void add_job(TimePoint now, const Job& job);
+  void add_job(TimePoint now, const Job& job, const std::optional<RequestTiming>& timing);
   // Also prevents the job from being added later, because requests may be reordered.
   void cancel_job(JobId id);
   void set_pacing_rate(DataRate rate) { pacing_rate_ = rate; }
@@ -66,10 +66,13 @@ class JobList {
     std::uint8_t part_index = 0;
     bool is_repair = false;
     State state = State::kScheduled;
+    std::uint16_t train_interval_us = 0;  // If not 0, `due_time` is that of the next packet only.
   };
 
   // Sets the state of a job whose `due_time` has passed. Returns false if the job selects nothing.
   static bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job);
+  // Requires a due job. The result may exceed its size.
+  [[nodiscard]] static int count_due_packets(TimePoint now, const PendingJob& job);
   [[nodiscard]] static JobKind get_kind(const PendingJob& job);
   [[nodiscard]] bool is_paced(const PendingJob& job) const;
   [[nodiscard]] TimePoint get_due_time(const PendingJob& job) const;

@@ -154,7 +154,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   for (const JobId id : request->canceled_jobs) connection.jobs.cancel_job(id);
   // A seeder without a committed rate is served with what viewers leave, so that a full server still replicates.
   if (connection.grant.burst_rate > DataRate{}) {
-    for (const Job& job : request->jobs) connection.jobs.add_job(now, job);
+    for (const Job& job : request->jobs) connection.jobs.add_job(now, job, request->timing);
   }
   scheduler_.schedule_connection(now, *index);
 }

@@ -112,6 +112,9 @@ def decode_request(payload):
         part_index, mask, delay_ms, _ = read_fields("BQHH")
         jobs.append((job_id, segment, part_index, mask, delay_ms / 1000))
     canceled_ids = read_fields("H" * read_fields("B")[0])
+    if flags & 0x80:  # The timing.
+        read_fields("IH" if read_fields("B")[0] else "H")
+        read_varint()
     if offset + 8 != len(payload):
         raise ValueError(f"a Request has {len(payload)} bytes; docs/protocol.md implies {offset + 8}")
     return connection_id, jobs, canceled_ids

@@ -85,6 +85,14 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
             "010400");
 }
 
+TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
+  MessageBuffer buffer;
+  const ByteView payload =
+      encode_message(Request{.jobs = {{}, {.is_train = true}}, .timing = RequestTiming{0x01020304, 5us}}, kKey, buffer);
+  EXPECT_EQ(payload[13], 0x80);
+  EXPECT_EQ(format_hex(payload.last(8 + kMacSize).first(8)), "0104030201050002");
+}
+
 TEST(MessageTest, LargestRequestRoundTrips) {
   Random random(1);
   Request request{1,
@@ -100,9 +108,10 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                   {0.5F, 1, kMaxIpPacketSize / Duration{30ms}, 1, 2, true}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
-                            static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s});
+                            static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0});
   }
   request.canceled_jobs.assign(kMaxPendingJobCount, 65'535);
+  request.timing = {UINT32_MAX, kMaxTrainInterval};
 
   const Request decoded = transcode_message(request);
   const auto get_fields = [](const Request& value) {
@@ -110,11 +119,12 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
                     value.report.other_paths_loss, value.report.bottleneck_rate, value.report.is_bottleneck_remote,
-                    value.report.played_count, value.report.skipped_count, value.canceled_jobs);
+                    value.report.played_count, value.report.skipped_count, value.canceled_jobs,
+                    value.timing.value().origin_time_us, value.timing.value().train_interval);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
-    return std::tie(job.id, job.segment, job.part_index, job.packets, job.send_delay, job.deadline_delay);
+    return std::tie(job.id, job.segment, job.part_index, job.packets, job.send_delay, job.deadline_delay, job.is_train);
   };
   EXPECT_TRUE(std::ranges::equal(decoded.jobs, request.jobs, {}, get_job_fields, get_job_fields));
 }

@@ -45,6 +45,44 @@ TEST_F(ServerJobsTest, SplitsLongJobAndSendsStatusAfterItsEnd) {
   EXPECT_THAT(get_messages<Status>(client), SizeIs(1));
 }
 
+TEST_F(ServerJobsTest, SpacesThePacketsOfATrainAndSendsOneStatus) {
+  add_all_parts();
+  TestClient client = connect_client();
+  const TimePoint start = now;
+  Job train = client.make_job(0, 0x0B, 10ms);
+  train.is_train = true;
+  send_request(client,
+               {.jobs = {train, client.make_job(1, 0x3, 50ms)}, .timing = RequestTiming{.train_interval = 2ms}});
+  advance_time(100ms);
+  EXPECT_THAT(sent, ElementsAre(match_burst(start + 10ms, 1), match_burst(start + 12ms, 1),
+                                match_burst(start + 14ms, 1), match_burst(start + 50ms, 2)));
+  EXPECT_THAT(get_messages<Status>(client), SizeIs(2));
+}
+
+TEST_F(ServerJobsTest, DelayedTrainReturnsToItsSchedule) {
+  add_all_parts();
+  TestClient client = connect_client();
+  const TimePoint start = now;
+  Job train = client.make_job(0, 0xF);
+  train.is_train = true;
+  send_request(client, {.jobs = {train}, .timing = RequestTiming{.train_interval = 2ms}});
+  now += 5ms;
+  advance_time(100ms);
+  EXPECT_THAT(sent, ElementsAre(match_burst(start + 5ms, 3), match_burst(start + 6ms, 1)));
+}
+
+TEST_F(ServerJobsTest, CountsSendDelaysFromARecentOriginOnly) {
+  add_all_parts();
+  TestClient client = connect_client();
+  for (const auto& [origin_age, expected_delay] : {std::pair{20ms, 10ms}, {40ms, 0ms}, {-5ms, 30ms}, {101ms, 30ms}}) {
+    const TimePoint start = now;
+    const auto origin_time_us = static_cast<std::uint32_t>((now - origin_age).time_since_epoch().count());
+    send_request(client, {.jobs = {client.make_job(0, 1, 30ms)}, .timing = RequestTiming{origin_time_us}});
+    advance_time(100ms);
+    EXPECT_THAT(std::exchange(sent, {}), ElementsAre(match_burst(start + expected_delay, 1))) << origin_age.count();
+  }
+}
+
 TEST_F(ServerJobsTest, CountsJobsPastTheEndAsSentWithoutAMessage) {
   TestClient client = connect_client();
   send_request(client, {.jobs = {client.make_job(2, 0xFC00), client.make_job(3, 1), client.make_job(2, 0xF00, 50ms)}});
