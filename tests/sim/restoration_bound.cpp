@@ -38,7 +38,14 @@ RestorationBound::RestorationBound(const SimulationResult& result) : world_(resu
   };
   for (auto event = result.events.begin(); event != result.events.end(); steps_.push_back(step)) {
     const TrueTime time = get_time(steps_.size());
-    for (const FaultChange& change : schedule.apply_due_changes(time, {})) {
+    // Makes select = "busiest" choose the nodes that it chose in the run.
+    const auto get_send_rate = [&](NodeIndex node) {
+      const auto is_selected = [&](const FaultChange& change) {
+        return change.node == node && !change.is_undo && change.time <= time && change.time > time - kStepDuration;
+      };
+      return DataRate::from_mbps(std::ranges::any_of(result.faults, is_selected) ? 1 : 0);
+    };
+    for (const FaultChange& change : schedule.apply_due_changes(time, get_send_rate)) {
       const bool erases_node = change.action == FaultAction::kKill || change.action == FaultAction::kStop;
       if (erases_node && change.node < seeders.end) step.erased_nodes ^= NodeSet{1} << change.node;
     }

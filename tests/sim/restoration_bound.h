@@ -21,7 +21,7 @@ struct Deficit {
 
 class RestorationBound {
  public:
-  // The scenario must not use select = "busiest". `result` must outlive the bound.
+  // `result` must outlive the bound.
   explicit RestorationBound(const SimulationResult& result);
 
   [[nodiscard]] std::vector<Deficit> find_deficits() const;
