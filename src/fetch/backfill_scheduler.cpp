@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "fetch/job_monitor.h"
+#include "fetch/origin_preference.h"
 
 namespace braidcast {
 namespace {
@@ -77,11 +78,13 @@ int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriorit
 
 bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
   // Jobs of a low priority may wait for long, so they leave room for the others.
-  const int divisor = priority <= BackfillPriority::kRequiredCopy ? 1 : 2;
+  const int reserved_count = kLiveJobCount * (priority == BackfillPriority::kSpareCopy     ? 6
+                                              : priority > BackfillPriority::kRequiredCopy ? 3
+                                                                                           : 1);
   const std::vector<PendingJob>& jobs = path.get_jobs();
-  return std::ssize(jobs) < kMaxPendingJobCount - kLiveJobCount * divisor * divisor &&
+  return std::ssize(jobs) < kMaxPendingJobCount - reserved_count &&
          std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
-             kMaxRequestJobCount - kLiveJobCount * divisor &&
+             kMaxRequestJobCount - (reserved_count + kLiveJobCount) / 2 &&
          count_pending_packets(path, priority) < compute_window_packet_count(now, path, priority);
 }
 
@@ -166,6 +169,7 @@ bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
 }
 
 TimePoint BackfillScheduler::update_jobs(TimePoint now) {
+  if (state_.is_replica) cancel_reserved_jobs(state_);
   if (segments_.empty()) return kNever;
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
@@ -253,8 +257,17 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       for (const auto& [path, parts] : announcements) {
         if ((parts >> part_index & 1) != 0) candidate.sources.push_back(path);
       }
-      if (candidate.packets == 0 || candidate.sources.empty()) continue;
       candidate.priority = candidate.sources.size() == 1 ? segment.sole_source_priority : segment.shared_priority;
+      const auto is_reserved = [&](const Path* path) {
+        return is_reserved_for_origin(state_, *path, segment.segment, part_index);
+      };
+      candidate.sources.erase(std::ranges::remove_if(candidate.sources, is_reserved).begin(), candidate.sources.end());
+      if (const auto origin = std::ranges::find_if(candidate.sources, &Path::is_origin);
+          segment.is_first_at_origin && origin != candidate.sources.end()) {
+        candidate.sources = {*origin};
+        candidate.priority = BackfillPriority::kFirstCopy;
+      }
+      if (candidate.packets == 0 || candidate.sources.empty()) continue;
       candidates.push_back(std::move(candidate));
     }
   }

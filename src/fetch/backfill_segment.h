@@ -19,6 +19,7 @@ struct BackfillSegment {
   std::uint64_t held_part_mask = 0;
   BackfillPriority sole_source_priority = BackfillPriority::kSpareCopy;  // For a part that one sender announces.
   BackfillPriority shared_priority = BackfillPriority::kSpareCopy;       // For the other parts.
+  bool is_first_at_origin = false;  // If the origin announces it, it is fetched only there, as a kFirstCopy.
 };
 
 }  // namespace braidcast

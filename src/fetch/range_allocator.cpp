@@ -250,7 +250,8 @@ void RangeAllocator::request_range(Path& path, Download& download, int first_pos
 }
 
 void RangeAllocator::request_standing_jobs(TimePoint now, Path& origin, Download& download) {
-  if (download.has_end() || download.get_segment() < state_.newest_segment || now >= download.deadline) return;
+  const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
+  if (download.has_end() || download.get_segment() < newest_segment || now >= download.deadline) return;
   int first_index = 0;
   while (download.get_known_time(first_index) != kNever) ++first_index;
   // Extends in steps, so that most parts cost no request of their own.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/origin_preference.h"
+
 namespace braidcast {
 namespace {
 
@@ -206,6 +208,7 @@ void RepairPlanner::request_copies(Batch& batch, Download& download, int part_in
     for (std::size_t step = 0; step < 2 * sender_count && remaining != 0; ++step) {
       Path& path = *batch.ranking[(copy_index + step) % sender_count].path;
       if (!path.holds_part(download.get_segment(), part_index)) continue;
+      if (is_reserved_for_origin(state_, path, download.get_segment(), part_index)) continue;
       if (prefers_origin && step < sender_count && !path.is_origin()) continue;
       PacketMask selected = remaining;
       if (step < sender_count && copy_count == 1) {

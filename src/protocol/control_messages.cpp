@@ -109,6 +109,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   bool has_update = false;
   reader.read_flags(reply.is_registered, reply.is_fed, has_update);
   reply.heartbeat_interval = Duration{reader.read_u32()};
+  reply.fed_count = reader.read_u16();
   reply.member_endpoint = reader.read_endpoint();
   reply.clock = {reader.read_u64(), reader.read_time()};
   reply.activity = reader.read_bounded(PublisherActivity::kIngesting);
@@ -217,6 +218,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
   write_session(writer, reply);
   writer.write_u8(pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value()));
   write_interval(writer, reply.heartbeat_interval);
+  writer.write_u16(reply.fed_count);
   writer.write_endpoint(reply.member_endpoint);
   writer.write_u64(reply.clock.epoch);
   writer.write_time(reply.clock.time);

@@ -143,6 +143,7 @@ struct HeartbeatReply {
   std::optional<Commit> newest_commit;
   std::optional<DirectoryUpdate> directory_update;
   Duration directory_interval{};  // Above 0 if changes remain after `directory_update`: when to ask for them.
+  std::uint16_t fed_count = 0;    // The seeders that share the publisher's link.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

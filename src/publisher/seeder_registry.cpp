@@ -68,6 +68,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
 
   reply.is_registered = true;
   reply.is_fed = is_fed;
+  reply.fed_count = static_cast<std::uint16_t>(std::min(fed_count_, UINT16_MAX));
   reply.heartbeat_interval = registration.heartbeat_interval;
   reply.member_endpoint = registration.member_endpoint;
   if (heartbeat.directory_version && *heartbeat.directory_version != directory_.get_version()) {

@@ -9,6 +9,9 @@ namespace {
 // Parts and announcements arrive thousands of times a second, and a plan ranks every member for every segment.
 constexpr Duration kMinUpdateInterval = 20ms;
 
+// Of the 2 s in which three holders must be restored.
+constexpr Duration kMaxOriginBusyDuration = 1s;
+
 // Weighted rendezvous hashing: exponentially distributed, at a rate of the upload cap.
 double compute_copy_score(SegmentNumber segment, const MemberRecord& member) {
   std::uint64_t hash = Random(segment).draw_bits() ^ member.endpoint.port;
@@ -38,6 +41,10 @@ int compute_copy_rank(SegmentNumber segment, const Endpoint& endpoint, std::span
   return rank;
 }
 
+bool is_announced(const Paths& paths, SegmentNumber segment) {
+  return std::ranges::any_of(paths, [&](const auto& path) { return path->announces_segment(segment); });
+}
+
 void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   is_update_due_ = now < next_update_time_;
   if (is_update_due_) return;
@@ -51,6 +58,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (number + kJoinSegmentCount > scope.newest_published_segment) {
       segment.sole_source_priority = segment.shared_priority = BackfillPriority::kJoin;
     }
+    segment.is_first_at_origin = number + kJoinSegmentCount >= scope.end_segment && has_fast_origin(scope.fed_count);
     if (number < scope.first_pending_segment) {
       assign_copy(now, invitations, segment);
     } else {
@@ -89,6 +97,16 @@ std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(c
     }
   }
   return segments;
+}
+
+bool BackfillPlanner::has_fast_origin(int fed_count) const {
+  const StreamProfile& profile = fetcher_.get_state().profile;
+  const int join_count = static_cast<int>(kJoinSegmentCount) * fed_count;
+  const DataSize size =
+      profile.get_rate() * (profile.get_segment_duration() * join_count + kRetentionDuration * kMinHolderCount);
+  return fed_count > 0 && std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
+           return path->is_origin() && size < path->get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
+         });
 }
 
 int BackfillPlanner::compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const {
@@ -131,8 +149,7 @@ void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, Backfi
   const int rank = compute_own_rank(segment.segment, candidates);
   if (rank >= kMinHolderCount - holder_count) return;
   // A segment of which no sender has the commit was most likely discarded, so it goes last.
-  const bool is_published = std::ranges::any_of(
-      fetcher_.get_paths(), [&](const auto& path) { return path->announces_segment(segment.segment); });
+  const bool is_published = is_announced(fetcher_.get_paths(), segment.segment);
   segment.shared_priority = is_published ? BackfillPriority::kRequiredCopy : BackfillPriority::kTakeover;
   // A peer's part waits for the first seeder to pass it on. The origin's need not.
   segment.sole_source_priority = holder_count == 0 ? segment.shared_priority : BackfillPriority::kTakeover;

@@ -12,8 +12,9 @@
 
 namespace braidcast {
 
-// A viewer that joins now may need this many of the newest segments.
-inline constexpr SegmentNumber kJoinSegmentCount = 4;
+// A viewer that connects now may need this many of the newest published segments. The next older one is past the
+// default play deadline.
+inline constexpr SegmentNumber kJoinSegmentCount = 3;
 
 // Members of a lower rank give a segment its quorum: the largest one, and two for members that have failed.
 inline constexpr int kMaxCopyRank = 7;
@@ -22,12 +23,16 @@ inline constexpr int kMaxCopyRank = 7;
 // non-member. A member is first for a share of the segments in proportion to its upload cap, so it can pass them on.
 int compute_copy_rank(SegmentNumber segment, const Endpoint& endpoint, std::span<const MemberRecord> members);
 
+// Whether any of `paths` announces `segment` as published.
+bool is_announced(const Paths& paths, SegmentNumber segment);
+
 // The segments that a plan may include.
 struct BackfillScope {
   SegmentNumber end_segment = 0;
   SegmentNumber newest_published_segment = 0;
   // Those from here to `end_segment` await their quorum.
   SegmentNumber first_pending_segment = UINT64_MAX;
+  int fed_count = 0;  // The seeders that the origin feeds, or 0 if that is unknown.
 };
 
 class BackfillPlanner {
@@ -53,6 +58,8 @@ class BackfillPlanner {
   void assign_copy(TimePoint now, Invitations invitations, BackfillSegment& segment) const;
   // Sets the priorities that give the segment its quorum.
   void assign_pending_copy(Invitations invitations, BackfillSegment& segment) const;
+  // Whether the origin can send all fed seeders the newest segments first, and still restore the whole window in time.
+  [[nodiscard]] bool has_fast_origin(int fed_count) const;
   [[nodiscard]] int compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const;
 
   const ReplicaStore& store_;

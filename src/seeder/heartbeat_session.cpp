@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kRetryMargin = 30ms;
 // At the fast interval, repetitions follow the round trip for this long, and then that interval.
 constexpr Duration kQuickRetryDuration = 500ms;
+// Segments wait for the fed seeders when an outage ends, so those keep probing for up to a window. Their probes are
+// about this far apart in all, which is less than the publisher needs to send one segment.
+constexpr Duration kOutageProbeSpacing = 2700us;
+constexpr Duration kMinOutageProbeInterval = 50ms;
 // Directory pages are at least this many queueing delays apart. A pool that asks for more than the publisher can answer
 // then keeps its queue at this fraction of kSlowHeartbeatInterval, or less.
 constexpr int kPageSpacingFactor = 25;
@@ -58,7 +62,10 @@ bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply) 
   const bool has_fresh_cookie = is_first_reply || reply_.is_registered || now - reply_time_ > kQuickRetryDuration;
   if (!reply.is_registered && has_fresh_cookie) next_send_time_ = now;
 
-  reply_ = reply;
+  const HeartbeatReply previous_reply = std::exchange(reply_, reply);
+  // A reply that only renews the cookie does not end the feed.
+  if (!reply.is_registered)
+    std::tie(reply_.is_fed, reply_.fed_count) = std::pair{previous_reply.is_fed, previous_reply.fed_count};
   reply_.directory_update.reset();
   reply_time_ = now;
   return true;
@@ -85,8 +92,11 @@ TimePoint HeartbeatSession::compute_retry_time(TimePoint now) const {
     const Duration delay = silence + get_retry_timeout();
     return delay < kSlowHeartbeatInterval && reply_.sequence != 0 ? now + delay : find_next_slot(now);
   }
-  const bool retries_quickly = reply_.sequence != 0 && silence < kQuickRetryDuration;
-  return now + (retries_quickly ? std::min(get_retry_timeout(), kFastHeartbeatInterval) : kFastHeartbeatInterval);
+  if (reply_.sequence != 0 && silence < kQuickRetryDuration) {
+    return now + std::min(get_retry_timeout(), kFastHeartbeatInterval);
+  }
+  if (!reply_.is_fed || is_relayed_ || silence >= kRetentionDuration) return now + kFastHeartbeatInterval;
+  return now + std::clamp(kOutageProbeSpacing * reply_.fed_count, kMinOutageProbeInterval, kFastHeartbeatInterval);
 }
 
 TimePoint HeartbeatSession::compute_periodic_time(const HeartbeatReply& reply) const {

@@ -7,7 +7,8 @@ namespace braidcast {
 // The exchange of heartbeats with one publisher over one route: when to send, and which replies to believe.
 class HeartbeatSession {
  public:
-  explicit HeartbeatSession(std::uint64_t session_id) : session_id_(session_id) {}
+  explicit HeartbeatSession(std::uint64_t session_id, bool is_relayed = false)
+      : session_id_(session_id), is_relayed_(is_relayed) {}
 
   // Fills in the session's fields of a heartbeat that is sent now, and schedules its repetition.
   void stamp_heartbeat(TimePoint now, Heartbeat& heartbeat);
@@ -33,6 +34,7 @@ class HeartbeatSession {
   [[nodiscard]] TimePoint find_next_slot(TimePoint time) const;
 
   std::uint64_t session_id_;
+  bool is_relayed_;
   std::uint32_t sequence_ = 0;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint first_unanswered_time_ = kNever;

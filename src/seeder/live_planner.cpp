@@ -50,9 +50,12 @@ void LivePlanner::record_progress(TimePoint now, SegmentNumber segment) {
 void LivePlanner::start_fetch(TimePoint now, SegmentNumber segment) {
   Fetch& fetch = fetches_.try_emplace(segment, Fetch{now, now}).first->second;
   if (fetch.deadline - now > kStallTimeout) return;
-  // Fetches that start together keep their order.
-  fetch.deadline = now + kDeadlineDelay + 1ms * static_cast<int>(fetches_.size());
-  fetcher_.add_segment(now, segment, fetch.deadline);
+  // Segments are published in order, so the deadlines of the later ones move too.
+  TimePoint deadline = now + kDeadlineDelay;
+  for (auto entry = fetches_.find(segment); entry != fetches_.end(); ++entry) {
+    entry->second.deadline = deadline += 1ms;
+    fetcher_.add_segment(now, entry->first, deadline);
+  }
 }
 
 }  // namespace braidcast

@@ -10,8 +10,7 @@ namespace {
 // The owner counts as gone when its reply is overdue by this much, which leaves time to try a few relays. A standby
 // then takes over within a second of the failure.
 constexpr Duration kActivityTimeout = 500ms;
-// A brief outage keeps the connection to the origin.
-constexpr Duration kOriginTimeout = 2s;
+constexpr Duration kMaxHeartbeatInterval = 2s;
 constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
@@ -33,7 +32,7 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
       member_endpoint_(config.advertised_endpoint) {
   const auto add_route = [&](std::optional<Endpoint> publisher) {
     const std::uint64_t session_id = derive_random_seed(config.entropy, fmt::format("session {}", routes_.size()));
-    routes_.push_back({HeartbeatSession(session_id), publisher});
+    routes_.push_back({HeartbeatSession(session_id, !publisher), publisher});
   };
   std::ranges::for_each(config.publishers, add_route);
   add_route(std::nullopt);
@@ -68,7 +67,7 @@ void PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
     }
     if (reply.activity != PublisherActivity::kNone) {
       activity_expiry_time_ =
-          now + std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kOriginTimeout) + kActivityTimeout;
+          now + std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kMaxHeartbeatInterval) + kActivityTimeout;
       update_activity(now, reply.activity);
     }
   }
@@ -115,17 +114,20 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
   }
 }
 
-void PublisherClient::process_timeouts(TimePoint now) {
+bool PublisherClient::process_timeouts(TimePoint now) {
+  bool has_probed_owner = false;
   if (now >= activity_expiry_time_) {
     activity_expiry_time_ = kNever;
     update_activity(now, PublisherActivity::kNone);
   }
   for (Route& route : routes_) {
     if (now < route.session.get_next_send_time() || !is_in_use(now, route)) continue;
+    has_probed_owner |= route.publisher && is_owner(route) && !route.session.is_responsive(now);
     send_heartbeat(now, route);
     report_silence(now, route);
   }
   update_next_timeout(now);
+  return has_probed_owner;
 }
 
 void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) {
@@ -169,7 +171,7 @@ void PublisherClient::report_leaving(TimePoint now) {
 
 std::optional<Endpoint> PublisherClient::get_origin(TimePoint now) const {
   for (const Route& route : routes_) {
-    if (is_owner(route) && route.session.get_reply().is_fed && route.session.get_silence(now) < kOriginTimeout) {
+    if (is_owner(route) && route.session.get_reply().is_fed && route.session.get_silence(now) < kRetentionDuration) {
       return route.publisher;
     }
   }

@@ -29,7 +29,8 @@ class PublisherClient {
   void receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
   void receive_refusal(TimePoint now, const HeartbeatRefusal& refusal);
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
-  void process_timeouts(TimePoint now);
+  // Returns whether it repeated a heartbeat to an owner that is silent.
+  bool process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
   // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
@@ -40,7 +41,7 @@ class PublisherClient {
   void report_draining(TimePoint now);
   void report_leaving(TimePoint now);
 
-  // The owner's address, while it feeds this seeder.
+  // The owner's address, while it feeds this seeder or did so before an outage.
   [[nodiscard]] std::optional<Endpoint> get_origin(TimePoint now) const;
   // A publisher that is no longer active, still holds published segments, and would feed this seeder.
   [[nodiscard]] std::optional<Endpoint> find_former_owner(TimePoint now) const;

@@ -104,7 +104,7 @@ std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(
     const bool has_commit = state.commit_epoch != 0;
     commit_count += has_commit;
     if (!state.is_stored() || state.eviction_time - kRetentionMargin < time) continue;
-    if (!has_commit && ++uncommitted_count > kMaxMissedCommitCount) continue;
+    if (!has_commit && !state.is_announced && ++uncommitted_count > kMaxMissedCommitCount) continue;
     segments.push_back({segment, commit_count <= 2 && now - state.store_time < kSpreadDuration});
   }
   return segments;

@@ -25,6 +25,8 @@ class ReplicaStore {
   bool add_part(TimePoint now, const PartPointer& part);
   // `clock_offset` is that of the commit's epoch, if known. It dates a commit that arrives late.
   void add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset);
+  // Records that a sender announces the stored `segment` as published. Its commit may never arrive.
+  void mark_announced(SegmentNumber segment) { entries_.at(segment).is_announced = true; }
   void evict_segments(TimePoint now);
 
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }
@@ -44,7 +46,8 @@ class ReplicaStore {
     TimePoint eviction_time{};
     TimePoint store_time = kNever;
     SegmentNumber commit_epoch = 0;  // 0 without a commit.
-    Duration min_clock_offset{};     // What the arrival time of its commit shows of the publisher's clock.
+    bool is_announced = false;
+    Duration min_clock_offset{};  // What the arrival time of its commit shows of the publisher's clock.
 
     [[nodiscard]] bool is_stored() const { return store_time != kNever; }
   };

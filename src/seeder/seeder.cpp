@@ -85,7 +85,8 @@ void Seeder::process_timeouts(TimePoint now) {
     has_changes_ = are_sources_due_ = true;
     finish_drain(now);
   }
-  if (now >= publisher_client_.get_next_timeout()) publisher_client_.process_timeouts(now);
+  if (now >= publisher_client_.get_next_timeout() && publisher_client_.process_timeouts(now))
+    selector_.poll_origin(now);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
   has_changes_ |= now >= backfill_planner_.get_next_timeout();
   apply_changes(now);
@@ -123,7 +124,10 @@ void Seeder::CappedOutput::emit_event(Event event) {
 void Seeder::handle_part(TimePoint now, const PartPointer& part) {
   const SegmentDescriptor& descriptor = part->get_manifest().descriptor;
   position_.observe_descriptor(descriptor);
-  if (store_.add_part(now, part)) completed_segments_.push_back(descriptor.segment);
+  if (store_.add_part(now, part)) {
+    completed_segments_.push_back(descriptor.segment);
+    if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
+  }
   live_planner_.record_progress(now, descriptor.segment);
   part_time_ = now;
   has_changes_ = true;
@@ -210,6 +214,7 @@ void Seeder::update_plans(TimePoint now) {
                       position_.get_newest_published_segment()};
   if (owner_reply != nullptr) {
     scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
+    scope.fed_count = owner_reply->fed_count;
   }
   if (!fetches_live) scope.end_segment = UINT64_MAX;
   if (awaits_origin) scope.end_segment = position_.epoch;

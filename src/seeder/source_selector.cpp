@@ -110,6 +110,14 @@ void SourceSelector::remove_origin(TimePoint now) {
   origin_.reset();
 }
 
+void SourceSelector::poll_origin(TimePoint now) {
+  if (!origin_) return;
+  // It sends the parts of its standing jobs into the outage, and a Status lists only the last few as sent.
+  Path& path = *fetcher_.find_path(*origin_);
+  if (path.get_silence(now) > kFastHeartbeatInterval) path.mark_suspected(0);
+  fetcher_.poll_sender(now, *origin_);
+}
+
 bool SourceSelector::is_connecting_to_origin(TimePoint now) const {
   const Path* path = origin_ ? fetcher_.find_path(*origin_) : nullptr;
   return path != nullptr && !path->is_open() && now - path->get_creation_time() < kOriginHandshakeTimeout;

@@ -32,6 +32,8 @@ class SourceSelector {
   void update_sources(TimePoint now, const SourceDemand& demand);
   // Closes the connection to the origin, as when another process has taken its place.
   void remove_origin(TimePoint now);
+  // Withdraws the jobs of a silent origin and contacts it now, so that its connection is ready when an outage ends.
+  void poll_origin(TimePoint now);
   // Whether the origin was added a moment ago, and has not announced its holdings yet.
   [[nodiscard]] bool is_connecting_to_origin(TimePoint now) const;
   [[nodiscard]] int get_peer_count() const { return static_cast<int>(peers_.size()); }

@@ -48,7 +48,8 @@ HeartbeatReply make_largest_reply() {
           kEpochRecord,
           sample::seal_segment({}).commit,
           DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})},
-          12ms};
+          12ms,
+          13};
 }
 
 TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {

@@ -181,6 +181,15 @@ TEST_F(ReplicaStoreTest, DoesNotAskAgainForAnExpiredSegmentWithoutACommit) {
   EXPECT_TRUE(store_.has_stored_segment(20));
 }
 
+TEST_F(ReplicaStoreTest, PromisesAnAnnouncedSegmentBehindAnyNumberOfUncommittedOnes) {
+  for (SegmentNumber segment = 20; segment < 30; ++segment) {
+    store_.add_part({}, sample::seal_segment(sample::generate_media(1), {segment, 10}).parts[0]);
+  }
+  EXPECT_EQ(store_.find_promised_segments({}, {}).back().segment, 27);
+  store_.mark_announced(20);
+  EXPECT_EQ(store_.find_promised_segments({}, {}).back().segment, 20);
+}
+
 TEST_F(ReplicaStoreTest, DatesALateCommitByTheStreamClock) {
   store_.add_commit(TimePoint{25s}, segment_.commit, 0s);
   store_.evict_segments(TimePoint{34s});

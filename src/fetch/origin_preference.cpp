@@ -1,0 +1,35 @@
+#include "fetch/origin_preference.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// The clients of one peer share its rate, so below this ratio each gets less than from an origin that feeds a hundred.
+constexpr double kMinPeerRateRatio = 1.0 / 16;
+// With more, the origin's link is narrower than it reports, or it corrupts packets.
+constexpr double kMaxOriginLoss = 0.25;
+
+}  // namespace
+
+bool is_reserved_for_origin(const FetchState& state, const Path& peer, SegmentNumber segment, int part_index) {
+  return state.is_replica && !peer.is_origin() && std::ranges::any_of(state.senders, [&](const Path* path) {
+           return path->is_origin() && peer.get_burst_rate() < path->get_burst_rate() * kMinPeerRateRatio &&
+                  path->get_estimates().get_recent_loss().get_loss() < kMaxOriginLoss &&
+                  path->holds_part(segment, part_index);
+         });
+}
+
+void cancel_reserved_jobs(FetchState& state) {
+  for (const auto& path : state.paths) {
+    path->cancel_jobs([&](const PendingJob& job) {
+      if (job.part_index == kCommitPartIndex || !is_reserved_for_origin(state, *path, job.segment, job.part_index)) {
+        return false;
+      }
+      find_download(state.downloads, job.segment)->get_part(job.part_index).pending &= ~job.packets;
+      return true;
+    });
+  }
+}
+
+}  // namespace braidcast

@@ -1,0 +1,64 @@
+// After an outage, the segments that viewers wait for reach all seeders about as fast as the publisher's link allows.
+#include "sim/pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// The time of one copy of a 4 Mbit/s segment on the publisher's link.
+constexpr Duration kCopyDuration = 4400us;
+
+// When the last seeder stored the last of the source segments from `first_index` to `last_index`. Expects that all did.
+TrueTime find_spread_time(const SimulationResult& result, int first_index, int last_index) {
+  const auto publications = result.find_events<PublishedEvent>(0);
+  const std::vector<int> indexes = find_source_indexes<PublishedEvent>(result, 0);
+  std::set<SegmentNumber> segments;
+  for (std::size_t index = 0; index < indexes.size(); ++index) {
+    if (indexes[index] >= first_index && indexes[index] <= last_index) {
+      segments.insert(publications[index].second.commit.descriptor.segment);
+    }
+  }
+  TrueTime spread_time{};
+  const NodeRange seeders = result.world.get_seeders();
+  for (NodeIndex seeder = seeders.begin; seeder < seeders.end; ++seeder) {
+    std::set<SegmentNumber> stored_segments;
+    for (const auto& [time, event] : result.find_events<StoredEvent>(seeder)) {
+      if (!segments.contains(event.segment)) continue;
+      stored_segments.insert(event.segment);
+      spread_time = std::max(spread_time, time);
+    }
+    EXPECT_EQ(std::ssize(stored_segments), last_index - first_index + 1) << result.world.format_node(seeder);
+  }
+  return spread_time;
+}
+
+// Expects that three segments reach `seeder_count` seeders within their transfer time, a probe and six round trips.
+void expect_prompt_spread(int seeder_count, const Fault& fault, int first_index) {
+  Scenario scenario = make_pool_scenario(seeder_count, fault.at_s + 8);
+  scenario.faults = {fault};
+  const SimulationResult result = simulate_scenario(scenario);
+  const Duration delay =
+      find_spread_time(result, first_index, first_index + 2) - from_seconds(fault.at_s + fault.duration_s.value_or(0));
+  // The open segment shares the link.
+  EXPECT_LT(delay / 1ms, (kCopyDuration * seeder_count * 7 / 2 + 50ms + 6 * 20ms) / 1ms);
+  EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kReplication)], 0);
+}
+
+TEST(CatchUpTest, BacklogOfAPublisherThatWasCutOffReachesAllSeeders) {
+  for (const int seeder_count : {10, 40}) {
+    for (const double duration_s : {2.6, 2.7, 2.8, 3.3}) {
+      SCOPED_TRACE(fmt::format("seeder_count={} duration_s={}", seeder_count, duration_s));
+      expect_prompt_spread(seeder_count, make_fault(7.5, FaultAction::kPartition, kPublisherTarget, duration_s), 7);
+    }
+  }
+}
+
+TEST(CatchUpTest, RestartedPoolFetchesTheNewestSegmentsFirst) {
+  expect_prompt_spread(30, make_fault(20.4, FaultAction::kKill, "edge", 3, 29), 20);
+}
+
+TEST(CatchUpTest, ReconnectedPoolFetchesTheNewestSegmentsFirst) {
+  expect_prompt_spread(30, make_fault(14.4, FaultAction::kPartition, "edge", 9, 29), 20);
+}
+
+}  // namespace
+}  // namespace braidcast
