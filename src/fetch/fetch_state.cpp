@@ -86,6 +86,24 @@ int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
   return slack < 0ms ? 0 : 1 + static_cast<int>(slack / std::max<Duration>(round_duration, 1ms));
 }
 
+Duration FetchState::get_remaining_time(const Download& download, TimePoint start_time, int repair_round_count) const {
+  return download.deadline - rtt - round_duration * repair_round_count - start_time;
+}
+
+int FetchState::count_unsent_packets(TimePoint now, const Download& download) const {
+  int packet_count = 0;
+  for (const auto& path : paths) {
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.segment != download.get_segment() || job.part_index == kCommitPartIndex ||
+          job.send_time <= now - path->get_backlog()) {
+        continue;
+      }
+      packet_count += std::popcount(job.packets & make_position_mask(job.part_index, download.get_packet_count()));
+    }
+  }
+  return packet_count;
+}
+
 bool FetchState::is_pool_saturated() const {
   return !is_replica &&
          2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);

@@ -26,6 +26,11 @@ struct FetchState {
   [[nodiscard]] int compute_request_copy_count(double failure_probability, bool is_last_round = false) const;
   // How many requests in succession can still be answered by `deadline`.
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
+  // How long a first transmission from `start_time` may take and still leave `repair_round_count` rounds.
+  [[nodiscard]] Duration get_remaining_time(const Download& download, TimePoint start_time,
+                                            int repair_round_count) const;
+  // The packets of `download` in jobs that are not due yet, or that wait in a sender's queue.
+  [[nodiscard]] int count_unsent_packets(TimePoint now, const Download& download) const;
   // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
   [[nodiscard]] bool is_pool_saturated() const;
   // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.

@@ -11,14 +11,11 @@ namespace {
 constexpr Duration kRoundDuration = 250ms;
 constexpr int kMinBurstSize = 6;
 
-constexpr double kAmpleRateFactor = 1.2;        // Of the stream's rate. With less, a delay takes long to make up.
-constexpr double kCatchUpFactor = 1.35;         // Of the stream's rate, while there is a backlog.
-constexpr double kMaxRateFactor = 4;            // Of the stream's rate, when the deadline requires it.
-constexpr int kSufficientRoundCount = 6;        // Repair rounds with which duplicate requests are rarely needed.
-constexpr int kOverloadRoundCount = 3;          // With fewer, repairs need copies, which add to the load.
-constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sender in four is still to be replaced.
-constexpr Duration kOverloadMemory = 1500ms;    // Covers the plan of the next segment.
-constexpr int kStandingPartCount = 8;           // How far a seeder's jobs at the origin run ahead.
+constexpr double kAmpleRateFactor = 1.2;  // Of the stream's rate. With less, a delay takes long to make up.
+constexpr double kCatchUpFactor = 1.35;   // Of the stream's rate, while there is a backlog.
+constexpr double kMaxRateFactor = 4;      // Of the stream's rate, when the deadline requires it.
+constexpr int kSufficientRoundCount = 6;  // Repair rounds with which duplicate requests are rarely needed.
+constexpr int kStandingPartCount = 8;     // How far a seeder's jobs at the origin run ahead.
 
 // Among many small senders one always has a backlog. Waiting for it would idle the others, and delay every segment.
 constexpr std::size_t kAwaitedSenderCount = 4;
@@ -33,7 +30,8 @@ Duration compute_awaited_backlog(const PathList& senders) {
 
 }  // namespace
 
-RangeAllocator::RangeAllocator(FetchState& state) : state_(state), phase_(state.random.draw_fraction()) {}
+RangeAllocator::RangeAllocator(FetchState& state)
+    : state_(state), load_shedder_(state), phase_(state.random.draw_fraction()) {}
 
 // The last plan may have assumed too low a rate or too large a segment, and a backlog delays its end. Waiting for the
 // work that is really left also drains the senders' queues.
@@ -43,24 +41,13 @@ TimePoint RangeAllocator::estimate_idle_time(TimePoint now) const {
   int refused_count = 0;
   for (const Download& download : state_.downloads)
     refused_count += download.is_abandoned || download.deadline < now ? 0 : download.refused_count;
-  const DataRate rate = std::min(get_max_rate(), state_.profile.get_rate() * kAmpleRateFactor);
+  const DataRate rate = std::min(max_rate_, state_.profile.get_rate() * kAmpleRateFactor);
   const Duration repair_duration = kMaxIpPacketSize * refused_count / rate;
   if (planned_end_time_ + backlog <= now) return now + repair_duration;
   int unsent_count = 0;
-  for (const auto& path : state_.paths) {
-    for (const PendingJob& job : path->get_jobs()) {
-      if (job.send_time <= now - path->get_backlog() || job.part_index == kCommitPartIndex) continue;
-      const int packet_count = find_download(state_.downloads, job.segment)->get_packet_count();
-      unsent_count += std::popcount(job.packets & make_position_mask(job.part_index, packet_count));
-    }
-  }
+  for (const Download& download : state_.downloads) unsent_count += state_.count_unsent_packets(now, download);
   return std::min(planned_end_time_ + backlog, now + kMaxIpPacketSize * unsent_count / rate + kTolerableBacklog) +
          repair_duration;
-}
-
-Duration RangeAllocator::get_remaining_time(const Download& download, TimePoint start_time,
-                                            int repair_round_count) const {
-  return download.deadline - state_.rtt - state_.round_duration * repair_round_count - start_time;
 }
 
 // A link that is not measured yet may be the narrowest to which `recovery` applies.
@@ -79,7 +66,7 @@ bool RangeAllocator::needs_early_fetch(const Download& download) const {
   };
   if (std::ranges::any_of(state_.senders, has_later_segment)) return true;
   // A rate that can hardly make up a delay needs all the time that there is.
-  if (get_max_rate() < state_.profile.get_rate() * kAmpleRateFactor) return true;
+  if (max_rate_ < state_.profile.get_rate() * kAmpleRateFactor) return true;
   // Ingest and transfer each take a segment's duration; the commit and the request take two round trips between them.
   const TimePoint whole_fetch_end =
       download.ingest_time + scale_duration(state_.profile.get_segment_duration(), 2.2) + 2 * state_.rtt;
@@ -94,16 +81,13 @@ RangeAllocator::Schedule RangeAllocator::schedule_whole_fetch(TimePoint now, con
   const Duration segment_duration = state_.profile.get_segment_duration();
   const TimePoint lagged_time =
       download.ingest_time + segment_duration + state_.rtt + scale_duration(kRoundDuration, 0.3 + phase_);
-  const Duration slack = get_remaining_time(download, lagged_time + segment_duration, kSufficientRoundCount - 1);
+  const Duration slack = state_.get_remaining_time(download, lagged_time + segment_duration, kSufficientRoundCount - 1);
   const TimePoint start_time = std::max(estimate_idle_time(now), lagged_time + std::min<Duration>(slack, 0ms));
 
   // An encoder that resumes delivers several segments at once, and they share the time until their deadlines.
-  const bool shares_deadline = std::ranges::any_of(state_.downloads, [&](const Download& other) {
-    return other.get_segment() == download.get_segment() + 1 && other.has_commit() &&
-           other.deadline - download.deadline < segment_duration / 4;
-  });
-  if (shares_deadline) {
-    return {packet_count, start_time, size / std::min(get_max_rate(), stream_rate * kMaxRateFactor)};
+  const Download* next = find_download(state_.downloads, download.get_segment() + 1);
+  if (next != nullptr && next->has_commit() && next->deadline - download.deadline < segment_duration / 4) {
+    return {packet_count, start_time, size / std::min(max_rate_, stream_rate * kMaxRateFactor)};
   }
 
   // At the stream's mean rate, large and small segments even out, and the seeders' load stays flat.
@@ -113,13 +97,14 @@ RangeAllocator::Schedule RangeAllocator::schedule_whole_fetch(TimePoint now, con
       std::min(now + state_.profile.get_segment_duration() * 49 / 50 - start_time, size / (stream_rate * 0.6)));
   const Duration backlog_limit = now + scale_duration(state_.profile.get_segment_duration(), 1.25) - start_time;
   duration = std::min(
-      duration, std::max(std::min(backlog_limit, get_remaining_time(download, start_time, kSufficientRoundCount - 2)),
-                         size / (stream_rate * kCatchUpFactor)));
-  duration =
-      std::min(duration, std::max(get_remaining_time(download, start_time, 2), size / (stream_rate * kMaxRateFactor)));
+      duration,
+      std::max(std::min(backlog_limit, state_.get_remaining_time(download, start_time, kSufficientRoundCount - 2)),
+               size / (stream_rate * kCatchUpFactor)));
+  duration = std::min(
+      duration, std::max(state_.get_remaining_time(download, start_time, 2), size / (stream_rate * kMaxRateFactor)));
   return {.packet_count = packet_count,
           .start_time = start_time,
-          .duration = std::max({duration, size / get_max_rate(), compute_link_duration(size, false)})};
+          .duration = std::max({duration, size / max_rate_, compute_link_duration(size, false)})};
 }
 
 RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, const Download& download) const {
@@ -134,18 +119,20 @@ RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, con
   const TimePoint start_time = std::max(estimate_idle_time(now), download.ingest_time + lag);
   // A backlog is worked off gently unless that would cost repair rounds.
   const Duration min_duration = std::clamp(
-      get_remaining_time(download, start_time, kSufficientRoundCount - 2),
+      state_.get_remaining_time(download, start_time, kSufficientRoundCount - 2),
       scale_duration(segment_duration, 1 / (slack < 0ms ? kMaxRateFactor : kCatchUpFactor)), segment_duration * 9 / 10);
   // A large segment may exceed the senders' rates, but on the home link the excess would be lost.
   const Duration duration =
       std::max({download.ingest_time + lag + segment_duration - start_time, min_duration,
-                is_rate_limited() ? size / get_max_rate() : std::min(size / get_max_rate(), segment_duration),
+                is_rate_limited() ? size / max_rate_ : std::min(size / max_rate_, segment_duration),
                 compute_link_duration(size, slack < 0ms)});
   return {packet_count, start_time, duration, true, slack < 0ms};
 }
 
 TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
+  if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
   if (state_.senders.empty()) return kNever;
+  max_rate_ = compute_max_fetch_rate(state_);
   for (Download& download : state_.downloads) {
     if (download.is_backfill) continue;
     if (state_.is_replica) {
@@ -163,7 +150,9 @@ TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
     if (!is_ingested && !needs_early_fetch(download)) break;
     const Schedule schedule = is_ingested ? schedule_whole_fetch(now, download) : schedule_early_fetch(now, download);
     // The verdict is revised on every pass: the rate may rise, and a segment may be smaller than predicted.
-    const bool is_skipped = state_.policy.whole_skips && !is_feasible(download, schedule);
+    const bool is_skipped =
+        state_.policy.whole_skips && !load_shedder_.is_feasible(download, kMaxIpPacketSize * schedule.packet_count,
+                                                                schedule.start_time, schedule.duration);
     if (is_skipped && is_ingested && !download.is_abandoned) state_.abandon_download(now, download);
     download.is_abandoned = is_skipped && is_ingested;
     if (is_skipped) continue;
@@ -173,22 +162,6 @@ TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
     allocate_ranges(now, download, schedule);
   }
   return kNever;
-}
-
-bool RangeAllocator::is_feasible(const Download& download, const Schedule& schedule) const {
-  // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
-  const double loss = state_.rate_controller.get_link_loss();
-  int repair_round_count = !is_rate_limited() ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
-  // The delay that a viewer builds up in an overload stays with it afterward, while the pool has little to spare.
-  if (has_insufficient_grants(state_)) {
-    const bool is_slight = get_max_rate() > state_.profile.get_rate() * kSlightShortageFactor;
-    repair_round_count = kOverloadRoundCount - (is_slight ? 1 : 0);
-  }
-  // With whole grants too, viewers that all fetch at the last moment keep the pool saturated with copies and late
-  // packets.
-  if (state_.is_pool_saturated() && schedule.start_time - state_.overload_time < kOverloadMemory)
-    repair_round_count = std::max(repair_round_count, kOverloadRoundCount - 1);
-  return schedule.duration <= get_remaining_time(download, schedule.start_time, repair_round_count);
 }
 
 void RangeAllocator::allocate_ranges(TimePoint now, Download& download, const Schedule& schedule) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/load_shedder.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -27,24 +28,21 @@ class RangeAllocator {
     bool is_urgent = false;  // Nearer senders are not delayed to space the arrivals evenly.
   };
 
-  [[nodiscard]] DataRate get_max_rate() const { return compute_max_fetch_rate(state_); }
   // When the senders can start on another segment: `now` or later.
   [[nodiscard]] TimePoint estimate_idle_time(TimePoint now) const;
-  [[nodiscard]] bool is_rate_limited() const { return get_max_rate() < state_.profile.get_rate() * 0.95; }
-  // How long a first transmission from `start_time` may take and still leave the repair rounds.
-  [[nodiscard]] Duration get_remaining_time(const Download& download, TimePoint start_time,
-                                            int repair_round_count) const;
+  [[nodiscard]] bool is_rate_limited() const { return max_rate_ < state_.profile.get_rate() * kRateLimitFactor; }
   [[nodiscard]] Duration compute_link_duration(DataSize size, bool is_urgent) const;
   [[nodiscard]] bool needs_early_fetch(const Download& download) const;
   [[nodiscard]] Schedule schedule_whole_fetch(TimePoint now, const Download& download) const;
   [[nodiscard]] Schedule schedule_early_fetch(TimePoint now, const Download& download) const;
-  [[nodiscard]] bool is_feasible(const Download& download, const Schedule& schedule) const;
   void allocate_ranges(TimePoint now, Download& download, const Schedule& schedule);
   void request_range(Path& path, Download& download, int first_position, int end_position, TimePoint send_time);
   void request_standing_jobs(TimePoint now, Path& origin, Download& download);
 
   FetchState& state_;
-  double phase_;  // In [0, 1). Spreads the viewers' schedules over the slack that they have.
+  LoadShedder load_shedder_;
+  DataRate max_rate_;  // Of first transmissions, in this pass.
+  double phase_;       // In [0, 1). Spreads the viewers' schedules over the slack that they have.
   TimePoint planned_end_time_ = kDistantPast;
 };
 

@@ -24,12 +24,6 @@ constexpr double kMinWeight = 0.25;  // Of a sender with a long backlog, which n
 
 double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.rate_controller.get_link_loss(), 0.75); }
 
-DataRate sum_committed_rates(const FetchState& state) {
-  DataRate total_rate;
-  for (const Path* path : state.senders) total_rate += path->get_committed_rate();
-  return total_rate;
-}
-
 // Repairs included.
 DataRate compute_sustainable_rate(const Path& path) {
   const double utilization = std::clamp<double>(path.get_status().load.utilization, 0.01, kFullUtilization);
@@ -52,6 +46,12 @@ DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
 
 }  // namespace
 
+DataRate sum_committed_rates(const FetchState& state) {
+  DataRate total_rate;
+  for (const Path* path : state.senders) total_rate += path->get_committed_rate();
+  return total_rate;
+}
+
 DataRate compute_max_link_rate(const FetchState& state) {
   constexpr double kMaxLinkShare = 0.94;
   return std::max(state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare), kMinRate);
@@ -70,6 +70,15 @@ DataRate compute_max_sender_rate(const FetchState& state) {
 
 DataRate compute_max_fetch_rate(const FetchState& state) {
   return std::min(compute_max_sender_rate(state), compute_max_link_rate(state));
+}
+
+DataRate compute_fair_fetch_rate(const FetchState& state) {
+  DataRate total_rate;
+  for (const Path* path : state.senders) {
+    const double utilization = std::clamp<double>(path->get_status().load.utilization, 0.01, kFullUtilization);
+    total_rate += path->get_committed_rate() * (kFullUtilization / utilization);
+  }
+  return std::clamp(total_rate * get_delivery_ratio(state), kMinRate, compute_max_fetch_rate(state));
 }
 
 SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {

@@ -10,11 +10,14 @@ inline constexpr Duration kTolerableBacklog = 100ms;
 
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
+[[nodiscard]] DataRate sum_committed_rates(const FetchState& state);
 // The highest rates of first transmissions that leave room for their repairs: on the home link, at the senders,
 // and on both. Above 0.
 [[nodiscard]] DataRate compute_max_link_rate(const FetchState& state);
 [[nodiscard]] DataRate compute_max_sender_rate(const FetchState& state);
 [[nodiscard]] DataRate compute_max_fetch_rate(const FetchState& state);
+// The rate of first transmissions if all viewers of the senders want more than their grants.
+[[nodiscard]] DataRate compute_fair_fetch_rate(const FetchState& state);
 // The weights of `state.senders` in a first transmission at `rate`. What exceeds the grants goes to those with spare
 // capacity.
 [[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);

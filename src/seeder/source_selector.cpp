@@ -155,7 +155,8 @@ void SourceSelector::update_reservations(TimePoint now, const SourceDemand& dema
     // Catching up is not urgent enough for more than the live stream's rate.
     const DataRate reserved_rate =
         std::min({peer.receive_rate * kReservationFactor, kOriginRate, own_cap_ * kMaxReservedOwnCapShare});
-    fetcher_.add_sender(now, endpoint, std::max(reserved_rate, kMinPeerRate));
+    // A fed seeder only catches up from its peers. Its reservations would outlast that, and keep viewers out.
+    fetcher_.add_sender(now, endpoint, origin_ ? kMinPeerRate : std::max(reserved_rate, kMinPeerRate));
   }
   // Its clients leave at random times, so those that remain get the reservation, and pass the stream on.
   if (overloaded_peer && peers_.size() > kMinPeerCount && random_.draw_bernoulli(kOverloadLeaveProbability)) {

@@ -64,6 +64,20 @@ TEST(OverloadTest, FindsTheFewSeedersThatRemain) {
   EXPECT_LT(skip_count, 5);
 }
 
+// Utilization is 68% once the seeders are back. The backlog must not delay the segments that begin after that.
+TEST(OverloadTest, GivesUpTheBacklogWhenMostOfThePoolReturns) {
+  for (const std::uint64_t seed : {32, 33, 38}) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    expect_promises_hold(simulate_scenario(fmt::format(R"(seed = {}
+        duration_s = 18
+        seeders = [{{name = "edge", count = 20, upload_cap_mbps = [8, 23], rtt_ms = [0, 20]}}]
+        viewers = [{{name = "home", count = 46, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [20, 300]}}]
+        faults = [{{at_s = 9.5, action = "kill", target = "edge", count = 16, duration_s = 4.4}}])",
+                                                       seed))
+                             .report);
+  }
+}
+
 class MassFailureTest : public testing::TestWithParam<const char*> {};
 
 // Utilization is 72%, then 145% for 4 s, and 87% after the second fault.

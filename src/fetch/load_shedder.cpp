@@ -1,0 +1,70 @@
+#include "fetch/load_shedder.h"
+
+#include <algorithm>
+
+#include "fetch/sender_rates.h"
+
+namespace braidcast {
+namespace {
+
+constexpr int kOverloadRoundCount = 3;          // With fewer, repairs need copies, which add to the load.
+constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sender in four is still to be replaced.
+constexpr Duration kOverloadMemory = 1500ms;    // Covers the plan of the next segment.
+
+constexpr double kOutageRateFactor = 0.6;  // Of the stream's rate. More than one sender in four has failed.
+// A viewer takes up to this long to find and connect to seeders that have returned, so a segment that began within
+// this time of its last shortage may have begun after the outage.
+constexpr Duration kReconnectionDuration = 2s;
+// Of the stream's rate. Grants are still arriving after an outage, so their present sum is too low an estimate.
+constexpr double kMinFairRateFactor = 0.9;
+constexpr int kExpendableRoundCount = 2;
+constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much delays no other segment.
+
+}  // namespace
+
+bool LoadShedder::is_expendable(const Download& download) const {
+  return download.ingest_time + kReconnectionDuration < outage_time_ &&
+         (2 * std::ranges::count_if(state_.senders, &Path::is_near_capacity) >= std::ssize(state_.senders) ||
+          has_insufficient_grants(state_));
+}
+
+Duration LoadShedder::compute_fair_duration(DataSize size) const {
+  return size / std::max(compute_fair_fetch_rate(state_), state_.profile.get_rate() * kMinFairRateFactor);
+}
+
+void LoadShedder::shed_downloads(TimePoint now) {
+  if (sum_committed_rates(state_) < state_.profile.get_rate() * kOutageRateFactor) outage_time_ = now;
+  if (state_.senders.empty()) return;
+  TimePoint start_time = now;
+  for (Download& download : state_.downloads) {
+    if (download.planned_count == 0 || download.is_abandoned || !is_expendable(download)) continue;
+    const int packet_count = download.get_missing_count() + state_.count_unsent_packets(now, download);
+    const Duration duration = compute_fair_duration(kMaxIpPacketSize * packet_count);
+    if (packet_count > state_.profile.get_high_packet_count() * kRepairFraction &&
+        duration > state_.get_remaining_time(download, start_time, kExpendableRoundCount)) {
+      state_.abandon_download(now, download);
+    } else {
+      start_time += duration;
+    }
+  }
+}
+
+bool LoadShedder::is_feasible(const Download& download, DataSize size, TimePoint start_time, Duration duration) const {
+  if (is_expendable(download) &&
+      compute_fair_duration(size) > state_.get_remaining_time(download, start_time, kExpendableRoundCount))
+    return false;
+  // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
+  const double rate_factor = compute_max_fetch_rate(state_) / state_.profile.get_rate();
+  const double loss = state_.rate_controller.get_link_loss();
+  int repair_round_count = rate_factor >= kRateLimitFactor ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
+  // The delay that a viewer builds up in an overload stays with it afterward, while the pool has little to spare.
+  if (has_insufficient_grants(state_))
+    repair_round_count = kOverloadRoundCount - (rate_factor > kSlightShortageFactor ? 1 : 0);
+  // With whole grants too, viewers that all fetch at the last moment keep the pool saturated with copies and late
+  // packets.
+  if (state_.is_pool_saturated() && start_time - state_.overload_time < kOverloadMemory)
+    repair_round_count = std::max(repair_round_count, kOverloadRoundCount - 1);
+  return duration <= state_.get_remaining_time(download, start_time, repair_round_count);
+}
+
+}  // namespace braidcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+// Of the stream's rate. A viewer with less cannot fetch every segment.
+inline constexpr double kRateLimitFactor = 0.95;
+
+// Decides which segments a viewer gives up when its rate cannot carry all of them.
+//
+// After an outage of the senders, their viewers all have the same backlog. Serving it in deadline order would spend the
+// pool on segments that are nearly due, and leave every later one as short of time. Those are therefore given up first.
+class LoadShedder {
+ public:
+  explicit LoadShedder(FetchState& state) : state_(state) {}
+
+  // Abandons the planned downloads that an outage has delayed too much.
+  void shed_downloads(TimePoint now);
+  // Whether a first transmission of `size` is worth planning. It would begin at `start_time` and take `duration`.
+  [[nodiscard]] bool is_feasible(const Download& download, DataSize size, TimePoint start_time,
+                                 Duration duration) const;
+
+ private:
+  // Whether `download` began well before the end of an outage, and the senders have no capacity to spare.
+  [[nodiscard]] bool is_expendable(const Download& download) const;
+  [[nodiscard]] Duration compute_fair_duration(DataSize size) const;
+
+  FetchState& state_;
+  TimePoint outage_time_ = kDistantPast;  // When the senders last committed much less than the stream's rate.
+};
+
+}  // namespace braidcast
