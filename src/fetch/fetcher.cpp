@@ -179,8 +179,6 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
   if (!header || path.is_corrupt()) return;
   PendingJob* job = path.record_packet(now, *header);
   ++packet_counts_.received;
-  const DataSize size = DataSize{std::ssize(datagram.payload)} + datagram.source.get_header_size();
-  path.get_packet_pairs().add_packet(now, *header, size, packet_pair_count_);
   last_packet_time_ = now;
   // The Status that ends the burst may be lost.
   if (job != nullptr && job->first_arrival_time == now) {
@@ -337,7 +335,7 @@ void Fetcher::send_requests(TimePoint now) {
       const ClientState client_state{.pacing_rate = pacing_rate,
                                      .needs_announcements = needs_announcements,
                                      .is_playing = is_playing_,
-                                     .report = make_client_report(now, *path, state_.senders, unsent_report_)};
+                                     .report = make_client_report(*path, state_.senders, unsent_report_)};
       if (path->has_connection()) unsent_report_ = {};
       path->send_message(now, client_state, handshaker_, output_);
     }

@@ -127,7 +127,6 @@ class Fetcher {
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};
   PathId last_path_id_ = 0;
-  std::uint32_t packet_pair_count_ = 0;  // For PacketPairEstimator::add_packet.
   TimePoint last_packet_time_ = kDistantPast;
   TimePoint last_call_time_ = kNever;
   TimePoint resume_time_ = kDistantPast;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "fetch/client_report.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -105,8 +104,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
     const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});
     const DataRate arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
     // Near the sender's cap, the narrowest link may be the sender's own, and the home link's rate is unknown.
-    const bool is_home_rate =
-        arrival_rate < path.get_upload_cap() * 0.7 && !is_bottleneck_remote(now, path, state_.senders);
+    const bool is_home_rate = arrival_rate < path.get_upload_cap() * 0.7;
     sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
   }
 

@@ -89,7 +89,6 @@ void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential
   connection_.emplace(ticket, credential);
   estimates_.add_rtt(ticket.rtt);
   upload_cap_ = ticket.upload_cap;
-  packet_interval_ = kMaxIpPacketSize / upload_cap_;
   // Provisional, for the jobs of the opening request.
   committed_rate_ = std::min(desired_rate_, ticket.available_rate);
   burst_rate_ = ticket.available_rate;

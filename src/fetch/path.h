@@ -6,7 +6,6 @@
 
 #include "fetch/backfill_segment.h"
 #include "fetch/client_connection.h"
-#include "fetch/packet_pair_estimator.h"
 #include "fetch/path_estimates.h"
 #include "fetch/request_budget.h"
 #include "fetch/tfrc.h"
@@ -95,16 +94,17 @@ class Path {
   [[nodiscard]] double get_loss() const { return estimates_.get_long_term_loss().get_loss(); }
   [[nodiscard]] const PathEstimates& get_estimates() const { return estimates_; }
   PathEstimates& get_estimates() { return estimates_; }
-  [[nodiscard]] const PacketPairEstimator& get_packet_pairs() const { return packet_pairs_; }
-  PacketPairEstimator& get_packet_pairs() { return packet_pairs_; }
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
   [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_; }
   std::vector<PendingJob>& get_jobs() { return jobs_; }
 
-  [[nodiscard]] DataRate get_upload_cap() const { return upload_cap_; }
+  // As far as the sender's link carries it.
+  [[nodiscard]] DataRate get_upload_cap() const { return upload_cap_ * status_.load.capacity_fraction; }
   // The time that one packet takes at the upload cap.
-  [[nodiscard]] Duration get_packet_interval() const { return packet_interval_; }
+  [[nodiscard]] Duration get_packet_interval() const {
+    return upload_cap_ > DataRate{} ? kMaxIpPacketSize / get_upload_cap() : Duration{};
+  }
   [[nodiscard]] DataRate get_desired_rate() const { return desired_rate_; }
   void set_desired_rate(DataRate rate) { desired_rate_ = rate; }
   // Whether the desired rate differs so much from what a full sender was told that it should not wait for the next job.
@@ -206,7 +206,6 @@ class Path {
   absl::InlinedVector<JobId, 8> canceled_jobs_;
   std::uint32_t cancellation_sequence_ = 0;
   DataRate upload_cap_;
-  Duration packet_interval_{};
   DataRate desired_rate_;
   DataRate requested_rate_;  // The desired rate that the sender was last told, from request `rate_sequence_` on.
   std::uint32_t rate_sequence_ = 0;
@@ -214,7 +213,6 @@ class Path {
   DataRate burst_rate_;
   DataRate allowed_rate_;
   PathEstimates estimates_;
-  PacketPairEstimator packet_pairs_;
   TfrcFlow flow_;
   RequestBudget budget_;
   Status status_;

@@ -168,6 +168,15 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   reader.skip_mac();
 }
 
+void read_fields(WireReader& reader, UplinkProbe& probe) {
+  require_type(reader, ControlType::kUplinkProbe);
+  probe = {reader.read_bounded(UplinkProbe::Kind::kAnswer), reader.read_u64(), TimePoint{reader.read_duration()},
+           std::max(reader.get_remaining_size(), kMacSize) - kMacSize};
+  reader.require_condition(probe.padding_size <= kPacketSize - UplinkProbe::kMinSize);
+  reader.skip_zeros(probe.padding_size);
+  reader.skip_mac();
+}
+
 }  // namespace
 
 void sign_record(EpochRecord& record, const Signer& signer) {
@@ -274,6 +283,15 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   return writer.append_mac(key);
 }
 
+ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kUplinkProbe, buffer);
+  writer.write_u8(static_cast<std::uint8_t>(probe.kind));
+  writer.write_u64(probe.id);
+  writer.write_duration(probe.arrival_time.time_since_epoch());
+  writer.write_zeros(probe.padding_size);
+  return writer.append_mac(key);
+}
+
 template <typename Message>
 std::optional<Message> decode_control_message(ByteView payload) {
   WireReader reader(payload);
@@ -288,5 +306,6 @@ template std::optional<HeartbeatRefusal> decode_control_message(ByteView);
 template std::optional<Notice> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
 template std::optional<Inventory> decode_control_message(ByteView);
+template std::optional<UplinkProbe> decode_control_message(ByteView);
 
 }  // namespace braidcast

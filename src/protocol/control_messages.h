@@ -14,6 +14,7 @@ enum class ControlType : std::uint8_t {
   kNotice,
   kRelay,
   kInventory,
+  kUplinkProbe,
 };
 
 constexpr bool is_control_message(ByteView payload) {
@@ -190,6 +191,19 @@ struct Inventory {
   bool operator==(const Inventory&) const = default;
 };
 
+// From one seeder to another, to measure the sender's link. See UplinkProber.
+struct UplinkProbe {
+  enum class Kind : std::uint8_t { kPadding, kRequest, kAnswer };
+  static constexpr std::size_t kMinSize = 26;  // Without padding. An answer has none.
+
+  Kind kind = Kind::kPadding;
+  std::uint64_t id = 0;      // Random in a request, and repeated in its answer.
+  TimePoint arrival_time{};  // In an answer: of the request, on the answering seeder's clock.
+  std::size_t padding_size = 0;
+
+  bool operator==(const UplinkProbe&) const = default;
+};
+
 MacKey derive_control_key(const SeederKey& key);
 
 ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer);
@@ -198,6 +212,7 @@ ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);
 
 // As decode_message, for the messages above.
 template <typename Message>

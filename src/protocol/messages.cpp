@@ -56,12 +56,15 @@ Duration read_milliseconds(WireReader& reader) { return reader.read_u16() * 1ms;
 // `is_draining` is among the flags of the enclosing message.
 void write_load(WireWriter& writer, const ServerLoad& load) {
   writer.write_u8(static_cast<std::uint8_t>(quantize_fraction(load.utilization, kUtilizationScale)));
-  writer.write_u16(quantize_fraction(load.excess_loss, kLossScale));
+  writer.write_u8(std::min<std::uint16_t>(quantize_fraction(load.excess_loss, kLossScale), UINT8_MAX));
+  writer.write_u8(std::max<std::uint8_t>(quantize_fraction(load.capacity_fraction, kUtilizationScale), 1));
 }
 
 void read_load(WireReader& reader, ServerLoad& load) {
   load.utilization = static_cast<float>(reader.read_u8()) / kUtilizationScale;
-  load.excess_loss = read_loss(reader);
+  load.excess_loss = static_cast<float>(reader.read_u8()) / kLossScale;
+  load.capacity_fraction = static_cast<float>(reader.read_u8()) / kUtilizationScale;
+  reader.require_condition(load.capacity_fraction > 0);
 }
 
 void write_clock(WireWriter& writer, const ClockReading& clock) {
@@ -141,17 +144,6 @@ void read_message(WireReader& reader, Refusal& refusal) {
   refusal = {reader.read_u64(), reader.read_bounded(Refusal::Reason::kUnsupportedVersion)};
 }
 
-// A rate as the microseconds that a packet of kMaxIpPacketSize takes. 0 stands for an unknown rate.
-void write_packet_spacing(WireWriter& writer, DataRate rate) {
-  const double spacing_us = rate > DataRate{} ? kMaxIpPacketSize / Duration{1us} / rate : 0;
-  writer.write_u16(saturate_cast<std::uint16_t>(std::round(spacing_us)));
-}
-
-DataRate read_packet_spacing(WireReader& reader) {
-  const Duration spacing{reader.read_u16()};
-  return spacing > 0us ? kMaxIpPacketSize / spacing : DataRate{};
-}
-
 void write_timing(WireWriter& writer, const RequestTiming& timing, std::span<const Job> jobs) {
   writer.write_u8(pack_flags(timing.origin_time_us.has_value()));
   if (timing.origin_time_us) writer.write_u32(*timing.origin_time_us);
@@ -179,13 +171,12 @@ void read_message(WireReader& reader, Request& request) {
   bool has_address_token = false;
   bool has_timing = false;
   reader.read_flags(has_opening, has_address_token, request.needs_status, request.needs_announcements,
-                    request.is_playing, request.is_closing, request.report.is_bottleneck_remote, has_timing);
+                    request.is_playing, request.is_closing, has_timing);
   if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), reader.read_claims()};
   if (has_address_token) request.address_token = reader.read_u64();
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();
-  request.report = {read_loss(reader), read_loss(reader), read_packet_spacing(reader),
-                    reader.read_u8(),  reader.read_u8(),  request.report.is_bottleneck_remote};
+  request.report = {read_loss(reader), read_loss(reader), reader.read_u8(), reader.read_u8()};
   request.jobs.resize(reader.read_bounded(kMaxRequestJobCount));
   SegmentNumber previous_segment = 0;
   for (Job& job : request.jobs) {
@@ -291,7 +282,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u32(request.sequence);
   writer.write_u8(pack_flags(request.opening.has_value(), request.address_token.has_value(), request.needs_status,
                              request.needs_announcements, request.is_playing, request.is_closing,
-                             request.report.is_bottleneck_remote, request.timing.has_value()));
+                             request.timing.has_value()));
   if (request.opening) {
     writer.write_u64(request.opening->nonce);
     writer.write_claims(request.opening->claims);
@@ -303,7 +294,6 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
                                                             : DataRate{});
   writer.write_u16(quantize_fraction(request.report.path_loss, kLossScale));
   writer.write_u16(quantize_fraction(request.report.other_paths_loss, kLossScale));
-  write_packet_spacing(writer, request.report.bottleneck_rate);
   writer.write_u8(request.report.played_count);
   writer.write_u8(request.report.skipped_count);
   write_count(writer, "job count", request.jobs.size(), kMaxRequestJobCount);

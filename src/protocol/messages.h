@@ -53,9 +53,10 @@ struct ClockReading {
 // The condition of a server as a whole.
 struct ServerLoad {
   float utilization = 0;  // Committed rates over usable capacity: 0 to 1, in steps of 1/255.
-  float excess_loss = 0;  // The loss that clients report beyond that of their other paths: 0 to 1, in steps of 1/1000.
+  float excess_loss = 0;  // The loss that clients report beyond that of their other paths: 0 to 0.255, in thousandths.
   bool is_draining = false;
-  bool is_saturated = false;  // See kSaturationDuration. Only a Status carries it.
+  bool is_saturated = false;    // See kSaturationDuration. Only a Status carries it.
+  float capacity_fraction = 1;  // What its link carries of its upload cap: above 0 and up to 1, in steps of 1/255.
 };
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
@@ -127,10 +128,8 @@ struct ConnectionOpening {
 struct ClientReport {
   float path_loss = 0;            // On this path, over about the last second.
   float other_paths_loss = 0;     // On the client's other paths, over the same time.
-  DataRate bottleneck_rate;       // Of this path's narrowest link, from the spacing of packets; 0 if unknown.
   std::uint8_t played_count = 0;  // Segments since the last report. A viewer reports each to one seeder only.
   std::uint8_t skipped_count = 0;
-  bool is_bottleneck_remote = false;  // The client's own link is faster than `bottleneck_rate`.
 };
 
 inline constexpr Duration kConnectionIdleTimeout = 3s;

@@ -36,6 +36,8 @@ class PublisherClient {
   // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
   void acknowledge_segment(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
+  // For the member record, by which viewers, peers and the publisher weight this seeder.
+  void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
   // Each sends heartbeats at once.
   void report_state(TimePoint now);
   void report_draining(TimePoint now);

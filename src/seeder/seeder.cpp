@@ -34,6 +34,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
                .upload_cap = config.upload_cap,
                .unix_time_offset = config.unix_time_offset},
               output),
+      prober_(control_key_, config.upload_cap, derive_random_seed(config.entropy, "uplink probes"),
+              server_.get_output()),
       fetcher_({.credential = derive_credential(config.key, {.role = Claims::Role::kSeeder}),
                 .verifier = verifier_,
                 .entropy = derive_secret(config.entropy, "fetcher")},
@@ -88,6 +90,7 @@ void Seeder::process_timeouts(TimePoint now) {
   if (now >= publisher_client_.get_next_timeout() && publisher_client_.process_timeouts(now))
     selector_.poll_origin(now);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
+  if (now >= prober_.get_next_timeout()) prober_.send_train(now, *members_.get_members(), get_own_endpoint());
   has_changes_ |= now >= backfill_planner_.get_next_timeout();
   apply_changes(now);
   while (now >= fetcher_.get_next_timeout()) {
@@ -99,7 +102,8 @@ void Seeder::process_timeouts(TimePoint now) {
 
 TimePoint Seeder::get_next_timeout() const {
   return std::min({next_update_time_, server_.get_next_timeout(), fetcher_.get_next_timeout(),
-                   publisher_client_.get_next_timeout(), get_monitor_timeout(), backfill_planner_.get_next_timeout()});
+                   publisher_client_.get_next_timeout(), get_monitor_timeout(), backfill_planner_.get_next_timeout(),
+                   prober_.get_next_timeout()});
 }
 
 // A seeder that is about to exit must not count as a holder.
@@ -152,6 +156,10 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
     if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
     receive_inventory(now, *inventory);
+  } else if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
+    prober_.receive_probe(now, datagram.source, *probe);
+    publisher_client_.set_upload_cap(prober_.get_rate());
+    update_content(now);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   }
@@ -237,7 +245,7 @@ void Seeder::update_sources(TimePoint now) {
             .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
-            .own_endpoint = monitor_.get_own_endpoint().value_or(publisher_client_.get_member_endpoint()),
+            .own_endpoint = get_own_endpoint(),
             .invited_peers = find_invited_peers(now)});
 }
 
@@ -277,7 +285,8 @@ void Seeder::update_content(TimePoint now) {
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
   if (now < clock_expiry_time_ && content_->clock_epoch == clock_epoch &&
       content_->window.shares_all_entries(store_.get_window()) && content_->members == members_.get_members() &&
-      content_->is_accepting == is_accepting_ && content_->is_draining == is_draining) {
+      content_->is_accepting == is_accepting_ && content_->is_draining == is_draining &&
+      content_->uplink_fraction == prober_.get_rate_fraction()) {
     return;
   }
   clock_expiry_time_ = now + kClockLifetime;
@@ -287,8 +296,13 @@ void Seeder::update_content(TimePoint now) {
                                                                  .clock_epoch = clock_epoch,
                                                                  .clock_offset = offset.value_or(Duration{}) + drift,
                                                                  .is_accepting = is_accepting_,
-                                                                 .is_draining = is_draining});
+                                                                 .is_draining = is_draining,
+                                                                 .uplink_fraction = prober_.get_rate_fraction()});
   server_.set_content(now, content_);
+}
+
+Endpoint Seeder::get_own_endpoint() const {
+  return monitor_.get_own_endpoint().value_or(publisher_client_.get_member_endpoint());
 }
 
 void Seeder::finish_drain(TimePoint now) {

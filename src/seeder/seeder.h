@@ -9,6 +9,7 @@
 #include "seeder/publisher_client.h"
 #include "seeder/source_selector.h"
 #include "serve/server.h"
+#include "serve/uplink_prober.h"
 
 namespace braidcast {
 
@@ -77,6 +78,7 @@ class Seeder : public Node, private FetchObserver {
   [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now) const;
   void update_currency(TimePoint now);
   void update_content(TimePoint now);
+  [[nodiscard]] Endpoint get_own_endpoint() const;
   void finish_drain(TimePoint now);
   [[nodiscard]] TimePoint get_monitor_timeout() const;
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const;
@@ -86,6 +88,7 @@ class Seeder : public Node, private FetchObserver {
   Verifier verifier_;
   MacKey control_key_;
   Server server_;
+  UplinkProber prober_;
   Fetcher fetcher_;
   StreamPosition position_;
   MemberTable members_;

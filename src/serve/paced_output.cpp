@@ -1,5 +1,7 @@
 #include "serve/paced_output.h"
 
+#include <utility>
+
 namespace braidcast {
 namespace {
 
@@ -43,7 +45,8 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit) {
 }
 
 TimePoint PacedOutput::get_burst_time(int packet_count) const {
-  return bucket_.get_refill_time(kMaxIpPacketSize * packet_count);
+  const TimePoint time = bucket_.get_refill_time(kMaxIpPacketSize * packet_count);
+  return get_train_time() == kNever ? time : std::max(time, get_train_time());
 }
 
 DataSize PacedOutput::send_burst(TimePoint now, const Burst& burst, int packet_count) {
@@ -88,7 +91,17 @@ void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& dest
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
 }
 
+void PacedOutput::queue_train(TimePoint now, std::vector<QueuedMessage> messages) {
+  train_ = std::move(messages);
+  train_size_ = {};
+  for (const auto& [destination, message] : train_) train_size_ += compute_queued_size(message);
+  flush_owner_messages(now);
+}
+
 void PacedOutput::flush_owner_messages(TimePoint now) {
+  if (get_train_time() <= now) {
+    for (const auto& [destination, message] : std::exchange(train_, {})) send_burst(now, {destination, {}, message}, 0);
+  }
   for (; !owner_queue_.messages.empty() && get_message_time() <= now; owner_queue_.pop_message()) {
     const auto& [destination, message] = owner_queue_.messages.front();
     send_burst(now, {destination, {}, message}, 0);
@@ -103,9 +116,11 @@ void PacedOutput::flush_handshake_replies(TimePoint now) {
 }
 
 TimePoint PacedOutput::get_queue_timeout() const {
-  return std::min(owner_queue_.messages.empty() ? kNever : get_message_time(),
-                  handshake_queue_.messages.empty() ? kNever : get_control_time());
+  return std::min({owner_queue_.messages.empty() ? kNever : get_message_time(), get_train_time(),
+                   handshake_queue_.messages.empty() ? kNever : get_control_time()});
 }
+
+TimePoint PacedOutput::get_train_time() const { return train_.empty() ? kNever : bucket_.get_refill_time(train_size_); }
 
 // A message of any size then overdraws the bucket by no more than a Status does.
 TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpPacketSize - kMaxStatusSize); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <vector>
 
 #include "protocol/node.h"
 #include "serve/token_bucket.h"
@@ -13,6 +14,8 @@ inline constexpr DataSize kMaxStatusSize{660};
 
 // Below this rate, the margin for the bucket's depth would take most of the cap.
 inline constexpr DataRate kMinUploadRate = DataRate::from_kbps(100);
+
+using QueuedMessage = std::pair<Endpoint, Bytes>;
 
 class PacedOutput {
  public:
@@ -40,6 +43,10 @@ class PacedOutput {
   // Sends `message` now or drops it: anyone can cause such replies, so they have a small budget of their own.
   void send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message);
 
+  // Sends `messages` back to back and before any further media, in place of a train that is still queued. They are
+  // dropped if they exceed the size of a burst.
+  void queue_train(TimePoint now, std::vector<QueuedMessage> messages);
+
   // Each sends as many queued messages as the rate allows.
   void flush_owner_messages(TimePoint now);
   void flush_handshake_replies(TimePoint now);
@@ -50,7 +57,7 @@ class PacedOutput {
 
  private:
   struct MessageQueue {
-    std::list<std::pair<Endpoint, Bytes>> messages;
+    std::list<QueuedMessage> messages;
     DataSize size;
     DataSize max_size;
 
@@ -60,6 +67,7 @@ class PacedOutput {
   };
 
   [[nodiscard]] TimePoint get_message_time() const;
+  [[nodiscard]] TimePoint get_train_time() const;
 
   NodeOutput& output_;
   TokenBucket bucket_;
@@ -70,6 +78,8 @@ class PacedOutput {
   DataSize sent_size_;
   MessageQueue owner_queue_;
   MessageQueue handshake_queue_;
+  std::vector<QueuedMessage> train_;
+  DataSize train_size_;
 };
 
 }  // namespace braidcast

@@ -42,6 +42,8 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
 }
 
 void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
+  if (content->uplink_fraction < scheduler_.get_content().uplink_fraction * kSignificantRateRatio)
+    estimator_.restart_estimate(now);
   scheduler_.set_content(now, std::move(content));
   update_limits(now);
 }
@@ -217,9 +219,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
   statistics_.reported_played_count += request.report.played_count;
   statistics_.reported_skipped_count += request.report.skipped_count;
-  if (connection.has_sent_media && estimator_.add_report(request.report, connection.report_interval)) {
-    uplink_estimator_.add_report(request.report);
-  }
+  if (connection.has_sent_media) estimator_.add_report(request.report, connection.report_interval);
 }
 
 void Server::close_connection(TimePoint now, std::uint32_t index) {
@@ -234,17 +234,14 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
 }
 
 void Server::update_estimates(TimePoint now) {
-  const double fraction = uplink_estimator_.get_rate_fraction();
-  if (!estimator_.update_estimate(now, output_.get_sent_size(), upload_budget_ * fraction)) return;
-  uplink_estimator_.update_estimate(upload_cap_ * fraction * estimator_.get_send_fraction(), upload_cap_);
-  if (uplink_estimator_.get_rate_fraction() < fraction * kSignificantRateRatio) estimator_.restart_estimate(now);
-  update_limits(now);
+  const DataRate link_rate = upload_budget_ * scheduler_.get_content().uplink_fraction;
+  if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
 }
 
 void Server::update_limits(TimePoint now) {
   const ServerContent& content = scheduler_.get_content();
-  const DataRate capacity = std::max(
-      kMinUploadRate, upload_budget_ * uplink_estimator_.get_rate_fraction() * estimator_.get_capacity_fraction());
+  const DataRate capacity =
+      std::max(kMinUploadRate, upload_budget_ * content.uplink_fraction * estimator_.get_capacity_fraction());
   output_.set_limit(now, capacity);
   ledger_.set_capacity(capacity);
   scheduler_.set_capacity(now, capacity);
@@ -259,7 +256,8 @@ bool Server::can_open_connection(Claims::Role role) const {
 ServerLoad Server::get_load() const {
   return {.utilization = static_cast<float>(std::min(1.0, ledger_.get_committed_rate() / ledger_.get_capacity())),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
-          .is_draining = scheduler_.get_content().is_draining};
+          .is_draining = scheduler_.get_content().is_draining,
+          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction)};
 }
 
 }  // namespace braidcast

@@ -9,7 +9,6 @@
 #include "serve/capacity_estimator.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
-#include "serve/uplink_estimator.h"
 
 namespace braidcast {
 
@@ -39,6 +38,8 @@ class Server {
     output_.send_owner_message(now, destination, message);
   }
 
+  [[nodiscard]] PacedOutput& get_output() { return output_; }
+
   [[nodiscard]] ServerStatistics get_statistics() const;
 
  private:
@@ -60,8 +61,7 @@ class Server {
   ServerStatistics statistics_;
   Authenticator authenticator_;
   MemberSampler member_sampler_;
-  UplinkEstimator uplink_estimator_;
-  CapacityEstimator estimator_;  // Of what the link loses below the rate of `uplink_estimator_`.
+  CapacityEstimator estimator_;  // Of what the link loses below the content's `uplink_fraction`.
   GrantLedger ledger_;
   PacedOutput output_;
   std::optional<TokenBucket> hello_bucket_;  // Of viewers' Hellos, while the thread is busy.

@@ -12,6 +12,7 @@ struct ServerContent {
   Duration clock_offset{};   // Stream time minus the node's time.
   bool is_accepting = true;  // False while catching up or stale: new connections get no committed rate.
   bool is_draining = false;
+  double uplink_fraction = 1;  // Of the upload cap: what the link has been measured to carry.
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

@@ -105,14 +105,14 @@ def decode_request(payload):
     read_varint()
     read_varint()
     jobs, segment = [], 0
-    for _ in range(read_fields("HHHBBB")[-1]):
+    for _ in range(read_fields("HHBBB")[-1]):
         job_id, = read_fields("H")
         delta = read_varint()
         segment += -(delta + 1) // 2 if delta % 2 else delta // 2
         part_index, mask, delay_ms, _ = read_fields("BQHH")
         jobs.append((job_id, segment, part_index, mask, delay_ms / 1000))
     canceled_ids = read_fields("H" * read_fields("B")[0])
-    if flags & 0x80:  # The timing.
+    if flags & 0x40:  # The timing.
         read_fields("IH" if read_fields("B")[0] else "H")
         read_varint()
     if offset + 8 != len(payload):

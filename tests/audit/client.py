@@ -54,7 +54,7 @@ class Client:
         self.sequence_number += 1
         message = (bytes([REQUEST]) + self.connection_id
                    + struct.pack("<IB", self.sequence_number, HAS_OPENING | NEEDS_STATUS) + self.opening
-                   + encode_varint(COMMITTED_RATE_KBPS) + bytes(9) + bytes([len(part_indexes)]))
+                   + encode_varint(COMMITTED_RATE_KBPS) + bytes(7) + bytes([len(part_indexes)]))
         for index, part_index in enumerate(part_indexes):
             self.job_id += 1
             message += (struct.pack("<H", self.job_id) + encode_varint(0 if index else 2 * segment)

@@ -239,7 +239,7 @@ def run_access_control(deployment, injector):
     generator = injector.generator
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
         for _ in range(5000):
-            payload = bytes([generator.choice([*range(10), *range(0x20, 0x26)])]) + generator.randbytes(1231)
+            payload = bytes([generator.choice([*range(10), *range(0x20, 0x27)])]) + generator.randbytes(1231)
             for name in [*seeders, "publisher0"]:
                 udp_socket.sendto(payload[:generator.randrange(1233)], (deployment.network.get_address(name), PORT))
             time.sleep(0.001)

@@ -6,12 +6,12 @@
 namespace braidcast {
 namespace {
 
-Report simulate_pool(std::string_view seeder_groups, int viewer_count) {
+Report simulate_pool(std::string_view seeder_groups, int viewer_count, std::string_view viewer_keys = "") {
   return run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
       seeders = [{}]
-      viewers = [{{name = "home", count = {}, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 150]}}]
+      viewers = [{{name = "home", count = {}, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 150]{}}}]
       faults = [{{action = "kill", target = "edge", at_s = 13.4, duration_s = 4, repeat_every_s = 9.3}}])",
-                                                         seeder_groups, viewer_count))));
+                                                         seeder_groups, viewer_count, viewer_keys))));
 }
 
 TEST(OverstatedCapTest, SeedersWithFewViewersFindTheirLinksRates) {
@@ -23,6 +23,16 @@ TEST(OverstatedCapTest, SeedersWithFewViewersFindTheirLinksRates) {
 TEST(OverstatedCapTest, AllSendersMayHaveTheSameLinkRate) {
   EXPECT_TRUE(
       check_report(simulate_pool(R"({name = "edge", count = 30, upload_cap_mbps = 10, uplink_mbps = 3.1})", 14)));
+}
+
+// Neither jitter nor a home link that is slower than the seeder's leaves its rate in the spacing of packets.
+TEST(OverstatedCapTest, SeedersFindTheirLinksRatesWhateverTheViewersLinks) {
+  for (const char* viewer_keys : {", jitter_ms = 25", ", downlink_mbps = 6"}) {
+    const Report report =
+        simulate_pool(R"({name = "edge", count = 12, upload_cap_mbps = 60, uplink_mbps = [6, 9]})", 16, viewer_keys);
+    EXPECT_TRUE(check_report(report)) << viewer_keys;
+    EXPECT_LT(report.diagnostics.at("seeder_queue_drop_ratio/edge"), 0.001) << viewer_keys;
+  }
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ std::optional<PacketHeader> observe_media_header(ByteView payload) {
 
 std::optional<ObservedRequest> observe_request(ByteView payload) {
   constexpr std::size_t kOpeningSize = 25;
-  constexpr std::size_t kReportSize = 8;
+  constexpr std::size_t kReportSize = 6;
   if (!has_type(payload, kRequestType)) return std::nullopt;
   FieldReader reader(payload, 1);
   ObservedRequest request{.connection_id = reader.read_integer<std::uint64_t>()};

@@ -93,6 +93,13 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
   EXPECT_FALSE(decode_control_message<Inventory>(encode_bytes(inventory)));
 }
 
+TEST(ControlMessageTest, UplinkProbeHasAnySizeUpToADatagram) {
+  const UplinkProbe answer{UplinkProbe::Kind::kAnswer, 1, TimePoint{2s}};
+  expect_authenticated_round_trip(answer);
+  EXPECT_EQ(encode_bytes(answer).size(), UplinkProbe::kMinSize);
+  expect_authenticated_round_trip(UplinkProbe{.padding_size = kPacketSize - UplinkProbe::kMinSize});
+}
+
 TEST(ControlMessageTest, LargestReplyFitsARelay) {
   expect_authenticated_round_trip(Relay{.message = encode_bytes(make_largest_reply())});
 }

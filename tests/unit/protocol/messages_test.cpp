@@ -73,13 +73,13 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
                         .desired_rate = DataRate::from_kbps(300),
                         .needs_status = true,
                         .is_playing = true,
-                        .report = {0.1F, 0.002F, kMaxIpPacketSize / Duration{5us}, 6, 7},
+                        .report = {0.1F, 0.002F, 6, 7},
                         .jobs = {{8, 100, 1, 0xF0, 9ms, 10ms}, {9, 99, kCommitPartIndex}},
                         .canceled_jobs = {4}};
   MessageBuffer buffer;
   const ByteView payload = encode_message(request, kKey, buffer);
   EXPECT_EQ(format_hex(payload.first(payload.size() - kMacSize)),
-            "0502010000000000000300000014ac0200640002000500060702"
+            "0502010000000000000300000014ac020064000200060702"
             "0800c80101f00000000000000009000a00"
             "090001ff000000000000000000000000"
             "010400");
@@ -89,7 +89,7 @@ TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
   MessageBuffer buffer;
   const ByteView payload =
       encode_message(Request{.jobs = {{}, {.is_train = true}}, .timing = RequestTiming{0x01020304, 5us}}, kKey, buffer);
-  EXPECT_EQ(payload[13], 0x80);
+  EXPECT_EQ(payload[13], 0x40);
   EXPECT_EQ(format_hex(payload.last(8 + kMacSize).first(8)), "0104030201050002");
 }
 
@@ -105,7 +105,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                   true,
                   false,
                   true,
-                  {0.5F, 1, kMaxIpPacketSize / Duration{30ms}, 1, 2, true}};
+                  {0.5F, 1, 1, 2}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
                             static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0});
@@ -118,9 +118,8 @@ TEST(MessageTest, LargestRequestRoundTrips) {
     return std::tie(value.connection_id, value.sequence, value.opening.value().nonce, value.opening.value().claims,
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
-                    value.report.other_paths_loss, value.report.bottleneck_rate, value.report.is_bottleneck_remote,
-                    value.report.played_count, value.report.skipped_count, value.canceled_jobs,
-                    value.timing.value().origin_time_us, value.timing.value().train_interval);
+                    value.report.other_paths_loss, value.report.played_count, value.report.skipped_count,
+                    value.canceled_jobs, value.timing.value().origin_time_us, value.timing.value().train_interval);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
@@ -132,15 +131,17 @@ TEST(MessageTest, LargestRequestRoundTrips) {
 TEST(MessageTest, OutOfRangeNumbersSaturate) {
   const Request decoded = transcode_message(Request{.desired_rate = {1e30},
                                                     .pacing_rate = {1},
-                                                    .report = {2, std::numeric_limits<float>::quiet_NaN(), {-1}},
+                                                    .report = {2, std::numeric_limits<float>::quiet_NaN()},
                                                     .jobs = {{.send_delay = 1999us, .deadline_delay = 1h}}});
   EXPECT_EQ(decoded.desired_rate.to_kbps(), UINT32_MAX);
   EXPECT_EQ(decoded.pacing_rate.to_kbps(), 1);
   EXPECT_EQ(decoded.report.path_loss, 1);
   EXPECT_EQ(decoded.report.other_paths_loss, 0);
-  EXPECT_EQ(decoded.report.bottleneck_rate.to_kbps(), 0);
   EXPECT_EQ(decoded.jobs[0].send_delay, 1ms);
   EXPECT_EQ(decoded.jobs[0].deadline_delay, 65'535ms);
+  const ServerLoad load = transcode_message(Status{.load = {.excess_loss = 0.5F, .capacity_fraction = 0}}).load;
+  EXPECT_EQ(load.excess_loss, 0.255F);
+  EXPECT_EQ(load.capacity_fraction, 1.0F / 255);
 }
 
 TEST(MessageTest, StatusRoundTripsAndIsSmall) {
@@ -154,7 +155,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 {sample::kEpoch + 5000, 6, true, sample::kEpoch, StreamTime{4s}},
                 DataRate::from_kbps(900),
                 DataRate::from_mbps(8),
-                {0.2F, 0.001F, false, true},
+                {0.2F, 0.001F, false, true, 0.4F},
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
@@ -169,9 +170,10 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                     value.backlog, value.load.is_saturated, value.clock.epoch, value.clock.time, value.edge.segment,
                     value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
-                    value.load.is_draining, value.burst_packet_count, value.burst_job_count, value.sent_jobs,
-                    value.commit, holdings.published.ranges.at(0).count, holdings.published.ranges.at(1).first,
-                    holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
+                    value.load.is_draining, value.load.capacity_fraction, value.burst_packet_count,
+                    value.burst_job_count, value.sent_jobs, value.commit, holdings.published.ranges.at(0).count,
+                    holdings.published.ranges.at(1).first, holdings.partial.at(0).segment,
+                    holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));
 }

@@ -5,56 +5,32 @@
 namespace braidcast {
 namespace {
 
-struct ClientGroup {
-  int count = 0;
-  double bottleneck_mbps = 0;
-  bool is_remote = true;
-};
-
-// Runs one interval on a server with a cap of 100 Mbit/s, and returns the estimate in Mbit/s.
-double run_interval(UplinkEstimator& estimator, std::initializer_list<ClientGroup> groups, double send_mbps = 10) {
-  for (const ClientGroup& group : groups) {
-    for (int index = 0; index < group.count; ++index) {
-      estimator.add_report(
-          {.bottleneck_rate = DataRate::from_mbps(group.bottleneck_mbps), .is_bottleneck_remote = group.is_remote});
-    }
-  }
-  estimator.update_estimate(DataRate::from_mbps(send_mbps), DataRate::from_mbps(100));
-  return estimator.get_rate_fraction() * 100;
+// Adds a sample of 40 kB for each of `rates_mbps`, and returns the estimate in Mbit/s.
+double add_samples(UplinkEstimator& estimator, std::initializer_list<double> rates_mbps) {
+  constexpr DataSize kSize{40'000};
+  for (const double rate_mbps : rates_mbps) estimator.add_sample(kSize, kSize / DataRate::from_mbps(rate_mbps));
+  return estimator.get_rate().to_mbps();
 }
 
-TEST(UplinkEstimatorTest, TwoClientsFindTheRateAndAFasterSpacingEndsTheLimit) {
-  UplinkEstimator estimator;
-  EXPECT_DOUBLE_EQ(run_interval(estimator, {{2, 30}, {1, 8, false}, {2, 0, false}}), 30);
-  EXPECT_DOUBLE_EQ(run_interval(estimator, {}), 30);
-  EXPECT_DOUBLE_EQ(run_interval(estimator, {{3, 50, false}}), 100);
+TEST(UplinkEstimatorTest, FallsOnlyWhenThreeSamplesAgree) {
+  UplinkEstimator estimator(DataRate::from_mbps(100));
+  EXPECT_EQ(add_samples(estimator, {20, 20, 110, 20, 60, 40, 20, 20.5}), 100);
+  EXPECT_NEAR(add_samples(estimator, {20.2}), 20.5, 0.01);
 }
 
-TEST(UplinkEstimatorTest, IgnoresEqualHomeLinksAndItsOwnPacing) {
-  UplinkEstimator estimator;
-  EXPECT_EQ(run_interval(estimator, {{40, 50, false}}), 100);
-  EXPECT_EQ(run_interval(estimator, {{40, 96}}), 100);
+TEST(UplinkEstimatorTest, RisesToTheLowestOfThreeSamplesAndAtMostToTheCap) {
+  UplinkEstimator estimator(DataRate::from_mbps(100));
+  EXPECT_NEAR(add_samples(estimator, {20, 20, 20, 200, 200, 20, 50, 40}), 20, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {90}), 40, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {99, 99, 99}), 99, 0.1);
+  EXPECT_EQ(add_samples(estimator, {110, 110, 110}), 100);
 }
 
-TEST(UplinkEstimatorTest, IgnoresAFewLyingClients) {
-  UplinkEstimator estimator;
-  EXPECT_EQ(run_interval(estimator, {{1, 20}}), 100);
-  EXPECT_EQ(run_interval(estimator, {{4, 20}, {20, 0, false}}), 100);
-  EXPECT_EQ(run_interval(estimator, {{4, 20}, {2, 50, false}}), 100);
-  EXPECT_EQ(run_interval(estimator, {{4, 20}}, 30), 100);
-}
-
-TEST(UplinkEstimatorTest, GivesNoExtraWeightToTheClientsThatReportFirst) {
-  UplinkEstimator estimator;
-  EXPECT_EQ(run_interval(estimator, {{16, 20}, {400, 8, false}}), 100);
-}
-
-TEST(UplinkEstimatorTest, RaisesALimitThatOnlyItsPacingConfirms) {
-  UplinkEstimator estimator;
-  double limit_mbps = run_interval(estimator, {{3, 30}});
-  for (int index = 0; index < 70; ++index)
-    limit_mbps = run_interval(estimator, {{3, limit_mbps * 0.97}}, limit_mbps * 0.9);
-  EXPECT_EQ(limit_mbps, 100);
+TEST(UplinkEstimatorTest, GapsThatProcessingTimeExplainsLowerNothing) {
+  UplinkEstimator estimator(DataRate::from_mbps(20'000));
+  for (int index = 0; index < 3; ++index) EXPECT_FALSE(estimator.add_sample({640}, 900us));
+  EXPECT_EQ(estimator.get_rate_fraction(), 1);
+  EXPECT_EQ(add_samples(estimator, {300, 300, 300}), 20'000);
 }
 
 }  // namespace

@@ -1,0 +1,56 @@
+// Measures a seeder's own link with the help of other seeders, whether or not it has viewers.
+//
+// It sends a train of UplinkProbes at once. The first and the last go to one peer, which answers with their arrival
+// times, and those between go to another. The gap is therefore that of a link that both paths share, and not of the
+// peer's downlink. Viewers have no influence on the result.
+#pragma once
+
+#include <vector>
+
+#include "common/random.h"
+#include "protocol/control_messages.h"
+#include "serve/paced_output.h"
+#include "serve/uplink_estimator.h"
+
+namespace braidcast {
+
+class UplinkProber {
+ public:
+  // `output` must outlive the prober.
+  UplinkProber(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed, PacedOutput& output)
+      : control_key_(control_key), random_(random_seed), output_(output), estimator_(upload_cap) {}
+
+  // Requires get_next_timeout <= `now`. Sends nothing unless two of `members` are other seeders.
+  void send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint);
+  [[nodiscard]] TimePoint get_next_timeout() const { return next_train_time_; }
+  // Answers a peer's probe, or takes the answer to one of its own. Requires an authentic `probe`.
+  void receive_probe(TimePoint now, const Endpoint& source, const UplinkProbe& probe);
+
+  // At most the upload cap.
+  [[nodiscard]] DataRate get_rate() const { return estimator_.get_rate(); }
+  [[nodiscard]] double get_rate_fraction() const { return estimator_.get_rate_fraction(); }
+
+ private:
+  struct Train {
+    Endpoint peer;
+    std::uint64_t id = 0;  // Of its first probe. The last has the next one.
+    DataSize size;         // Without the first probe.
+    std::array<std::optional<TimePoint>, 2> arrival_times;
+
+    [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
+  };
+
+  [[nodiscard]] Duration compute_interval() const;
+  void schedule_train(TimePoint time);
+
+  MacKey control_key_;
+  Random random_;
+  PacedOutput& output_;
+  UplinkEstimator estimator_;
+  std::vector<Train> trains_;  // The latest few, oldest first.
+  Endpoint sampled_peer_;      // Successive samples come from different peers, so that none decides the estimate.
+  TimePoint next_train_time_ = kDistantPast;
+  TimePoint budget_time_ = kDistantPast;  // Until when the trains so far have used the budget.
+};
+
+}  // namespace braidcast

@@ -1,0 +1,124 @@
+#include "serve/uplink_prober.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "server_fixture.h"
+
+namespace braidcast {
+namespace {
+
+constexpr MacKey kKey{3};
+constexpr Endpoint kOwnEndpoint = Endpoint::from_ipv4(0xC0000201, 1);
+
+// An idle seeder behind a drop-tail link, and two peers 40 ms away that each have a downlink.
+class ProbedLink : public NodeOutput {
+ public:
+  explicit ProbedLink(double cap_mbps) : prober_(kKey, DataRate::from_mbps(cap_mbps), 1, output_) {
+    for (std::uint16_t port = 1; port <= 3; ++port) members_.push_back({Endpoint::from_ipv4(0xC0000201, port)});
+    output_.set_limit(now_, prober_.get_rate());
+  }
+
+  void send_burst(const Burst& burst) override {
+    const DataSize size = DataSize{std::ssize(burst.message)} + burst.destination.get_header_size();
+    sent.push_back({.time = now_, .destination = burst.destination, .size = size});
+    if (uplink_time_ - now_ > queue_duration) return;
+    uplink_time_ = std::max(uplink_time_, now_) + size / DataRate::from_mbps(uplink_mbps);
+    TimePoint& arrival_time = downlink_times_[burst.destination.port];
+    arrival_time = std::max(arrival_time, uplink_time_) + size / DataRate::from_mbps(downlink_mbps);
+    const UplinkProbe probe = authenticate_control_message<UplinkProbe>(burst.message, kKey).value();
+    if (probe.kind != UplinkProbe::Kind::kRequest) return;
+    const bool is_lying = burst.destination.port == lying_port;
+    answers_.emplace(arrival_time + 40ms, UplinkProbe{UplinkProbe::Kind::kAnswer, probe.id,
+                                                      is_lying ? TimePoint{probe.id % 1000 * 50ms} : arrival_time});
+  }
+  void emit_event(Event /*event*/) override {}
+
+  // Returns the estimate in Mbit/s.
+  double advance_time(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      for (; !answers_.empty() && answers_.begin()->first <= now_; answers_.erase(answers_.begin()))
+        prober_.receive_probe(now_, {}, answers_.begin()->second);
+      output_.set_limit(now_, prober_.get_rate());
+      if (now_ >= prober_.get_next_timeout()) prober_.send_train(now_, members_, kOwnEndpoint);
+      output_.flush_owner_messages(now_);
+    }
+    return prober_.get_rate().to_mbps();
+  }
+
+  double uplink_mbps = 0;
+  double downlink_mbps = 1000;
+  Duration queue_duration = 20ms;
+  std::uint16_t lying_port = 0;
+  std::vector<SentBurst> sent;
+
+ private:
+  PacedOutput output_{*this};
+
+  UplinkProber prober_;
+  TimePoint now_{};
+  TimePoint uplink_time_{};
+  std::vector<MemberRecord> members_;
+  std::map<std::uint16_t, TimePoint> downlink_times_;
+  std::multimap<TimePoint, UplinkProbe> answers_;
+};
+
+TEST(UplinkProberTest, FindsTheLinksRateWithinASecondAndFollowsItsReturn) {
+  for (const double uplink_mbps : {1.2, 8.0, 40.0, 200.0}) {
+    SCOPED_TRACE(uplink_mbps);
+    ProbedLink link(uplink_mbps * 10);
+    link.uplink_mbps = uplink_mbps;
+    link.queue_duration = 5ms;
+    EXPECT_NEAR(link.advance_time(1s), uplink_mbps, uplink_mbps * 0.01);
+    link.uplink_mbps *= 11;
+    EXPECT_EQ(link.advance_time(3s), uplink_mbps * 10);
+  }
+}
+
+TEST(UplinkProberTest, PeersDownlinksDoNotLowerAnHonestCap) {
+  for (const double cap_mbps : {4, 30, 200, 20'000}) {
+    ProbedLink link(cap_mbps);
+    link.uplink_mbps = cap_mbps;
+    link.downlink_mbps = 10;
+    EXPECT_EQ(link.advance_time(10s), cap_mbps);
+  }
+}
+
+TEST(UplinkProberTest, OneLyingPeerDoesNotLowerTheEstimate) {
+  ProbedLink link(50);
+  link.uplink_mbps = 55;
+  link.lying_port = 2;
+  for (int second = 0; second < 20; ++second) EXPECT_EQ(link.advance_time(1s), 50);
+}
+
+TEST(UplinkProberTest, TakesHalfAPercentOfTheRateAndTwiceThatIfNoTrainConfirmsIt) {
+  for (const double cap_mbps : {1, 50, 1000}) {
+    for (const std::uint16_t lying_port : {0, 2}) {
+      ProbedLink link(cap_mbps);
+      link.uplink_mbps = cap_mbps * 1.1;
+      link.lying_port = lying_port;
+      link.advance_time(100s);
+      link.sent.clear();
+      link.advance_time(100s);
+      EXPECT_LT(sum_sizes(link.sent) / 100s / DataRate::from_mbps(cap_mbps), lying_port == 0 ? 0.0051 : 0.0102);
+    }
+  }
+}
+
+TEST(UplinkProberTest, TrainPrecedesMediaOnASaturatedServerWithinTheCap) {
+  ServerHarness harness(10);
+  PacedOutput& output = harness.server.get_output();
+  while (output.get_burst_time(1) <= harness.now) output.send_burst(harness.now, {}, 1);
+  output.queue_train(harness.now, std::vector(3, QueuedMessage{kOwnEndpoint, Bytes(kPacketSize)}));
+  EXPECT_EQ(output.get_burst_time(1), output.get_queue_timeout());
+  harness.sent.clear();
+  harness.advance_time(2ms);
+  EXPECT_EQ(harness.sent.size(), 0);
+  harness.advance_time(2ms);
+  ASSERT_EQ(harness.sent.size(), 3);
+  EXPECT_EQ(harness.sent.front().time, harness.sent.back().time);
+}
+
+}  // namespace
+}  // namespace braidcast
