@@ -19,7 +19,8 @@ void FormerSenders::add_sender(TimePoint now, const Path& path) {
                                      .connection = path.get_connection(),
                                      .removal_time = now,
                                      .close_time = path.has_connection() ? now : kNever,
-                                     .is_silent = path.get_unanswered_time() != kNever});
+                                     .is_silent = path.get_unanswered_time() != kNever,
+                                     .has_sent_corrupt_packet = path.get_corruption_time() != kDistantPast});
   send_closes(now);
 }
 
@@ -40,7 +41,7 @@ TimePoint FormerSenders::send_closes(TimePoint now) {
   TimePoint next_time = kNever;
   for (Sender& sender : senders_) {
     if (sender.connection && sender.close_time <= now) {
-      Request request{.is_closing = true};
+      Request request{.is_closing = true, .report = {.has_corrupt_packet = sender.has_sent_corrupt_packet}};
       sender.connection->send_request(now, request, output_);
       const bool is_repeated = sender.is_silent && now - sender.removal_time < kConnectionIdleTimeout;
       sender.close_time = is_repeated ? now + kCloseInterval : kNever;

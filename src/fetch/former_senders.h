@@ -25,6 +25,7 @@ class FormerSenders {
     TimePoint removal_time{};
     TimePoint close_time = kNever;
     bool is_silent = false;
+    bool has_sent_corrupt_packet = false;
   };
 
   NodeOutput& output_;

@@ -158,6 +158,7 @@ bool JobMonitor::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
   if (job.packets == 0) return true;
   if (now < get_timeout(path, job, *download)) return false;
   if (download->get_known_time(job.part_index) == kNever || job.spans_pause) return true;
+  path.record_job_end(job);
 
   const TimePoint due_time = get_due_time(path, job, *download);
   if (job.received != 0) {

@@ -10,10 +10,6 @@ namespace {
 constexpr Duration kKeepAliveInterval = 1300ms;
 constexpr Duration kMinPollInterval = 60ms;
 constexpr Duration kMaxPollInterval = 300ms;
-// One corrupt packet may be a bit error that the UDP checksum missed; two this close together are not.
-constexpr Duration kCorruptionMemory = 30s;
-// Each viewer must find a corrupting seeder out by itself, and a bit error this early in a connection is improbable.
-constexpr Duration kTrialDuration = 3s;
 // A change of the desired rate below this ratio is not sent, so that the sender's answer stays comparable.
 constexpr double kRateTolerance = 0.03;
 constexpr double kUrgentRateChange = 0.15;
@@ -123,6 +119,11 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
   return nullptr;
 }
 
+void Path::record_job_end(const PendingJob& job) {
+  const bool has_failed = 3 * std::popcount(job.packets & ~job.received) >= std::popcount(job.packets);
+  failed_job_ratio_ += ((has_failed ? 1.0F : 0.0F) - failed_job_ratio_) / 4;
+}
+
 bool Path::receive_status(TimePoint now, ByteView payload) {
   std::optional<Status> status = connection_ ? connection_->accept_status(payload) : std::nullopt;
   if (!status) return false;
@@ -201,9 +202,7 @@ void Path::receive_reset(ByteView payload) {
 }
 
 void Path::add_corrupt_packet(TimePoint now) {
-  const bool is_conclusive =
-      now - last_corruption_time_ < kCorruptionMemory || (is_on_trial_ && now - creation_time_ < kTrialDuration);
-  is_corrupt_ = is_corrupt_ || (!is_last_resort_ && is_conclusive);
+  is_corrupt_ = !is_last_resort_;
   last_corruption_time_ = now;
 }
 

@@ -86,14 +86,15 @@ class Path {
     is_last_resort_ = true;
     is_corrupt_ = false;
   }
-  // For a viewer's new sender: in its first seconds, one corrupt packet suffices.
-  void mark_on_trial() { is_on_trial_ = true; }
   [[nodiscard]] TimePoint get_corruption_time() const { return last_corruption_time_; }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
   [[nodiscard]] double get_loss() const { return estimates_.get_long_term_loss().get_loss(); }
   [[nodiscard]] const PathEstimates& get_estimates() const { return estimates_; }
   PathEstimates& get_estimates() { return estimates_; }
+  // Of about the last 4 jobs, those that ended with a third of their packets missing: lost, queued or withheld.
+  [[nodiscard]] double get_failed_job_ratio() const { return failed_job_ratio_; }
+  void record_job_end(const PendingJob& job);
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
   [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_; }
@@ -183,7 +184,6 @@ class Path {
   bool is_suspected_ = false;
   bool is_corrupt_ = false;
   bool is_last_resort_ = false;
-  bool is_on_trial_ = false;
   bool is_retiring_ = false;
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;
@@ -193,6 +193,7 @@ class Path {
   int silent_packet_count_ = 0;
   int overdue_count_ = 0;
   int request_copy_count_ = 0;
+  float failed_job_ratio_ = 0;
   TimePoint last_receive_time_;
   TimePoint unanswered_time_ = kNever;
   std::vector<PendingJob> jobs_;

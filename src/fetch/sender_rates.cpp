@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fetch/sender_trial.h"
+
 namespace braidcast {
 namespace {
 
@@ -82,11 +84,14 @@ DataRate compute_fair_fetch_rate(const FetchState& state) {
 }
 
 SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {
+  SenderRates max_rates;
+  for (const Path* path : state.senders) max_rates.push_back(compute_max_path_rate(state, *path));
+  limit_trial_rates(state, rate, max_rates);
   SenderRates rates;
   SenderRates spare_rates;
   DataRate total_spare_rate;
   for (const Path* path : state.senders) {
-    const DataRate max_rate = compute_max_path_rate(state, *path);
+    const DataRate max_rate = max_rates[rates.size()];
     const DataRate granted_rate =
         std::min(path->get_committed_rate(), path->get_desired_rate()) * get_delivery_ratio(state);
     rates.push_back(state.policy.grants ? std::min(granted_rate, max_rate) : max_rate);

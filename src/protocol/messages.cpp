@@ -53,7 +53,7 @@ void write_milliseconds(WireWriter& writer, Duration duration) {
 
 Duration read_milliseconds(WireReader& reader) { return reader.read_u16() * 1ms; }
 
-// `is_draining` is among the flags of the enclosing message.
+// The booleans are among the flags of the enclosing message.
 void write_load(WireWriter& writer, const ServerLoad& load) {
   writer.write_u8(static_cast<std::uint8_t>(quantize_fraction(load.utilization, kUtilizationScale)));
   writer.write_u8(std::min<std::uint16_t>(quantize_fraction(load.excess_loss, kLossScale), UINT8_MAX));
@@ -132,7 +132,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   read_load(reader, welcome.load);
   welcome.clock = read_clock(reader);
   bool has_commit = false;
-  reader.read_flags(welcome.load.is_draining, has_commit);
+  reader.read_flags(welcome.load.is_draining, has_commit, welcome.load.is_corrupting);
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
@@ -188,6 +188,7 @@ void read_message(WireReader& reader, Request& request) {
   request.canceled_jobs.resize(reader.read_bounded(kMaxPendingJobCount));
   for (JobId& id : request.canceled_jobs) id = reader.read_u16();
   if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
+  if (request.is_closing) reader.read_flags(request.report.has_corrupt_packet);
   reader.skip_mac();
 }
 
@@ -204,7 +205,7 @@ void read_message(WireReader& reader, Status& status) {
   bool has_commit = false;
   bool has_holdings = false;
   reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_saturated,
-                    status.edge.is_last_part);
+                    status.edge.is_last_part, status.load.is_corrupting);
   status.committed_rate = reader.read_varint_rate();
   status.burst_rate = reader.read_varint_rate();
   status.request_age = Duration{reader.read_varint(UINT32_MAX)};
@@ -262,7 +263,7 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   writer.write_rate(welcome.available_rate);
   write_load(writer, welcome.load);
   write_clock(writer, welcome.clock);
-  writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value()));
+  writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting));
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
@@ -310,6 +311,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxPendingJobCount);
   for (const JobId id : request.canceled_jobs) writer.write_u16(id);
   if (request.timing) write_timing(writer, *request.timing, request.jobs);
+  if (request.is_closing) writer.write_u8(pack_flags(request.report.has_corrupt_packet));
   return writer.append_mac(key);
 }
 
@@ -325,7 +327,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   // A burst may complete more jobs than `sent_jobs` lists.
   writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size())));
   writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
-                             status.load.is_saturated, status.edge.is_last_part));
+                             status.load.is_saturated, status.edge.is_last_part, status.load.is_corrupting));
   writer.write_varint_rate(status.committed_rate);
   writer.write_varint_rate(status.burst_rate);
   writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));

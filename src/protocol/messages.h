@@ -57,6 +57,7 @@ struct ServerLoad {
   bool is_draining = false;
   bool is_saturated = false;    // See kSaturationDuration. Only a Status carries it.
   float capacity_fraction = 1;  // What its link carries of its upload cap: above 0 and up to 1, in steps of 1/255.
+  bool is_corrupting = false;   // Many of its viewers have reported corrupt packets.
 };
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
@@ -130,6 +131,7 @@ struct ClientReport {
   float other_paths_loss = 0;     // On the client's other paths, over the same time.
   std::uint8_t played_count = 0;  // Segments since the last report. A viewer reports each to one seeder only.
   std::uint8_t skipped_count = 0;
+  bool has_corrupt_packet = false;  // A packet of this path failed verification. Only a closing request carries it.
 };
 
 inline constexpr Duration kConnectionIdleTimeout = 3s;

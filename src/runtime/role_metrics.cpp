@@ -80,6 +80,8 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
                       "Played segments that viewers reported to this seeder");
   snapshot.add_metric("seeder_reported_skipped_segments_total", server.reported_skipped_count,
                       "Skipped segments that viewers reported to this seeder");
+  snapshot.add_metric("seeder_corruption_reports_total", server.corruption_report_count,
+                      "Viewers that left this seeder after a corrupt packet");
   snapshot.add_metric("seeder_reported_excess_loss_ratio", server.excess_loss,
                       "Loss that viewers report beyond that of their other paths");
   add_server_metrics(server, snapshot);

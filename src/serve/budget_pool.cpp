@@ -49,6 +49,7 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.sent_size += part.sent_size;
     total.reported_played_count += part.reported_played_count;
     total.reported_skipped_count += part.reported_skipped_count;
+    total.corruption_report_count += part.corruption_report_count;
     total.opened_connection_count += part.opened_connection_count;
     total.request_count += part.request_count;
     total.burst_count += part.burst_count;

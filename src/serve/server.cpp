@@ -79,7 +79,7 @@ void Server::process_timeouts(TimePoint now) {
       scheduler_.schedule_connection(now, *index);
     }
   }
-  scheduler_.set_load(get_load());
+  scheduler_.set_load(get_load(now));
   scheduler_.send_due_messages(now);
 }
 
@@ -114,7 +114,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
                   .available_rate = can_open_connection(role) ? available_rate : DataRate{},
-                  .load = get_load(),
+                  .load = get_load(now),
                   .clock = content.read_clock(now),
                   .members = member_sampler_.draw_members(content.members,
                                                           std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
@@ -219,6 +219,10 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
   statistics_.reported_played_count += request.report.played_count;
   statistics_.reported_skipped_count += request.report.skipped_count;
+  if (request.report.has_corrupt_packet && connection.has_sent_media && connection.role == Claims::Role::kViewer) {
+    ++statistics_.corruption_report_count;
+    corruption_monitor_.add_report(now, now - connection.open_time, statistics_.viewer_count - 1);
+  }
   if (connection.has_sent_media) estimator_.add_report(request.report, connection.report_interval);
 }
 
@@ -253,11 +257,12 @@ bool Server::can_open_connection(Claims::Role role) const {
   return count < std::clamp(upload_budget_ / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
 }
 
-ServerLoad Server::get_load() const {
+ServerLoad Server::get_load(TimePoint now) const {
   return {.utilization = static_cast<float>(std::min(1.0, ledger_.get_committed_rate() / ledger_.get_capacity())),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
           .is_draining = scheduler_.get_content().is_draining,
-          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction)};
+          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
+          .is_corrupting = corruption_monitor_.is_corrupting(now)};
 }
 
 }  // namespace braidcast

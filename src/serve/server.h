@@ -7,6 +7,7 @@
 #include "protocol/node.h"
 #include "serve/authenticator.h"
 #include "serve/capacity_estimator.h"
+#include "serve/corruption_monitor.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
 
@@ -54,7 +55,7 @@ class Server {
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
   [[nodiscard]] bool can_open_connection(Claims::Role role) const;
-  [[nodiscard]] ServerLoad get_load() const;
+  [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   DataRate upload_cap_;
   DataRate upload_budget_;
@@ -62,6 +63,7 @@ class Server {
   Authenticator authenticator_;
   MemberSampler member_sampler_;
   CapacityEstimator estimator_;  // Of what the link loses below the content's `uplink_fraction`.
+  CorruptionMonitor corruption_monitor_;
   GrantLedger ledger_;
   PacedOutput output_;
   std::optional<TokenBucket> hello_bucket_;  // Of viewers' Hellos, while the thread is busy.

@@ -18,6 +18,7 @@ struct ServerStatistics {
   DataSize sent_size;
   std::uint64_t reported_played_count = 0;
   std::uint64_t reported_skipped_count = 0;
+  std::uint64_t corruption_report_count = 0;
   std::uint64_t opened_connection_count = 0;
   std::uint64_t request_count = 0;
   std::uint64_t burst_count = 0;        // Messages with media.

@@ -2,12 +2,24 @@
 
 #include <algorithm>
 
+#include "fetch/sender_rates.h"
+
 namespace braidcast {
 namespace {
 
 constexpr double kModerateExcessLoss = 0.07;
 constexpr Duration kLossBlockDuration = 30s;
 constexpr Duration kDishonestyBlockDuration = 600s;
+constexpr double kMaxFailedJobRatio = 0.5;
+
+// A reported backlog keeps late packets from counting as lost, and only the sender knows whether it has one. It is no
+// reason to stay while the other senders deliver and have capacity to spare.
+bool is_withholding(const FetchState& state, const Path& path) {
+  const auto fails_most_jobs = [](const Path* sender) { return sender->get_failed_job_ratio() > kMaxFailedJobRatio; };
+  return path.is_near_capacity() && fails_most_jobs(&path) &&
+         2 * std::ranges::count_if(state.senders, fails_most_jobs) < std::ssize(state.senders) &&
+         has_ample_spare_capacity(state);
+}
 
 }  // namespace
 
@@ -28,7 +40,11 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     } else if (path->is_retiring()) {
       continue;
     } else if (path->get_status().load.is_draining || is_dispensable_corrupt_sender(now, *path) ||
-               (path->is_lagging() && senders_.find_best_candidate(now, ranking) != nullptr)) {
+               (path->is_lagging() && senders_.find_best_candidate(now, ranking) != nullptr) ||
+               is_replaceable_corrupting_sender(now, *path, ranking)) {
+      senders_.retire_sender(*path, ranking);
+    } else if (is_withholding(senders_.get_state(), *path) && has_replacement(now, ranking)) {
+      senders_.avoid_seeder(now, *path, kLossBlockDuration);
       senders_.retire_sender(*path, ranking);
     } else if (ranking.get_excess_loss(*path) >
                (lossy_path ? ranking.get_excess_loss(*lossy_path) : kModerateExcessLoss)) {
@@ -44,6 +60,18 @@ bool SenderEvictor::is_dispensable_corrupt_sender(TimePoint now, const Path& pat
          std::ranges::all_of(senders_.list_active_paths(), &Path::is_open);
 }
 
+bool SenderEvictor::is_replaceable_corrupting_sender(TimePoint now, const Path& path,
+                                                     const SenderRanking& ranking) const {
+  // Other viewers' reports may be false, so they must not take capacity from a pool that needs it.
+  return path.get_status().load.is_corrupting && !senders_.is_starved(now, &path) &&
+         std::ranges::none_of(senders_.list_active_paths(), &Path::is_near_capacity) && has_replacement(now, ranking);
+}
+
+bool SenderEvictor::has_replacement(TimePoint now, const SenderRanking& ranking) const {
+  const Candidate* candidate = senders_.find_best_candidate(now, ranking);
+  return candidate != nullptr && now >= candidate->avoided_until && !candidate->ticket.load.is_corrupting;
+}
+
 void SenderEvictor::evict_lossy_sender(TimePoint now, Path* path, const SenderRanking& ranking) {
   if (path == nullptr || !senders_.get_state().policy.hysteresis) {
     eviction_time_ = kNever;
@@ -52,9 +80,8 @@ void SenderEvictor::evict_lossy_sender(TimePoint now, Path* path, const SenderRa
   // All viewers of that seeder notice at once, so each leaves at its own moment.
   if (eviction_time_ == kNever) eviction_time_ = now + random_.draw_between(200ms, 3s);
   if (now < eviction_time_ && ranking.get_excess_loss(*path) <= kSevereExcessLoss) return;
-  const Candidate* replacement = senders_.find_best_candidate(now, ranking);
-  const bool has_replacement = replacement != nullptr && now >= replacement->avoided_until;
-  if (!has_replacement && (senders_.list_active_paths().size() <= kMinSenderCount || senders_.is_starved(now, path)))
+  if (!has_replacement(now, ranking) &&
+      (senders_.list_active_paths().size() <= kMinSenderCount || senders_.is_starved(now, path)))
     return;
   senders_.avoid_seeder(now, *path, kLossBlockDuration);
   senders_.retire_sender(*path, ranking);

@@ -15,6 +15,10 @@ class SenderEvictor {
 
  private:
   [[nodiscard]] bool is_dispensable_corrupt_sender(TimePoint now, const Path& path) const;
+  [[nodiscard]] bool is_replaceable_corrupting_sender(TimePoint now, const Path& path,
+                                                      const SenderRanking& ranking) const;
+  // Whether a candidate with no known fault can become a sender now.
+  [[nodiscard]] bool has_replacement(TimePoint now, const SenderRanking& ranking) const;
   void evict_lossy_sender(TimePoint now, Path* path, const SenderRanking& ranking);
 
   SenderSet& senders_;

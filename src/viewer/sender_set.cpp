@@ -112,7 +112,6 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
 void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_rate) {
   fetcher_.add_sender(now, candidate.ticket, get_state().policy.grants ? share_rate : kTokenRate);
   Path& path = *fetcher_.find_path(candidate.get_endpoint());
-  path.mark_on_trial();
   if (now < candidate.avoided_until) path.mark_last_resort();
   // A ticket opens one connection only.
   candidate.ticket.hello_time = kDistantPast;

@@ -11,8 +11,8 @@ namespace braidcast {
 namespace {
 
 constexpr TrueTime kLieTime = 15s;
-constexpr Duration kMeasurementDuration = 5s;
-constexpr Duration kMaxReactionTime = 5s;
+constexpr Duration kPeriod = 5s;  // Of the traffic measurements, and the time that viewers have to react.
+constexpr std::int64_t kLiePeriodIndex = kLieTime / kPeriod;
 
 // What a seeder does from kLieTime on.
 struct Lie {
@@ -21,19 +21,24 @@ struct Lie {
   PacketMask withheld_packets = 0;
   bool replays_old_segments = false;
   Duration clock_error{};
-  bool overstates_capacity = false;
-  bool claims_backlog = false;  // As the reason for sending no media.
+  bool overstates_capacity = false;  // It also conceals its viewers' reports of loss and corruption.
+  bool claims_backlog = false;       // As the reason for sending no media.
   bool announces_future_parts = false;
   bool resets_connections = false;
-  SegmentNumber edge_lead = 0;  // Added to the edge that viewers are told.
-  Duration live_delay = 4s;     // At 2 s, viewers fetch early and have little slack.
+  SegmentNumber edge_lead = 0;     // Added to the edge that viewers are told.
+  bool claims_corruption = false;  // As after false reports.
+  Duration live_delay = 4s;        // At 2 s, viewers fetch early and have little slack.
 };
 
 void PrintTo(const Lie& lie, std::ostream* stream) { *stream << lie.name; }
 
+std::string format_faults(const Lie& lie) {
+  if (lie.fault_keys.empty()) return "";
+  return fmt::format("faults = [{{at_s = {}, target = 'liar', {}}}]", kLieTime / 1s, lie.fault_keys);
+}
+
 struct Observations {
-  std::int64_t packet_count_before = 0;  // What viewers fetched from the liar.
-  std::int64_t packet_count_after = 0;
+  std::map<std::int64_t, std::int64_t> packet_counts;  // What viewers fetched from the liar, by period index.
   std::map<std::pair<SegmentNumber, int>, PartPointer> first_sent_parts;  // The publisher sends each part first.
   int spread_part_count = 0;
   Duration max_honest_clock_error{};
@@ -116,12 +121,7 @@ class LyingSeeder : public WrappedNode {
       old_part_ = selection.part->shared_from_this();
     }
     if (!get_context().world.get_viewers().contains_node(find_simulated_node(destination))) return;
-    const auto count_from = [&](TrueTime begin) {
-      const bool is_within = get_true_time() >= begin && get_true_time() < begin + kMeasurementDuration;
-      return is_within ? std::popcount(selection.packets) : 0;
-    };
-    observations_.packet_count_before += count_from(kLieTime - kMeasurementDuration);
-    observations_.packet_count_after += count_from(kLieTime + kMaxReactionTime);
+    observations_.packet_counts[get_true_time() / kPeriod] += std::popcount(selection.packets);
   }
 
   ByteView falsify_message(const Burst& burst, MessageBuffer& buffer) {
@@ -134,6 +134,7 @@ class LyingSeeder : public WrappedNode {
         status->committed_rate = client.desired_rate;
         status->burst_rate = upload_cap;
       }
+      status->load.is_corrupting |= lie_.claims_corruption;
       if (lie_.claims_backlog) {
         status->load = {.utilization = 0.9F, .is_saturated = true};
         status->backlog = 100ms;
@@ -153,6 +154,7 @@ class LyingSeeder : public WrappedNode {
     }
     if (std::optional<Welcome> welcome = decode_message<Welcome>(burst.message)) {
       welcome->clock.time += lie_.clock_error;
+      welcome->load.is_corrupting |= lie_.claims_corruption;
       if (lie_.overstates_capacity) {
         welcome->load = {};
         welcome->available_rate = upload_cap;
@@ -198,10 +200,7 @@ TEST_P(LyingSeederTest, CausesNoSkipSpreadsNothingAndLosesItsTraffic) {
                     {{name = "honest", count = 39, upload_cap_mbps = 25, rtt_ms = [5, 20]}}]
          viewers = [{{name = "home", count = 80, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]}}]
          {})",
-      lie.live_delay / 1ms,
-      lie.fault_keys.empty()
-          ? ""
-          : fmt::format("faults = [{{at_s = {}, target = 'liar', {}}}]", kLieTime / 1s, lie.fault_keys));
+      lie.live_delay / 1ms, format_faults(lie));
   Observations observations;
   const auto wrap_node = [&](const NodeContext& context, const NodeFactory& create_node, NodeOutput& output) {
     if (context.index == 0) return wrap_group<HonestServer>("publisher", &observations)(context, create_node, output);
@@ -215,10 +214,10 @@ TEST_P(LyingSeederTest, CausesNoSkipSpreadsNothingAndLosesItsTraffic) {
   EXPECT_EQ(report.total.skipped_segments, 0);
   EXPECT_EQ(observations.spread_part_count, 0);
   EXPECT_LT(observations.max_honest_clock_error, 200ms);
-  EXPECT_GT(observations.packet_count_before, 2000);
+  EXPECT_GT(observations.packet_counts[kLiePeriodIndex - 1], 2000);
   // Viewers ignore holdings, so for them that seeder is as good as any.
   if (lie.announces_future_parts) return;
-  EXPECT_LE(observations.packet_count_after, observations.packet_count_before / 10);
+  EXPECT_LE(observations.packet_counts[kLiePeriodIndex + 1], observations.packet_counts[kLiePeriodIndex - 1] / 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -238,6 +237,60 @@ INSTANTIATE_TEST_SUITE_P(
             .fault_keys = "action = 'set_link', uplink_mbps = 1",
             .overstates_capacity = true}),
     testing::PrintToStringParamName());
+
+class PersistentLieTest : public testing::TestWithParam<Lie> {};
+
+// Four in five viewers have not used the liar, and its low utilization attracts them once the others have left it.
+TEST_P(PersistentLieTest, RegainsNoTrafficFromViewersThatTryIt) {
+  constexpr Duration kDuration = 45s;
+  const Lie& lie = GetParam();
+  Observations observations;
+  const Report report = simulate_scenario(fmt::format(R"(duration_s = {}
+         seeders = [{{name = "liar", count = 1, upload_cap_mbps = 60}},
+                    {{name = "honest", count = 19, upload_cap_mbps = 60, rtt_ms = [5, 20]}}]
+         viewers = [{{name = "home", count = 100, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]}}]
+         {})",
+                                                      kDuration / 1s, format_faults(lie)),
+                                          {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)})
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  const std::int64_t initial_count = observations.packet_counts[kLiePeriodIndex - 1];
+  EXPECT_GT(initial_count, 5000);
+  for (std::int64_t index = kLiePeriodIndex + 1; index < kDuration / kPeriod; ++index) {
+    EXPECT_LE(observations.packet_counts[index], initial_count / 10) << "period " << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Lies, PersistentLieTest,
+    testing::Values(
+        Lie{.name = "CorruptsRarely", .fault_keys = "action = 'corrupt', corrupt_percent = 0.2"},
+        Lie{.name = "ConcealsCorruption",
+            .fault_keys = "action = 'corrupt', corrupt_percent = 2",
+            .overstates_capacity = true},
+        Lie{.name = "WithholdsAQuarter", .withheld_packets = 0x1111'1111'1111'1111, .overstates_capacity = true},
+        Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
+        Lie{.name = "ReplaysOldSegments", .replays_old_segments = true, .overstates_capacity = true},
+        Lie{.name = "ClaimsAnEarlierTime", .clock_error = -3s, .overstates_capacity = true},
+        Lie{.name = "OverstatesCapacity",
+            .fault_keys = "action = 'set_link', uplink_mbps = 1",
+            .overstates_capacity = true}),
+    testing::PrintToStringParamName());
+
+TEST(FalseCorruptionReportTest, TakesNoCapacityFromAPoolThatNeedsIt) {
+  Observations observations;
+  const Report report =
+      simulate_scenario(
+          R"(duration_s = 35
+         seeders = [{name = "accused", count = 4, upload_cap_mbps = 40}, {name = "other", count = 4, upload_cap_mbps = 40}]
+         viewers = [{name = "early", count = 40, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]},
+                    {name = "late", count = 15, join_s = [20, 25], loss_percent = [0, 3], rtt_ms = [20, 200]}])",
+          {.wrap_node = wrap_group<LyingSeeder>("accused", Lie{.claims_corruption = true}, &observations)})
+          .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
 
 }  // namespace
 }  // namespace braidcast

@@ -39,7 +39,7 @@ TEST(MessageTest, WelcomeIsAtMostThreeTimesItsHello) {
                   2,
                   DataRate::from_mbps(20'000),
                   DataRate::from_mbps(0.3),
-                  {1, 0.25F, true},
+                  {1, 0.25F, true, false, 1, true},
                   {sample::kEpoch, StreamTime{9s}},
                   sample::seal_segment({}).commit};
   for (std::uint8_t count = 0; count <= kMaxWelcomeMemberCount; ++count) {
@@ -51,8 +51,8 @@ TEST(MessageTest, WelcomeIsAtMostThreeTimesItsHello) {
     const Welcome decoded = transcode_message(welcome);
     const auto get_fields = [](const Welcome& value) {
       return std::tie(value.nonce, value.connection_id, value.upload_cap, value.available_rate, value.load.utilization,
-                      value.load.excess_loss, value.load.is_draining, value.clock.epoch, value.clock.time,
-                      value.newest_commit, value.members);
+                      value.load.excess_loss, value.load.is_draining, value.load.is_corrupting, value.clock.epoch,
+                      value.clock.time, value.newest_commit, value.members);
     };
     EXPECT_TRUE(get_fields(decoded) == get_fields(welcome));
     welcome.members.push_back({Endpoint::from_ipv4(count, 80), DataRate::from_kbps(count), StreamTime{1s}, {count}});
@@ -105,7 +105,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                   true,
                   false,
                   true,
-                  {0.5F, 1, 1, 2}};
+                  {0.5F, 1, 1, 2, true}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
                             static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0});
@@ -118,8 +118,9 @@ TEST(MessageTest, LargestRequestRoundTrips) {
     return std::tie(value.connection_id, value.sequence, value.opening.value().nonce, value.opening.value().claims,
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
-                    value.report.other_paths_loss, value.report.played_count, value.report.skipped_count,
-                    value.canceled_jobs, value.timing.value().origin_time_us, value.timing.value().train_interval);
+                    value.report.other_paths_loss, value.report.has_corrupt_packet, value.report.played_count,
+                    value.report.skipped_count, value.canceled_jobs, value.timing.value().origin_time_us,
+                    value.timing.value().train_interval);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
@@ -155,7 +156,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 {sample::kEpoch + 5000, 6, true, sample::kEpoch, StreamTime{4s}},
                 DataRate::from_kbps(900),
                 DataRate::from_mbps(8),
-                {0.2F, 0.001F, false, true, 0.4F},
+                {0.2F, 0.001F, false, true, 0.4F, true},
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
@@ -170,10 +171,10 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                     value.backlog, value.load.is_saturated, value.clock.epoch, value.clock.time, value.edge.segment,
                     value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
-                    value.load.is_draining, value.load.capacity_fraction, value.burst_packet_count,
-                    value.burst_job_count, value.sent_jobs, value.commit, holdings.published.ranges.at(0).count,
-                    holdings.published.ranges.at(1).first, holdings.partial.at(0).segment,
-                    holdings.partial.at(0).part_mask);
+                    value.load.is_draining, value.load.capacity_fraction, value.load.is_corrupting,
+                    value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit,
+                    holdings.published.ranges.at(0).count, holdings.published.ranges.at(1).first,
+                    holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));
 }

@@ -60,13 +60,20 @@ TEST_F(SenderSetTest, BlockedSeederIsNotTakenEvenByAStarvedViewer) {
   EXPECT_EQ(find_best_candidate(kStartTime), nullptr);
 }
 
-TEST_F(SenderSetTest, OneCorruptPacketIsConclusiveOnlyFromANewSender) {
-  Path& new_path = add_sender(kStartTime, 1);
-  new_path.add_corrupt_packet(kStartTime + 1s);
-  EXPECT_TRUE(new_path.is_corrupt());
-  Path& established_path = add_sender(kStartTime, 2);
-  established_path.add_corrupt_packet(kStartTime + 10s);
-  EXPECT_FALSE(established_path.is_corrupt());
+TEST_F(SenderSetTest, OneCorruptPacketIsConclusive) {
+  Path& path = add_sender(kStartTime, 1);
+  path.add_corrupt_packet(kStartTime + 10s);
+  EXPECT_TRUE(path.is_corrupt());
+}
+
+TEST_F(SenderSetTest, SeederThatAdvertisesCorruptionIsTakenLast) {
+  Ticket ticket = make_ticket(kStartTime, 1);
+  ticket.load.is_corrupting = true;
+  senders.get_pool().add_welcome(ticket, {});
+  EXPECT_EQ(find_best_candidate(kStartTime), senders.get_pool().find_candidate(ticket.endpoint));
+  Candidate& busy_candidate = receive_ticket(kStartTime, 2);
+  busy_candidate.ticket.load.utilization = 0.9;
+  EXPECT_EQ(find_best_candidate(kStartTime), &busy_candidate);
 }
 
 TEST_F(SenderSetTest, StarvedViewerPrefersATicketFromAfterTheFailure) {

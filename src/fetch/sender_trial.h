@@ -1,0 +1,12 @@
+// A seeder's own figures make it attractive, and each viewer must find out by itself whether it delivers. A new sender
+// therefore starts with a small share, so that a dishonest one gets little traffic from the viewers that try it.
+#pragma once
+
+#include "fetch/sender_rates.h"
+
+namespace braidcast {
+
+// Lowers the `max_rates` of the new ones among `state.senders`, if the others can deliver `fetch_rate` without them.
+void limit_trial_rates(const FetchState& state, DataRate fetch_rate, SenderRates& max_rates);
+
+}  // namespace braidcast

@@ -1,0 +1,69 @@
+#include "unit/serve/server_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// 24 viewers that have fetched media for 5 s.
+class CorruptionReportTest : public ServerFixture {
+ protected:
+  CorruptionReportTest() {
+    add_all_parts();
+    for (int index = 0; index < 24; ++index) viewers.push_back(connect_viewer());
+    keep_viewers_alive(5s);
+  }
+
+  TestClient connect_viewer() {
+    TestClient viewer = connect_client();
+    request_status(viewer, {.jobs = {viewer.make_job(0, 1)}});
+    return viewer;
+  }
+  void keep_viewers_alive(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; advance_time(100ms)) {
+      for (TestClient& viewer : viewers) send_request(viewer);
+    }
+  }
+  void report_corruption(int viewer_count) {
+    for (; viewer_count > 0; --viewer_count) {
+      send_request(viewers.back(), {.is_closing = true, .report = {.has_corrupt_packet = true}});
+      viewers.pop_back();
+    }
+  }
+  bool is_corruption_advertised() {
+    TestClient client = make_client();
+    return perform_handshake(client).load.is_corrupting;
+  }
+
+  std::vector<TestClient> viewers;
+};
+
+TEST_F(CorruptionReportTest, QuarterOfTheViewersMakesTheServerAdvertiseCorruptionForTenMinutes) {
+  report_corruption(5);
+  EXPECT_FALSE(is_corruption_advertised());
+  report_corruption(1);
+  EXPECT_TRUE(request_status(viewers.front()).load.is_corrupting);
+  EXPECT_EQ(server.get_statistics().corruption_report_count, 6);
+  advance_time(599s);
+  EXPECT_TRUE(is_corruption_advertised());
+  advance_time(1s);
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
+TEST_F(CorruptionReportTest, ViewerThatReconnectsToRepeatItsReportHasNoEffect) {
+  for (int index = 0; index < 100; ++index) {
+    viewers.push_back(connect_viewer());
+    keep_viewers_alive(100ms);
+    report_corruption(1);
+  }
+  EXPECT_EQ(server.get_statistics().corruption_report_count, 100);
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
+TEST_F(CorruptionReportTest, TwoReportsHaveNoEffectEvenWithoutOtherViewers) {
+  viewers.resize(2);
+  keep_viewers_alive(5s);
+  report_corruption(2);
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
+}  // namespace
+}  // namespace braidcast
