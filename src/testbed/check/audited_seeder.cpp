@@ -14,6 +14,8 @@ constexpr Endpoint kAuditorEndpoint = Endpoint::from_ipv4(0xC0000201, 9);
 constexpr Duration kAuditInterval = 1s;
 // A seeder that is busy or catching up may discard a job, so only repeated silence refutes a claim.
 constexpr int kMaxAttemptCount = 3;
+// A seeder at a very small cap delays its Welcome by seconds after a pause. That says nothing about what it holds.
+constexpr Duration kHandshakeTimeout = 10s;
 // The last attempt must fall within the 30 s window.
 constexpr Duration kMaxAuditAge = 25s;
 // A seeder that is catching up stores a whole window at once. The limit keeps the audit's traffic negligible.
@@ -41,8 +43,11 @@ class AuditedSeeder::AuditClient {
       if (selection.packets != 0 && audits_.erase(segment) != 0) recorder_.record_audit(segment, true);
     }
     if (const auto welcome = decode_message<Welcome>(burst.message)) {
+      if (has_connection_) return;
+      handshake_start_time_ = kNever;
       request_.connection_id = welcome->connection_id;
-      request_.opening = {nonce_, credential_.claims};
+      request_.opening = {welcome->nonce, credential_.claims};
+      connection_key_ = derive_connection_key(credential_.secret, welcome->nonce, welcome->connection_id);
       request_.desired_rate = kAuditRate;
       request_.sequence = 0;
       has_connection_ = true;
@@ -59,10 +64,12 @@ class AuditedSeeder::AuditClient {
     next_audit_time_ = now + kAuditInterval;
     MessageBuffer buffer;
     if (!has_connection_) {
+      handshake_start_time_ = std::min(handshake_start_time_, now);
       const Hello hello{.nonce = ++nonce_, .claims = credential_.claims};
       seeder.receive_datagram(
           now, {kAuditorEndpoint, encode_message(hello, derive_handshake_key(credential_.secret), buffer)});
     }
+    if (!has_connection_ && now - handshake_start_time_ < kHandshakeTimeout) return;
     request_.jobs.clear();
     for (auto entry = audits_.begin(); entry != audits_.end() && request_.jobs.size() < kMaxJobCount;) {
       auto& [segment, audit] = *entry;
@@ -79,8 +86,7 @@ class AuditedSeeder::AuditClient {
     }
     if (!has_connection_) return;
     ++request_.sequence;
-    const MacKey key = derive_connection_key(credential_.secret, nonce_, request_.connection_id);
-    seeder.receive_datagram(now, {kAuditorEndpoint, encode_message(request_, key, buffer)});
+    seeder.receive_datagram(now, {kAuditorEndpoint, encode_message(request_, connection_key_, buffer)});
   }
 
  private:
@@ -106,6 +112,8 @@ class AuditedSeeder::AuditClient {
   TimePoint next_audit_time_ = kDistantPast;
   std::uint64_t nonce_ = 0;
   bool has_connection_ = false;
+  TimePoint handshake_start_time_ = kNever;
+  MacKey connection_key_{};
   Request request_;
   JobId next_job_id_ = 0;
 };
