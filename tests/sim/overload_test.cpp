@@ -40,11 +40,12 @@ TEST(OverloadTest, DoesNotCollapseAfterTheWholePoolRestarts) {
       viewers = [{name = "home", count = 100, join_s = [0, 3], loss_percent = 10, rtt_ms = [250, 280]}]
       faults = [{at_s = 7.9, action = "kill", target = "edge", count = "all", duration_s = 5.3}])")
                             .report;
-  // At 91% utilization some skips remain. In a collapse, nearly all of the last ten segments are skipped.
+  // At 91% utilization some skips remain. The 16 segments that begin after the restart are due from 18 s on.
   std::int64_t late_skip_count = 0;
-  for (const std::int64_t count : report.skips_by_second | std::views::drop(24)) late_skip_count += count;
+  for (const std::int64_t count : report.skips_by_second | std::views::drop(18)) late_skip_count += count;
   EXPECT_LT(late_skip_count, 100) << format_report_summary(report);
   EXPECT_GE(report.total.viewer_segments, 2900);
+  EXPECT_TRUE(check_report(report));
 }
 
 // Utilization is 60% afterward, but most viewers lose every sender and 26 of their 30 candidates at once.
