@@ -77,6 +77,41 @@ an outage, a step in the round trip, and corruption on most seeders.
 With other live delays, `recovery` broke in 95 of 264 scenarios at 2 s, 25 of 124 at 3 s, and 14 of 412 at 6 to 20 s.
 The search also found that the parser refused `faults = []`.
 
+## Separating defects from impossible cases
+
+The search broke `recovery` in 89 of 1,000 scenarios and `replication` in 6, and the documents said that no system could
+meet some of them. That was a guess, and it was wrong: none has a proof. The tightest cut of the 89 has a load of 0.81,
+and 77 are under 0.5. The utilization and link exemptions already remove the cases that a cut could prove.
+
+| expected proof | why it never applied |
+| --- | --- |
+| The eight largest caps are below the stream's rate. | The generator's caps are at least 0.3 streams. With fewer live seeders, utilization is over 90%. |
+| Copies between small seeders use up their caps. | The promises need five copies, and the publisher's link carries 238. The rest is this protocol's choice. |
+| The viewer knows no live address. | `recovery` applies only to a viewer that a seeder has served, and that seeder could have listed all members. It has no label. |
+| The only holders cannot send the window in 2 s. | True of the actual holders in five of the six, at loads of 1.1 to 2.0. But a standby or restarted publisher ran in each, and could have fetched the window. |
+
+The proofs cannot reuse the utilization's capacity, which is no bound: a cap permits a second's bytes in a shorter time.
+
+## Second review of the exemptions
+
+Each row was added to those above it, on seeds 900001 to 900500 (simulated), of which 47 broke `recovery` before.
+
+| old rule | effect | now | scenarios that newly fail |
+| --- | --- | --- | --- |
+| A viewer that was down or narrow at any time from 4 s before the failure was exempt for all 10 s. Path loss counted against its link. An outage that began after the segment could have been published explained its delay. | Excused skips long after the cause had ended. | Only from the segment's ingest to its deadline, with the link's own loss; only an outage that begins within 0.5 s of the last byte. | 1 |
+| An outage explained a publication up to 1.5 s after its end. | A slower publisher got more exemptions. | The outage's end alone. | 1 |
+| A fetch took two round trips and the pool's time for the whole audience, at the mean size and without `set_link`. | That described this protocol. | Half the actual round trip and the segment's own transfer. The pool's time is a label. | 5 |
+| A seeder was no capacity from its SIGTERM on. The transfer counted also when the bytes could have been fetched during the outage. Copies for isolated seeders were no load. | A restart of 0.4 s, with no gap in service, exempted four segments. | Capacity until its exit; the transfer from the first moment at which a seeder reaches the publisher; the quorum's relayed copies count. | 3 |
+| Isolated seeders did not raise the quorum. | Would have passed three copies in a pool of 60. | They do. | 0 |
+
+Two rules stayed. The link's demand uses the stream's mean rate: with real sizes, a link at 1.27 times the mean would be
+exempt for every run of large segments, which is what the headroom is for. The 1 s for a new epoch is still this
+protocol's margin, since a restarted publisher could keep that segment; without it 10 more scenarios fail.
+
+The false positive of search seed 20403 came from the audit. After a pause, a seeder of 160 kbit/s needed 3 s to answer
+the Hellos in its socket, and the audit counted three attempts without ever having sent a request. Retrying the Hello
+more often made it worse (123 voided claims, from 94). Attempts now count once the client is connected, or after 10 s.
+
 ## Limits
 
 - A viewer "learns" of a segment from a Status or a Welcome. One that keeps sending but receives nothing is taken to be cut off.

@@ -12,6 +12,8 @@ from search.generator import Table
 SIMULATION_TIMEOUT_S = 300
 # Reported like a promise: the simulator crashed, timed out or rejected the scenario.
 NO_REPORT = "no_report"
+# Follows the name of a promise if the checker proves that no protocol could have avoided any of its violations.
+IMPOSSIBLE_SUFFIX = "_impossible"
 REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target"}
 
 
@@ -27,6 +29,16 @@ def format_scenario(scenario: Table) -> str:
     return "".join(f"{key} = {format_value(value)}\n" for key, value in scenario.items())
 
 
+def describe_violations(report: Table, first: Table) -> tuple[str, str]:
+    """Returns the key and the description of the violations of the promise whose first example is `first`."""
+    promise = first["promise"]
+    description = f"{report['violations'][promise]}, first at {first['time_ms']} ms: {first['detail']}"
+    if "impossible" in first:
+        description += f"; impossible: {first['impossible']}"
+    is_impossible = report["impossible_violations"][promise] == report["violations"][promise]
+    return promise + (IMPOSSIBLE_SUFFIX if is_impossible else ""), description
+
+
 def find_violations(braidcast: Path, scenario: Table) -> dict[str, str]:
     """Returns the count and the first example of each promise that `scenario` breaks."""
     with tempfile.TemporaryDirectory() as directory:
@@ -40,8 +52,7 @@ def find_violations(braidcast: Path, scenario: Table) -> dict[str, str]:
         if not report_path.exists():
             return {NO_REPORT: f"exit status {result.returncode}: {result.stderr.strip()}"}
         report = json.loads(report_path.read_text())
-    return {first["promise"]: f"{report['violations'][first['promise']]}, first at {first['time_ms']} ms: "
-                              f"{first['detail']}" for first in reversed(report["first_violations"])}
+    return dict(describe_violations(report, first) for first in reversed(report["first_violations"]))
 
 
 def generate_reductions(scenario: Table) -> Iterator[Table]:

@@ -186,7 +186,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     add_server_diagnostics(timeline, report);
   }
 
-  RecoveryChecker checker(timeline, report.violations);
+  RecoveryChecker checker(timeline);
   std::int64_t unknown_segment_count = 0;
   std::vector<MetricSums> groups(config.viewer_groups.size());
   MetricSums total;
@@ -207,6 +207,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     add_unaffected_viewer(timeline, viewer, outcome, unaffected);
     add_skip_details(timeline, viewer, outcome, report);
   }
+  checker.report_violations(report.violations);
   report.diagnostics["exempt_skips/deadline/never_learned"] = static_cast<double>(unknown_segment_count);
   if (config.observes_servers) {
     for (std::size_t index = 0; index < kRecoveryExemptionNames.size(); ++index) {

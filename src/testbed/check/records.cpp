@@ -24,13 +24,17 @@ void insert_example(std::vector<Violation>& examples, Violation violation) {
 
 }  // namespace
 
-void ViolationLog::add_violation(Promise promise, RecordTime time, std::string detail) {
+void ViolationLog::add_violation(Promise promise, RecordTime time, std::string detail, std::string impossibility) {
   ++counts.at(static_cast<std::size_t>(promise));
-  insert_example(examples, {time, promise, std::move(detail)});
+  impossible_counts.at(static_cast<std::size_t>(promise)) += !impossibility.empty();
+  insert_example(examples, {time, promise, std::move(detail), std::move(impossibility)});
 }
 
 void ViolationLog::add_log(const ViolationLog& other) {
-  for (std::size_t index = 0; index < counts.size(); ++index) counts[index] += other.counts[index];
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    counts[index] += other.counts[index];
+    impossible_counts[index] += other.impossible_counts[index];
+  }
   for (const Violation& example : other.examples) insert_example(examples, example);
 }
 

@@ -29,6 +29,7 @@ struct Violation {
   RecordTime time{};
   Promise promise = Promise::kIntegrity;
   std::string detail;
+  std::string impossibility;  // A proof that no protocol could have kept the promise, or empty.
 
   auto operator<=>(const Violation&) const = default;
 };
@@ -38,9 +39,10 @@ struct ViolationLog {
   static constexpr std::size_t kMaxExampleCount = 10;  // Per promise.
 
   std::array<std::int64_t, kPromiseNames.size()> counts{};
-  std::vector<Violation> examples;  // Sorted.
+  std::array<std::int64_t, kPromiseNames.size()> impossible_counts{};  // Those of `counts` that have an impossibility.
+  std::vector<Violation> examples;                                     // Sorted.
 
-  void add_violation(Promise promise, RecordTime time, std::string detail);
+  void add_violation(Promise promise, RecordTime time, std::string detail, std::string impossibility = {});
   void add_log(const ViolationLog& other);
 };
 
@@ -70,7 +72,8 @@ struct SeederProfile {
   Endpoint endpoint;
   DataRate upload_cap;
   DataRate uplink_rate;
-  float loss = 0;  // Of its link, from 0 to 1.
+  float loss = 0;    // Of its link, from 0 to 1.
+  RecordTime rtt{};  // Its link's part of each round trip.
 };
 
 // A seeder received every packet of the segment, claimed to hold it, and failed no audit of it.
@@ -103,6 +106,8 @@ struct ViewerProfile {
   float loss = 0;    // Of its link and a mean path, from 0 to 1.
   RecordTime rtt{};  // Of its link and a mean path.
   int tcp_flow_count = 0;
+  float path_loss = 0;  // This and the next are those of the mean path alone.
+  RecordTime path_rtt{};
 };
 
 // Consecutive segment numbers.
@@ -199,6 +204,7 @@ struct FaultRecord {
   std::optional<float> loss;          // From set_link. A viewer's includes that of a mean path.
   ProcessState process_state = ProcessState::kPaused;
   std::optional<float> corrupt_ratio;  // From corrupt.
+  std::optional<RecordTime> rtt;       // From set_link. A viewer's includes that of a mean path.
 };
 
 struct RunRecords {

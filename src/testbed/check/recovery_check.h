@@ -1,6 +1,9 @@
 // The `recovery` promise.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include "testbed/check/delivery_prover.h"
 #include "testbed/check/viewer_checks.h"
 
 namespace braidcast {
@@ -19,30 +22,45 @@ class RecoveryChecker {
  public:
   using ExemptSkipCounts = std::array<std::int64_t, kRecoveryExemptionNames.size()>;
 
-  RecoveryChecker(const RunTimeline& timeline, ViolationLog& violations);
+  explicit RecoveryChecker(const RunTimeline& timeline);
 
   [[nodiscard]] std::vector<SenderFailure> find_sender_failures(const ViewerRecord& viewer) const;
   // Returns the number of `failures` to which the check applied.
   int check_viewer(const ViewerRecord& viewer, const ViewerOutcome& outcome, std::span<const SenderFailure> failures);
+  // Call it after the last check_viewer, because a proof of impossibility needs the demand of all viewers.
+  void report_violations(ViolationLog& violations);
   // By RecoveryExemption. Each viewer's skip of a segment counts once.
   [[nodiscard]] const ExemptSkipCounts& get_exempt_skip_counts() const { return exempt_skip_counts_; }
 
  private:
   struct SegmentConditions {
-    double utilization = 0;                          // The peak between its ingest and its deadline.
-    std::optional<RecordTime> delayed_publish_time;  // As far as an outage explains it.
+    double utilization = 0;                     // The peak between its ingest and its deadline.
+    std::optional<RecordTime> outage_end_time;  // Of the outages that held it up.
   };
-  using ExemptSkips = absl::flat_hash_map<std::size_t, RecoveryExemption>;  // By segment index.
+  // What one failure demands of one viewer. All indexes are of segments that are not exempt, in ascending order.
+  struct FailureOutcome {
+    const ViewerProfile* viewer = nullptr;
+    SenderFailure failure;
+    std::vector<std::size_t> required_indexes;  // Ingested over 1 s after the failure.
+    std::vector<std::size_t> skipped_indexes;
+  };
+  // The sums over one viewer's failures.
+  struct ViewerTotals {
+    absl::flat_hash_map<std::size_t, RecoveryExemption> exempt_skips;  // By segment index.
+    absl::flat_hash_set<std::size_t> required_indexes;
+  };
 
   // Returns whether the check applied to any segment.
   bool check_failure(const ViewerRecord& viewer, const ViewerOutcome& outcome, const SenderFailure& failure,
-                     ExemptSkips& exempt_skips);
-  [[nodiscard]] RecordTime find_insufficient_link_time(const ViewerProfile& profile, TimeInterval interval) const;
-  [[nodiscard]] std::optional<RecoveryExemption> find_segment_exemption(const ViewerProfile& profile,
-                                                                        const StreamSegment& segment) const;
+                     ViewerTotals& totals);
+  [[nodiscard]] static bool breaks_promise(const FailureOutcome& outcome);
+  [[nodiscard]] std::string find_impossibility(FailureOutcome outcome);
+  [[nodiscard]] std::optional<RecoveryExemption> find_exemption(const ViewerProfile& profile,
+                                                                const StreamSegment& segment);
 
   const RunTimeline& timeline_;
-  ViolationLog& violations_;
+  DeliveryProver prover_;
+  std::vector<FailureOutcome> violations_;
   absl::flat_hash_map<Endpoint, int> seeder_indexes_;
   std::vector<SegmentConditions> conditions_;  // By segment index.
   ExemptSkipCounts exempt_skip_counts_{};

@@ -12,6 +12,12 @@ constexpr double kWireOverheadFactor = static_cast<double>((kPacketSize + 28) * 
 // How much two publishers' records of one source segment may differ in its ingest time.
 constexpr RecordTime kMaxFeedSkew = 100ms;
 
+// The copies of each segment that its publication needs and that only seeders can send.
+int count_relayed_copies(const PoolState& pool) {
+  if (pool.live_count < kPromisedHolderCount || pool.connected_count == 0) return 0;
+  return std::max(compute_required_acknowledgment_count(pool.live_count) - pool.connected_count, 0);
+}
+
 }  // namespace
 
 void PoolState::add_state(const PoolState& other, int factor) {
@@ -120,17 +126,15 @@ void RunTimeline::compute_pool_states() {
     std::vector<TimeInterval>& intervals = live_intervals_.emplace_back();
     for (const NodePeriod& period :
          list_periods(NodeRole::kSeeder, profile.index, {seeder.start_time, seeder.end_time})) {
+      if (period.is_unreachable) continue;
+      const DataRate capacity = std::min(profile.upload_cap, period.link_rate.value_or(profile.uplink_rate)) *
+                                period.compute_delivery_ratio(profile);
+      add_period(period.interval, {.capacity = std::llround(capacity.bytes_per_second)});
       if (period.is_down) continue;
       if (intervals.empty() || intervals.back().end_time < period.interval.start_time)
         intervals.push_back(period.interval);
       intervals.back().end_time = period.interval.end_time;
-      // What a seeder's link loses or corrupts must be sent again.
-      const double delivery_ratio = (1 - period.loss.value_or(profile.loss)) * (1 - period.corrupt_ratio);
-      const DataRate capacity =
-          std::min(profile.upload_cap, period.link_rate.value_or(profile.uplink_rate)) * delivery_ratio;
-      add_period(period.interval, {.live_count = 1,
-                                   .connected_count = period.is_isolated ? 0 : 1,
-                                   .capacity = std::llround(capacity.bytes_per_second)});
+      add_period(period.interval, {.live_count = 1, .connected_count = period.is_isolated ? 0 : 1});
     }
   }
   for (const ViewerRecord& viewer : records_.viewers) {
@@ -145,8 +149,9 @@ void RunTimeline::compute_pool_states() {
   PoolState state;
   for (const auto& [time, change] : changes) {
     state.add_state(change, 1);
-    pool_change_times_.push_back(time);
+    state.start_time = time;
     pool_states_.push_back(state);
+    pool_states_.back().demand += std::llround(compute_demand(0).bytes_per_second * count_relayed_copies(state));
   }
 }
 
@@ -185,10 +190,13 @@ std::vector<NodePeriod> RunTimeline::list_periods(NodeRole role, int index, Time
       period.interval.end_time = std::min(period.interval.end_time, is_active ? fault.end_time : fault.start_time);
       if (!is_active) break;
       period.is_down |= fault.effect == FaultRecord::Effect::kDown;
+      period.is_unreachable |=
+          fault.effect == FaultRecord::Effect::kDown && fault.process_state != FaultRecord::ProcessState::kEnded;
       period.is_isolated |= fault.effect == FaultRecord::Effect::kIsolated;
       if (fault.link_rate) period.link_rate = fault.link_rate;
       period.corrupt_ratio = fault.corrupt_ratio.value_or(period.corrupt_ratio);
       if (fault.loss) period.loss = fault.loss;
+      if (fault.rtt) period.rtt = fault.rtt;
     }
   }
   return periods;
@@ -196,20 +204,21 @@ std::vector<NodePeriod> RunTimeline::list_periods(NodeRole role, int index, Time
 
 int RunTimeline::count_connected_seeders(TimeInterval interval) const {
   int count = 0;
+  int live_count = 0;
   for (std::size_t index = 0; index < records_.seeders.size(); ++index) {
     const bool is_live = std::ranges::any_of(live_intervals_[index], [&](TimeInterval live) {
       return live.start_time <= interval.start_time && interval.end_time <= live.end_time;
     });
+    live_count += is_live;
     count += is_live && !has_fault(NodeRole::kSeeder, records_.seeders[index].profile.index,
                                    FaultRecord::Effect::kIsolated, interval);
   }
-  return count;
+  return count > 0 ? live_count : 0;
 }
 
 std::span<const PoolState> RunTimeline::get_pool_states(TimeInterval interval) const {
-  const auto first = std::prev(std::ranges::upper_bound(pool_change_times_, interval.start_time));
-  const auto end = std::ranges::lower_bound(pool_change_times_, interval.end_time);
-  return std::span(pool_states_).subspan(first - pool_change_times_.begin(), end - first);
+  const auto first = std::prev(std::ranges::upper_bound(pool_states_, interval.start_time, {}, &PoolState::start_time));
+  return {first, std::ranges::lower_bound(pool_states_, interval.end_time, {}, &PoolState::start_time)};
 }
 
 DataRate RunTimeline::compute_demand(double loss) const {

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <span>
 
 #include "testbed/check/check_config.h"
@@ -11,6 +12,14 @@
 namespace braidcast {
 
 inline constexpr int kPromisedHolderCount = 3;
+inline constexpr RecordTime kPromisedWindowDuration = 30s;
+inline constexpr int kPromisedMaxSenderCount = 8;
+// Of the synthetic stream.
+inline constexpr RecordTime kSourceSegmentDuration = 1s;
+
+constexpr int compute_required_acknowledgment_count(int live_count) {
+  return std::clamp(live_count - 1, kPromisedHolderCount, 5);
+}
 
 struct TimeInterval {
   RecordTime start_time{};
@@ -35,14 +44,26 @@ struct StreamSegment : SourceSegmentRecord {
 struct NodePeriod {
   TimeInterval interval;
   bool is_down = false;
+  bool is_unreachable = false;  // Paused or cut off. A process that has got SIGTERM is down, but sends until it ends.
   bool is_isolated = false;
   std::optional<DataRate> link_rate;  // As in FaultRecord.
   std::optional<float> loss;
+  std::optional<RecordTime> rtt;
   float corrupt_ratio = 0;
+
+  // What a seeder's link loses or corrupts must be sent again.
+  [[nodiscard]] double compute_delivery_ratio(const SeederProfile& profile) const {
+    return (1 - loss.value_or(profile.loss)) * (1 - corrupt_ratio);
+  }
+  // A packet that a path loses never reaches the viewer's link.
+  [[nodiscard]] double compute_link_loss(const ViewerProfile& profile) const {
+    return profile.path_loss < 1 ? 1 - (1.0 - loss.value_or(profile.loss)) / (1 - profile.path_loss) : 0;
+  }
 };
 
-// The seeders and their audience at one instant.
+// The seeders and their audience from `start_time` until the next change.
 struct PoolState {
+  RecordTime start_time{};
   int live_count = 0;
   int connected_count = 0;  // Live seeders that are not isolated from the publisher.
   // Whole bytes per second, so that sums are exact.
@@ -85,7 +106,7 @@ class RunTimeline {
   [[nodiscard]] const std::vector<TimeInterval>& get_live_intervals(std::size_t record_index) const {
     return live_intervals_[record_index];
   }
-  // Seeders that were live throughout `interval`, and not isolated from the publisher.
+  // Seeders that were live throughout `interval`, provided that one of them was not isolated from the publisher.
   [[nodiscard]] int count_connected_seeders(TimeInterval interval) const;
   // The pool's states during `interval`, which is not empty.
   [[nodiscard]] std::span<const PoolState> get_pool_states(TimeInterval interval) const;
@@ -108,7 +129,6 @@ class RunTimeline {
   std::vector<StreamSegment> numbered_segments_;
   absl::flat_hash_map<std::pair<NodeRole, int>, std::vector<FaultRecord>> faults_;
   std::vector<std::vector<TimeInterval>> live_intervals_;
-  std::vector<RecordTime> pool_change_times_;  // When each of `pool_states_` begins.
   std::vector<PoolState> pool_states_;
 };
 

@@ -3,13 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <climits>
 #include <utility>
+
+#include "testbed/check/restoration_prover.h"
 
 namespace braidcast {
 namespace {
 
-constexpr int kMaxRequiredAcknowledgmentCount = 5;
-constexpr RecordTime kWindowDuration = 30s;
 constexpr RecordTime kRestoreLimit = 2s;
 // A seeder counts toward the acknowledgments required only once it has had this long to register.
 constexpr RecordTime kRegistrationDuration = 1500ms;
@@ -71,10 +72,10 @@ bool can_restore(const RunTimeline& timeline, const StreamSegment& segment, int 
 
 // Returns the first breach of the promise that `segment` keeps three live holders.
 std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const StreamSegment& segment,
-                                             std::vector<HolderChange>& changes) {
+                                             std::vector<HolderChange>& changes, const RestorationProver& prover) {
   std::ranges::sort(changes);
   const RecordTime end_time =
-      std::min(segment.publish_time + kWindowDuration - timeline.get_tolerance(), timeline.get_end_time());
+      std::min(segment.publish_time + kPromisedWindowDuration - timeline.get_tolerance(), timeline.get_end_time());
   int holder_count = 0;
   RecordTime restorable_time = kNoRecordTime;  // Since when a deficit has existed and could have been removed.
   auto change = changes.begin();
@@ -96,7 +97,8 @@ std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const 
       return Violation{time, Promise::kReplication,
                        fmt::format("segment {} has {} live holders {} ms after its publication, {}", segment.segment,
                                    holder_count, (time - segment.publish_time).count(),
-                                   has_eviction ? "because one evicted it" : "and has had under three for over 2 s")};
+                                   has_eviction ? "because one evicted it" : "and has had under three for over 2 s"),
+                       has_eviction ? "" : prover.find_proof({restorable_time, time})};
     }
     time += 1ms;
   }
@@ -105,10 +107,10 @@ std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const 
 
 std::optional<Violation> find_early_publication(const RunTimeline& timeline, const StreamSegment& segment,
                                                 int acknowledgment_count) {
-  if (acknowledgment_count >= kMaxRequiredAcknowledgmentCount) return std::nullopt;
+  if (acknowledgment_count >= compute_required_acknowledgment_count(INT_MAX)) return std::nullopt;
   const int live_count =
       timeline.count_connected_seeders({segment.publish_time - kRegistrationDuration, segment.publish_time});
-  const int required_count = std::clamp(live_count - 1, kPromisedHolderCount, kMaxRequiredAcknowledgmentCount);
+  const int required_count = compute_required_acknowledgment_count(live_count);
   if (acknowledgment_count >= required_count) return std::nullopt;
   return Violation{segment.publish_time, Promise::kReplication,
                    fmt::format("segment {} was published with {} holders; {} live seeders require {}", segment.segment,
@@ -173,16 +175,17 @@ void check_played_contents(const RunTimeline& timeline, ViolationLog& violations
 int check_replication(const RunTimeline& timeline, ViolationLog& violations) {
   std::vector<SegmentHolders> holders = collect_holders(timeline);
   const int unobserved_count = timeline.get_config().unobserved_seeder_count;
+  const RestorationProver prover(timeline);
   int unverified_count = 0;
   for (std::size_t index = 0; index < holders.size(); ++index) {
     const StreamSegment& segment = timeline.get_numbered_segments()[index];
     if (!segment.is_published()) continue;
     std::optional<Violation> violation = find_early_publication(timeline, segment, holders[index].acknowledgment_count);
-    if (!violation) violation = find_holder_deficit(timeline, segment, holders[index].changes);
+    if (!violation) violation = find_holder_deficit(timeline, segment, holders[index].changes, prover);
     if (violation && unobserved_count > 0) {
       ++unverified_count;
     } else if (violation) {
-      violations.add_violation(violation->promise, violation->time, violation->detail);
+      violations.add_violation(violation->promise, violation->time, violation->detail, violation->impossibility);
     }
   }
   return unverified_count;

@@ -23,16 +23,16 @@ namespace braidcast {
 
 BRAIDCAST_SERIALIZE(DataRate, bytes_per_second)
 BRAIDCAST_SERIALIZE(Endpoint, address, port)
-BRAIDCAST_SERIALIZE(Violation, time, promise, detail)
-BRAIDCAST_SERIALIZE(ViolationLog, counts, examples)
+BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
+BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
 BRAIDCAST_SERIALIZE(SourceSegmentRecord, ingest_time, media_sha256, segment, publish_time, ingest_end_time, epoch,
                     previous_epoch_last_segment, size_bytes)
 BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time)
-BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss)
+BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
                     sent_kilobytes, sent_bytes_by_peer_group)
-BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count)
+BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason)
@@ -45,7 +45,7 @@ BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_coun
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
                     late_play_count, previous_epoch_last_segment, estimated_deadline)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state,
-                    corrupt_ratio)
+                    corrupt_ratio, rtt)
 BRAIDCAST_SERIALIZE(RunRecords, publishers, seeders, viewers, faults, contents, group_totals, violations)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)
 BRAIDCAST_SERIALIZE(ScenarioOverrides, seed, scale, duration_s, policy)

@@ -56,6 +56,7 @@ void add_examples(const Report& report, Json& json) {
     violations.push_back({{"promise", kPromiseNames.at(static_cast<std::size_t>(violation.promise))},
                           {"time_ms", violation.time.count()},
                           {"detail", violation.detail}});
+    if (!violation.impossibility.empty()) violations.back()["impossible"] = violation.impossibility;
   }
   Json& skips = json["first_skips"] = Json::array();
   for (const SkipExample& skip : report.first_skips) {
@@ -84,7 +85,9 @@ std::string format_report_json(const Report& report) {
   Json json{{"title", report.title}, {"passed", report.has_passed()}};
   json.update(convert_metrics(report.total, report.observes_servers));
   for (std::size_t index = 0; index < kPromiseNames.size(); ++index) {
-    if (is_observable(report, index)) json["violations"][kPromiseNames[index]] = report.violations.counts[index];
+    if (!is_observable(report, index)) continue;
+    json["violations"][kPromiseNames[index]] = report.violations.counts[index];
+    json["impossible_violations"][kPromiseNames[index]] = report.violations.impossible_counts[index];
   }
   json["exceeded_limits"] = report.exceeded_limits;
   json["notes"] = report.notes;
@@ -124,6 +127,10 @@ std::string format_report_summary(const Report& report) {
     if (first == report.violations.examples.end()) continue;
     text += fmt::format("  first {} violation, at {:.3f} s: {}\n", kPromiseNames[index], to_seconds(first->time),
                         first->detail);
+    if (const std::int64_t count = report.violations.impossible_counts[index]) {
+      text += fmt::format("  no protocol could have avoided {} of the {} violations{}{}\n", count, kPromiseNames[index],
+                          first->impossibility.empty() ? "" : "; the first: ", first->impossibility);
+    }
   }
   for (const std::string& limit : report.exceeded_limits) text += fmt::format("  {}\n", limit);
   for (const std::string& note : report.notes) text += fmt::format("  note: {}\n", note);

@@ -7,10 +7,15 @@ namespace {
 
 double compute_mean(const ValueRange& range) { return std::midpoint(range.low, range.high); }
 
-// The loss of a viewer's link with `link_loss`, together with that of a mean path.
-float compute_viewer_loss(const World& world, NodeIndex viewer, double link_loss) {
-  const ViewerGroup& group = world.get_scenario().viewers[world.get_node(viewer).group_index];
-  return static_cast<float>(1 - (1 - link_loss) * (1 - compute_mean(group.path_loss_percent) / 100));
+// Zero for a server.
+PathProfile compute_mean_path(const World& world, NodeIndex node) {
+  if (world.get_node(node).role != NodeRole::kViewer) return {};
+  const ViewerGroup& group = world.get_scenario().viewers[world.get_node(node).group_index];
+  return {compute_mean(group.path_loss_percent) / 100, from_milliseconds(compute_mean(group.path_rtt_ms))};
+}
+
+float combine_losses(const LinkProfile& link, const PathProfile& path) {
+  return static_cast<float>(1 - (1 - link.loss_ratio) * (1 - path.loss_ratio));
 }
 
 FaultRecord::ProcessState get_process_state(FaultAction action) {
@@ -49,18 +54,21 @@ SeederProfile make_seeder_profile(const World& world, NodeIndex seeder, const En
           .endpoint = endpoint,
           .upload_cap = node.upload_cap,
           .uplink_rate = node.link.uplink,
-          .loss = static_cast<float>(node.link.loss_ratio)};
+          .loss = static_cast<float>(node.link.loss_ratio),
+          .rtt = to_record_time(node.link.rtt)};
 }
 
 ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
   const NodeProfile& node = world.get_node(viewer);
-  const ViewerGroup& group = world.get_scenario().viewers[node.group_index];
+  const PathProfile path = compute_mean_path(world, viewer);
   return {.index = get_role_index(world, viewer),
           .group_index = node.group_index,
           .downlink_rate = node.link.downlink,
-          .loss = compute_viewer_loss(world, viewer, node.link.loss_ratio),
-          .rtt = to_record_time(node.link.rtt + from_milliseconds(compute_mean(group.path_rtt_ms))),
-          .tcp_flow_count = group.tcp_flows};
+          .loss = combine_losses(node.link, path),
+          .rtt = to_record_time(node.link.rtt + path.rtt),
+          .tcp_flow_count = world.get_scenario().viewers[node.group_index].tcp_flows,
+          .path_loss = static_cast<float>(path.loss_ratio),
+          .path_rtt = to_record_time(path.rtt)};
 }
 
 FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule, const FaultChange& change) {
@@ -78,9 +86,10 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
   const LinkProfile link = schedule.get_condition(change.node).link;
   if (record.role == NodeRole::kViewer && fault.downlink_mbps) record.link_rate = link.downlink;
   if (record.role != NodeRole::kViewer && fault.uplink_mbps) record.link_rate = link.uplink;
+  const PathProfile path = compute_mean_path(world, change.node);
+  if (fault.rtt_ms) record.rtt = to_record_time(link.rtt + path.rtt);
   if (fault.loss_percent) {
-    record.loss = record.role == NodeRole::kViewer ? compute_viewer_loss(world, change.node, link.loss_ratio)
-                                                   : static_cast<float>(link.loss_ratio);
+    record.loss = combine_losses(link, path);
     if (link.loss_ratio >= 1) record.effect = FaultRecord::Effect::kDown;
   }
   return record;

@@ -78,6 +78,14 @@ class PromiseCheckerTest : public testing::Test {
   void fail_seeder(int index, RecordTime start_time, RecordTime end_time = kNoRecordTime) {
     add_fault(NodeRole::kSeeder, index, start_time, end_time);
   }
+  void limit_link(NodeRole role, int index, RecordTime start_time, RecordTime end_time, double rate_mbps) {
+    FaultRecord& fault = add_fault(role, index, start_time, end_time);
+    fault.effect = FaultRecord::Effect::kDegraded;
+    fault.link_rate = DataRate::from_mbps(rate_mbps);
+  }
+  void isolate_seeder(int index, RecordTime start_time, RecordTime end_time) {
+    add_fault(NodeRole::kSeeder, index, start_time, end_time).effect = FaultRecord::Effect::kIsolated;
+  }
   Report check_records() { return check_promises(config, records); }
   std::int64_t count_violations(Promise promise) {
     return check_records().violations.counts.at(static_cast<int>(promise));

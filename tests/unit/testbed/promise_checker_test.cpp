@@ -161,6 +161,14 @@ TEST_F(PromiseCheckerTest, SeederRaisesTheQuorumOnceItHasHadTimeToRegister) {
   EXPECT_EQ(count_violations(Promise::kReplication), 1);
 }
 
+TEST_F(PromiseCheckerTest, IsolatedSeedersRaiseTheQuorum) {
+  for (int index = 0; index < 2; ++index) {
+    records.seeders[index].holdings[7].start_time += 1s;
+    isolate_seeder(index, 2s, 20s);
+  }
+  EXPECT_EQ(count_violations(Promise::kReplication), 1);
+}
+
 TEST_F(PromiseCheckerTest, RestartedSeederAcknowledgesOnce) {
   for (int index = 0; index < 2; ++index) records.seeders[index].holdings[7].start_time += 1s;
   records.seeders.push_back({records.seeders[2].profile, 7500ms, 8s, {{kFirstNumber + 7, 7900ms}}});

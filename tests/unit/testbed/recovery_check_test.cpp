@@ -16,11 +16,6 @@ class RecoveryCheckTest : public PromiseCheckerTest {
     skip_segment(index);
     records.publishers[0].segments[index].publish_time = publish_time;
   }
-  void limit_link(NodeRole role, int index, TimeInterval interval, double rate_mbps) {
-    FaultRecord& fault = add_fault(role, index, interval.start_time, interval.end_time);
-    fault.effect = FaultRecord::Effect::kDegraded;
-    fault.link_rate = DataRate::from_mbps(rate_mbps);
-  }
 };
 
 TEST_F(RecoveryCheckTest, AllowsTwoEarlySkips) {
@@ -58,7 +53,7 @@ TEST_F(RecoveryCheckTest, CountsAReportedSkipOfTheLastSegment) {
 
 TEST_F(RecoveryCheckTest, NarrowLinkExemptsNoEarlierSkip) {
   skip_segment(12);
-  limit_link(NodeRole::kViewer, 0, {16s, 20s}, 5);
+  limit_link(NodeRole::kViewer, 0, 16s, 20s, 5);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
   records.faults.back().start_time = 15999ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
@@ -67,7 +62,7 @@ TEST_F(RecoveryCheckTest, NarrowLinkExemptsNoEarlierSkip) {
 
 TEST_F(RecoveryCheckTest, OverlappingLinkFaultsCombine) {
   skip_segment(12);
-  limit_link(NodeRole::kViewer, 0, {11s, 20s}, 5.5);
+  limit_link(NodeRole::kViewer, 0, 11s, 20s, 5.5);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
   records.faults.push_back({12s, 20s, NodeRole::kViewer, 0, FaultRecord::Effect::kDegraded, std::nullopt, 0.1F});
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
@@ -75,7 +70,7 @@ TEST_F(RecoveryCheckTest, OverlappingLinkFaultsCombine) {
 
 TEST_F(RecoveryCheckTest, OverloadExemptsOnlyTheSegmentsThatItOverlaps) {
   skip_segment(12);
-  for (int index = 1; index < 6; ++index) limit_link(NodeRole::kSeeder, index, {16s, 20s}, 0.9);
+  for (int index = 1; index < 6; ++index) limit_link(NodeRole::kSeeder, index, 16s, 20s, 0.9);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
   for (FaultRecord& fault : std::span(records.faults).subspan(1)) fault.start_time = 15999ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
@@ -119,28 +114,69 @@ TEST_F(RecoveryCheckTest, PausedViewerAddsNoUtilization) {
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
 }
 
-TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTime) {
-  // The viewer needs 100 ms for a round trip and 84 ms for the transfer.
-  get_viewer().profile.rtt = 100ms;
-  skip_segment_published_at(12, 15820ms);
+TEST_F(RecoveryCheckTest, DrainingSeederCountsAsCapacityUntilItsProcessEnds) {
+  skip_segment(12);
+  for (int index = 1; index < 6; ++index) {
+    add_fault(NodeRole::kSeeder, index, 15s, 20s).process_state = FaultRecord::ProcessState::kEnded;
+    records.seeders[index].end_time = 16s;
+  }
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  add_fault(NodeRole::kPublisher, 0, 12500ms, 15700ms);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
-  records.publishers[0].segments[12].publish_time = 15810ms;
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  for (SeederRecord& seeder : records.seeders) seeder.end_time = 15999ms;
+  EXPECT_EQ(count_exempt_skips("utilization"), 1);
 }
 
-TEST_F(RecoveryCheckTest, FetchAfterAnOutageNeedsThePoolsTransferTimeAndOneRepairRound) {
-  // 100 ms for each of two round trips, and 500 ms for five seeders to send the segment.
-  get_viewer().profile.rtt = 100ms;
-  get_viewer().profile.loss = 0.01F;
-  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.696);
-  add_fault(NodeRole::kPublisher, 0, 12500ms, 15s);
-  skip_segment_published_at(12, 15310ms);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  records.publishers[0].segments[12].publish_time = 15290ms;
+TEST_F(RecoveryCheckTest, UtilizationIncludesTheCopiesThatIsolatedSeedersNeedForTheQuorum) {
+  skip_segment(12);
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1.8);  // 47%.
+  isolate_seeder(1, 5s, 20s);  // Four of the five live seeders reach the publisher, which is the quorum.
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  isolate_seeder(2, 5s, 20s);
+  EXPECT_EQ(count_exempt_skips("utilization"), 1);
+}
+
+TEST_F(RecoveryCheckTest, NarrowLinkExemptsNoSegmentThatIsIngestedAfterItsEnd) {
+  skip_segment(12);
+  limit_link(NodeRole::kViewer, 0, 8s, 12s, 1);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 12001ms;
+  EXPECT_EQ(count_exempt_skips("viewer_link"), 1);
+}
+
+TEST_F(RecoveryCheckTest, PathLossUsesNoneOfTheViewersLink) {
+  skip_segment(12);
+  get_viewer().profile.downlink_rate = DataRate::from_mbps(5.3);
+  get_viewer().profile.loss = get_viewer().profile.path_loss = 0.02F;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  get_viewer().profile.path_loss = 0;
+  EXPECT_EQ(count_exempt_skips("viewer_link"), 1);
+}
+
+// The segment needs 50 ms for one way and 80 ms for the transfer.
+TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTime) {
+  get_viewer().profile.rtt = 100ms;
+  skip_segment_published_at(12, 15990ms);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15869ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 15872ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
+}
+
+TEST_F(RecoveryCheckTest, ArrivalAfterAnOutageUsesTheRoundTripOfSetLink) {
+  skip_segment_published_at(12, 15990ms);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15800ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  limit_link(NodeRole::kViewer, 0, 5s, 20s, 50);
+  records.faults.back().rtt = 300ms;
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
+}
+
+TEST_F(RecoveryCheckTest, OutageExplainsNothingIfItBeginsAfterTheSegmentWasPublishable) {
+  skip_segment_published_at(12, kNoRecordTime);
+  add_fault(NodeRole::kPublisher, 0, 13500ms, 20s);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().start_time = 13499ms;
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
 }
 
 TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochBegins) {
@@ -176,10 +212,11 @@ TEST_F(RecoveryCheckTest, FailedStandbyIsNoOutage) {
 
 TEST_F(RecoveryCheckTest, PoolOutageNeedsUnderThreeLiveSeedersAtOnce) {
   skip_segment_published_at(12, kNoRecordTime);
-  for (int index = 1; index < 3; ++index) fail_seeder(index, 12s, 15s);
-  fail_seeder(3, 15s, 16s);
+  for (int index = 1; index < 3; ++index) fail_seeder(index, 12s, 17s);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.faults.back().start_time = 14999ms;
+  fail_seeder(3, 12s, 15999ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 16001ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
@@ -187,7 +224,7 @@ TEST_F(RecoveryCheckTest, IsolationIsAnOutageOnlyIfNoSeederReachesThePublisher) 
   skip_segment_published_at(12, kNoRecordTime);
   for (int index = 1; index < 6; ++index) {
     EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-    add_fault(NodeRole::kSeeder, index, 12s, 20s).effect = FaultRecord::Effect::kIsolated;
+    isolate_seeder(index, 12s, 20s);
   }
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }

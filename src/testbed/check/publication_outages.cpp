@@ -1,0 +1,70 @@
+#include "testbed/check/publication_outages.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// After an outage, a publisher without an epoch must ask the seeders before it numbers a segment, and must discard the
+// media that began earlier, which another publisher may have published.
+constexpr RecordTime kEpochStartAllowance = 1s;
+// An outage explains nothing if the segment could have been published for this long before it began.
+constexpr RecordTime kPublicationAllowance = 500ms;
+
+// A publisher's failure is an outage until it ends, or until the other publisher ingests a segment that it publishes.
+std::vector<TimeInterval> list_publisher_outages(const RunTimeline& timeline) {
+  std::vector<TimeInterval> outages;
+  for (const FaultRecord& fault : timeline.get_records().faults) {
+    if (fault.role != NodeRole::kPublisher || fault.effect != FaultRecord::Effect::kDown) continue;
+    TimeInterval& outage = outages.emplace_back(TimeInterval{fault.start_time, fault.end_time});
+    for (const StreamSegment& segment : timeline.get_numbered_segments()) {
+      if (segment.publisher_index != fault.index && segment.is_published() && segment.publish_time > fault.start_time) {
+        outage.end_time = std::clamp(segment.ingest_time, outage.start_time, outage.end_time);
+      }
+    }
+  }
+  std::erase_if(outages, [](TimeInterval outage) { return outage.start_time == outage.end_time; });
+  return outages;
+}
+
+// Seeders that are isolated from the publisher reach it through any one that is not.
+bool is_pool_outage(const PoolState& pool) {
+  return pool.live_count < kPromisedHolderCount || pool.connected_count == 0;
+}
+
+// Whether no publisher was active at the segment's first byte, or that publisher published nothing from then on.
+bool is_lost_with_epoch(const RunTimeline& timeline, const StreamSegment& segment) {
+  return std::ranges::none_of(
+      timeline.find_numbered_segments(segment.segment, UINT64_MAX),
+      [&](const StreamSegment& later) { return later.epoch == segment.epoch && later.is_published(); });
+}
+
+}  // namespace
+
+std::vector<TimeInterval> list_publication_outages(const RunTimeline& timeline) {
+  std::vector<TimeInterval> outages = list_publisher_outages(timeline);
+  const std::span<const PoolState> states = timeline.get_pool_states({-kNoRecordTime, kNoRecordTime});
+  for (std::size_t index = 0; index + 1 < states.size(); ++index) {
+    if (is_pool_outage(states[index])) outages.push_back({states[index].start_time, states[index + 1].start_time});
+  }
+  std::ranges::sort(outages, {}, &TimeInterval::start_time);
+  return outages;
+}
+
+std::optional<RecordTime> find_outage_end_time(const RunTimeline& timeline, const StreamSegment& segment,
+                                               std::span<const TimeInterval> outages) {
+  const RecordTime start_time = segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s);
+  const RecordTime ingest_end_time = segment.ingest_time + kSourceSegmentDuration;
+  RecordTime end_time = start_time;
+  for (const TimeInterval outage : outages) {
+    const RecordTime publishable_time = std::max(end_time, ingest_end_time) + kPublicationAllowance;
+    if (outage.start_time >= std::min(publishable_time, segment.publish_time)) break;
+    end_time = std::max(end_time, outage.end_time);
+  }
+  if (end_time == start_time) return std::nullopt;
+  if (is_lost_with_epoch(timeline, segment)) return kNoRecordTime;
+  if (end_time <= ingest_end_time) return std::nullopt;
+  return std::min(end_time, segment.publish_time);
+}
+
+}  // namespace braidcast
