@@ -56,6 +56,7 @@ struct FetchState {
   SegmentNumber newest_segment = 0;  // The newest that is known to exist.
 
   bool is_paced = false;               // The LinkPacer requests all media.
+  bool is_windowed = false;            // The WindowAllocator plans the first transmissions.
   bool has_lost_all_jobs = false;      // The last sender failed with jobs that no other could take over.
   PathList senders;                    // The paths that may get new jobs.
   Duration max_rtt = Duration::max();  // A path that takes longer is not waited for.

@@ -313,7 +313,9 @@ void Fetcher::process_timeouts(TimePoint now) {
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
   link_pacer_.update_mode(now);
-  next_timeout_ = state_.is_paced ? kNever : range_allocator_.allocate_downloads(now);
+  window_allocator_.update_mode();
+  next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);
+  if (state_.is_windowed) schedule_timeout(window_allocator_.allocate_downloads(now));
   schedule_timeout(backfill_scheduler_.update_jobs(now));
   schedule_timeout(repair_planner_.request_repairs(now));
   if (state_.is_paced) schedule_timeout(link_pacer_.request_packets(now));

@@ -7,6 +7,7 @@
 #include "fetch/link_pacer.h"
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
+#include "fetch/window_allocator.h"
 
 namespace braidcast {
 
@@ -122,6 +123,7 @@ class Fetcher {
   RangeAllocator range_allocator_;
   RepairPlanner repair_planner_;
   LinkPacer link_pacer_;
+  WindowAllocator window_allocator_{state_};
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;

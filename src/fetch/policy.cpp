@@ -32,6 +32,7 @@ constexpr FetchPolicy kTfrcPolicy{.rate_control = FetchPolicy::RateControl::kTfr
                                   .request_copies = false,
                                   .repair_copies = false,
                                   .link_pacing = false,
+                                  .sender_windows = false,
                                   .fast_failover = false};
 
 void apply_switch(FetchPolicy& policy, const std::string& name, const std::string& value) {
@@ -47,6 +48,7 @@ void apply_switch(FetchPolicy& policy, const std::string& name, const std::strin
                                                       {"request_copies", &FetchPolicy::request_copies},
                                                       {"repair_copies", &FetchPolicy::repair_copies},
                                                       {"link_pacing", &FetchPolicy::link_pacing},
+                                                      {"sender_windows", &FetchPolicy::sender_windows},
                                                       {"fast_failover", &FetchPolicy::fast_failover}},
                                                      name, "a policy switch");
   if (flag != nullptr) {

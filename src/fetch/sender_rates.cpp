@@ -17,7 +17,6 @@ constexpr double kSpareCapacityGain = 3;
 constexpr double kMaxFactor = 4;
 constexpr double kMaxFairFactor = 2;
 constexpr double kMaxPartialGrantFactor = 2.2;
-constexpr double kFullUtilization = 0.96;
 // Between these backlogs, the rate falls to that share.
 constexpr Duration kLowBacklog = 50ms;
 constexpr Duration kHighBacklog = 200ms;
@@ -28,15 +27,15 @@ double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.r
 
 // Repairs included.
 DataRate compute_sustainable_rate(const Path& path) {
-  const double utilization = std::clamp<double>(path.get_status().load.utilization, 0.01, kFullUtilization);
+  const double utilization = std::clamp<double>(path.get_status().load.utilization, 0.01, kMaxGrantedUtilization);
   const double factor =
-      std::min(kFullSenderFactor + (kFullUtilization / utilization - 1) * kSpareCapacityGain, kMaxFactor);
+      std::min(kFullSenderFactor + (kMaxGrantedUtilization / utilization - 1) * kSpareCapacityGain, kMaxFactor);
   const double backlog_fraction = to_seconds(path.get_backlog() - kLowBacklog) / to_seconds(kHighBacklog - kLowBacklog);
   const DataRate committed_rate = path.get_committed_rate();
   // While segments are small, a sender is fully committed and yet not saturated. That makes up for a partial grant.
   const DataRate needed_rate = std::min(path.get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
   const DataRate idle_rate = std::max(committed_rate * factor, path.is_saturated() ? DataRate{} : needed_rate);
-  const DataRate fair_rate = committed_rate * std::min(kFullUtilization / utilization, kMaxFairFactor);
+  const DataRate fair_rate = committed_rate * std::min(kMaxGrantedUtilization / utilization, kMaxFairFactor);
   return idle_rate + (fair_rate - idle_rate) * std::clamp(backlog_fraction, 0.0, 1.0);
 }
 
@@ -77,8 +76,8 @@ DataRate compute_max_fetch_rate(const FetchState& state) {
 DataRate compute_fair_fetch_rate(const FetchState& state) {
   DataRate total_rate;
   for (const Path* path : state.senders) {
-    const double utilization = std::clamp<double>(path->get_status().load.utilization, 0.01, kFullUtilization);
-    total_rate += path->get_committed_rate() * (kFullUtilization / utilization);
+    const double utilization = std::clamp<double>(path->get_status().load.utilization, 0.01, kMaxGrantedUtilization);
+    total_rate += path->get_committed_rate() * (kMaxGrantedUtilization / utilization);
   }
   return std::clamp(total_rate * get_delivery_ratio(state), kMinRate, compute_max_fetch_rate(state));
 }
@@ -124,7 +123,7 @@ bool has_granted_stream(const FetchState& state) {
 }
 
 bool has_insufficient_grants(const FetchState& state) {
-  return sum_committed_rates(state) < state.profile.get_rate() * 0.97 &&
+  return sum_committed_rates(state) < state.profile.get_rate() * kSufficientGrantRatio &&
          std::ranges::any_of(state.senders, &Path::is_grant_partial);
 }
 

@@ -8,6 +8,9 @@ namespace braidcast {
 // A busy sender's queue varies by this much without growing.
 inline constexpr Duration kTolerableBacklog = 100ms;
 
+// Of the required rate. Smaller changes of a desired rate are not sent.
+inline constexpr double kSufficientGrantRatio = 0.97;
+
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
 [[nodiscard]] DataRate sum_committed_rates(const FetchState& state);

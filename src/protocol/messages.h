@@ -60,6 +60,9 @@ struct ServerLoad {
   bool is_corrupting = false;   // Many of its viewers have reported corrupt packets.
 };
 
+// The utilization up to which a server commits rates to playing viewers.
+inline constexpr double kMaxGrantedUtilization = 0.96;
+
 inline constexpr int kMaxWelcomeMemberCount = 10;
 inline constexpr Duration kWelcomeLifetime = 30s;
 

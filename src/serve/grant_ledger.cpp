@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/messages.h"
+
 namespace braidcast {
 namespace {
 
 // The utilization up to which each kind of client is admitted. The steps are reserves: for viewers whose sender has
-// failed, then for replication. The rest is the margin of the upload cap.
+// failed, up to kMaxGrantedUtilization, then for replication. The rest is the margin of the upload cap.
 constexpr double kNewViewerUtilization = 0.90;
-constexpr double kPlayingViewerUtilization = 0.96;
 constexpr double kSeederUtilization = 0.975;
 // Above this, which only a lower capacity can cause, grants shrink until new viewers could be admitted.
 constexpr double kSheddingUtilization = 0.98;
@@ -62,8 +63,7 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
     rate = capacity_ * kSeederUtilization - committed_rate_;
     if (accepts_viewers_) rate = std::min(rate, capacity_ * kMaxSeederShare - seeder_committed_rate_);
   } else if (cpu_utilization_ < (is_playing ? kPlayingViewerCpuUtilization : kNewViewerCpuUtilization)) {
-    rate =
-        capacity_ * (is_playing && !is_shedding_ ? kPlayingViewerUtilization : kNewViewerUtilization) - committed_rate_;
+    rate = capacity_ * (is_playing && !is_shedding_ ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
   }
   return rate < kMinPartialRate ? DataRate{} : round_rate(rate);
 }

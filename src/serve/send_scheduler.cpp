@@ -23,10 +23,10 @@ DataSize get_allowance(TimePoint now, Connection& connection) {
 
 // A client takes silence for a failure, so one whose job waits in the queue is told so.
 TimePoint compute_notice_time(const Connection& connection) {
-  const TimePoint first_time = connection.oldest_due_time + kBacklogNoticeDelay;
-  if (connection.status_time < connection.oldest_due_time + kMinBacklog)
-    return std::max(first_time, connection.status_time + kBacklogNoticeDelay);
-  return connection.status_time + compute_backlog_notice_interval(connection.grant.committed_rate);
+  const bool has_reported_backlog = connection.status_time >= connection.oldest_due_time + kMinBacklog;
+  return std::max(connection.oldest_due_time, connection.status_time) +
+         (has_reported_backlog ? compute_backlog_notice_interval(connection.grant.committed_rate)
+                               : kBacklogNoticeDelay);
 }
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fetch/sender_rates.h"
-
 namespace braidcast {
 namespace {
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/sender_rates.h"
 #include "viewer/sender_ranking.h"
 
 namespace braidcast {
@@ -10,9 +11,6 @@ inline constexpr std::size_t kMaxSenderCount = 8;
 inline constexpr DataRate kTokenRate = DataRate::from_kbps(50);
 // A sender with this much loss beyond the home link's is asked for no share of the stream.
 inline constexpr double kSevereExcessLoss = 0.3;
-
-// Of the demand. Smaller changes of a desired rate are not sent.
-inline constexpr double kSufficientGrantRatio = 0.97;
 
 struct SenderCapacity {
   DataRate granted_rate;   // What the senders have committed, or may be expected to.

@@ -20,5 +20,23 @@ TEST(SmallSeederTest, OneSendersBacklogDoesNotDelayTheOthers) {
       downlink_mbps = [15, 100])")))));
 }
 
+// Each seeder carries a third of the stream, and segments of up to 1.5 times the mean size exceed the sum of the
+// grants.
+TEST(SmallSeederTest, LargeSegmentsSurviveFailuresOfAQuarterOfThePool) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 180
+      duration_s = 40
+      stream = {size_variation = 0.5}
+      seeders = [{name = "e", count = 26, upload_cap_mbps = 1.32, rtt_ms = [23.33, 52.91]}]
+      faults = [{action = "kill", target = "e", count = 6, at_s = 16.14, duration_s = 2.86, repeat_every_s = 6.34}]
+      [[viewers]]
+      name = "h"
+      count = 5
+      join_s = [0, 5]
+      loss_percent = [5.23, 8.55]
+      loss_burst_packets = [2.86, 3.66]
+      rtt_ms = [20, 300]
+      downlink_mbps = [15, 100])")))));
+}
+
 }  // namespace
 }  // namespace braidcast
