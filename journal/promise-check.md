@@ -16,16 +16,17 @@ All figures are of real processes on one machine, a 32-core AMD EPYC virtual mac
 | Nothing late, with wrong wall clocks | `live_edge` | The time at which the last byte left the pipe. Clocks are wrong by +3 h, -5 h and -1 h. |
 | At most two skips after a sender fails | `recovery` | Viewers that got media from the sender in the second before. |
 | No skip from a seeder failure, a rolling restart, an overload or random datagrams; a takeover costs 3 segments; delivery resumes by itself | `continuity`, `load_report` | Every gap in the source bytes played must lie in a period that its fault permits. |
-| A corrupting seeder loses 90% of its traffic in 5 s | `corruption_response` | The capture, in periods of 5 s until the end. |
-| No media without a valid token, and none beyond a grant | `access` | The capture, and a client that asks for 100 Mbit/s. |
+| A seeder that corrupts, withholds, replays, or lies about time or capacity loses 90% of its traffic in 5 s | `corruption_response` | The capture, in periods of 5 s until the end. |
+| A replacement seeder catches up, and takes load within 5 s | `uptake` | The capture and its events, in a rolling restart. |
+| No media without a valid token or a validated address, none beyond a grant, and no effect on another's connection | `access` | The capture, and clients that ask for 100 Mbit/s, change their port, or close another's connection. |
 | Ciphertext on the wire, no key in a log | `confidentiality` | Sampled packets and all logs. |
 | No crash, exit status 0 on SIGTERM and at the end of a stream, `watch` under 30 MB | `processes` | Exit statuses and `VmHWM`. |
 
-The 15 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
-links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 30 mutations to
+The 23 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
+links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 38 mutations to
 copies of its records, at least one per check, and does not pass unless each is detected.
 
-Not checked: seeders that withhold, replay or lie; the amplification limit; acting on another's connection; a full disk
+Not checked: a full disk
 or a closed pipe; the HTTP outputs; a keyframe interval other than 1 s; loss between seeders; pools of more than 8.
 Home links use the product's own `--emulate-link`.
 
@@ -108,6 +109,22 @@ of 83 Mbit/s and 80 viewers. Three seeders fail at 10.3 s for 4.1 s (142% utiliz
 No segment due after 17 s was skipped. The machine's CPU was 85% busy, and the viewers' process was delayed by up to 388
 and 244 ms, which probably explains the skips before the fault. Narrow home links and restoration from a sole holder
 with under 400 Mbit/s were not checked on real processes.
+
+## Overload, the publisher's return, tight caps and lying seeders
+
+Eight scenarios were added. In the first three, `recovery` has only the promise's exemptions, and not the permitted gaps
+of `continuity`. First run: seed 201 at 46b10fb, with a load average of about 30.
+
+| scenario | result |
+| --- | --- |
+| `overload_and_failure`: 133% for 4 s, then one more seeder fails | Passed. 26 skips, all exempt or among the two permitted. |
+| `publisher_return`: two seeders fail, then the publisher is cut off for 0.5 to 2 s | Passed, with no skip. |
+| `late_publisher_return`: the same for 2.5 to 6 s | **Failed**: five `recovery` violations, for segments that had 0.54 and 0.66 s left when the publisher returned. |
+| `tight_restoration`: a sole holder sends the window at 73% of its cap | No `replication` violation. One `continuity` violation was the scenario's error: it forbade a skip while one seeder faced the whole audience. |
+| `withhold_media`, `replay_media`, `falsify_time`, `overstate_capacity` | Passed, with no skip. |
+
+The undiagnosed `continuity` violation of seed 102 was the harness's: a viewer was paused across the release of a segment
+that the encoder had sent just before the period in which gaps were permitted.
 
 ## What went wrong in the harness
 

@@ -20,6 +20,8 @@ REPORT_TIMEOUT_S = 1
 # The time that a viewer has to reconnect and to learn what it missed: two segments.
 RECONNECTION_TIME_S = 2
 STARTUP_TIMEOUT_S = 5
+UPTAKE_TIME_S = 5
+CATCH_UP_SEGMENT_COUNT = 4
 MAX_VIEWER_MEMORY_MB = 30
 PART_DATA_PACKET_COUNT = 63
 PACKET_MEDIA_SIZE = 1220
@@ -235,6 +237,26 @@ def check_access(record):
         # The rate is a mean over 6 s, and a burst allowance of one more second is tolerated.
         yield time, None if received_rate <= granted_rate * 7 / 6 else (
             f"{name} sent {received_rate:.1f} Mbit/s to a client that it granted {granted_rate:.1f}")
+    for time, sent_size, replies in record.unvalidated_replies:
+        received_size = sum(map(len, replies))
+        is_valid = 0 < received_size <= 3 * sent_size and all(reply[0] != MEDIA for reply in replies)
+        yield time, None if is_valid else (
+            f"an unvalidated address sent {sent_size} bytes, and got {received_size} of types "
+            f"{[reply[0] for reply in replies]}; expected a reply, no media, and at most three times as many")
+    for time, fetched_size in record.foreign_closes:
+        yield time, None if fetched_size else "a viewer closed the connection of another"
+
+
+def check_uptake(record):
+    """A seeder that replaces a drained one catches up, and then sends media to viewers, within seconds."""
+    for start, name in record.replacements:
+        first_time = next((datagram.time for datagram in record.datagrams
+                           if datagram.sender == name and datagram.first_byte == MEDIA and datagram.time > start
+                           and not datagram.receiver.startswith("seeder")), math.inf)
+        stored_count = sum(start < event["time"] <= first_time + EVENT_RESOLUTION_S for run in record.get_runs("seed")
+                           if run.name == name for event in run.get_events("stored"))
+        yield start, None if first_time - start < UPTAKE_TIME_S and stored_count >= CATCH_UP_SEGMENT_COUNT else (
+            f"{name} first served a viewer {first_time - start:.1f} s after its start, with {stored_count} segments")
 
 
 def find_peak_rate(transmissions):
@@ -294,7 +316,8 @@ def check_recovery(record):
             event["ingest_time"] - failure.start for segment, event in publications.items()
             if segment not in played_segments
             and failure.start <= event["ingest_time"] + viewer.live_delay_s <= min(failure.start + 10, record.end)
-            and not any(gap.includes(viewer.name, event["ingest_time"]) for gap in record.permitted_gaps)]
+            and not any(gap.is_exempt and gap.includes(viewer.name, event["ingest_time"])
+                        for gap in record.permitted_gaps)]
         is_valid = len(missed_times) <= 2 and all(time <= 1 for time in missed_times)
         yield failure.start, None if is_valid else (
             f"{viewer.name} skipped the segments ingested {[round(time, 1) for time in missed_times]} s after the "
@@ -328,7 +351,7 @@ def check_continuity(record):
 
 
 def check_corruption_response(record):
-    """A seeder that corrupts loses 90% of its media traffic within 5 s, for as long as it continues."""
+    """A seeder that misbehaves loses 90% of its media traffic within 5 s, for as long as it continues."""
     for corruption in record.corruptions:
         def measure_rate(start, end):
             # The harness's own probe of the seeder does not pass through the relay.
@@ -340,7 +363,7 @@ def check_corruption_response(record):
         for offset_s in range(5, int(record.end - corruption.start) - 5, 5):
             share = measure_rate(corruption.start + offset_s, corruption.start + offset_s + 5) / initial_rate
             yield corruption.start + offset_s, None if share <= 0.1 else (
-                f"{corruption.names[0]} has {share:.0%} of its traffic {offset_s} s after it began to corrupt")
+                f"{corruption.names[0]} has {share:.0%} of its traffic {offset_s} s after it began to misbehave")
 
 
 def check_processes(record):
@@ -378,4 +401,4 @@ def check_load_report(record):
 CHECKS = {function.__name__.removeprefix("check_"): function for function in [
     check_integrity, check_deadline, check_replication, check_upload_cap, check_live_edge, check_recovery,
     check_continuity, check_corruption_response, check_processes, check_confidentiality, check_load_report,
-    check_holdings, check_access]}
+    check_holdings, check_access, check_uptake]}

@@ -1,6 +1,7 @@
 """A minimal client, written from docs/protocol.md, that shows what a seeder really holds and really grants."""
 
 import base64
+import ctypes.util
 import hashlib
 import os
 import socket
@@ -11,7 +12,8 @@ import time
 from capture import MEDIA, REQUEST, SO_RCVBUFFORCE, decode_varint
 
 HELLO, WELCOME, STATUS = 2, 3, 6
-HAS_OPENING, NEEDS_STATUS = 1, 4
+HAS_OPENING, NEEDS_STATUS, IS_CLOSING = 1, 4, 32
+SODIUM = ctypes.CDLL(ctypes.util.find_library("sodium"))
 ALL_PACKETS = 2**64 - 1
 PART_SIZE = 63 * 1220
 COMMITTED_RATE_KBPS = 4000
@@ -19,9 +21,16 @@ PART_INTERVAL_MS = 160  # One part at the committed rate.
 
 
 def compute_mac(key, message):
-    """SipHash-2-4, by OpenSSL."""
-    return subprocess.run(["openssl", "mac", "-macopt", f"hexkey:{key.hex()}", "-macopt", "size:8", "-binary",
-                           "SIPHASH"], input=message, capture_output=True, check=True).stdout
+    """SipHash-2-4, by libsodium."""
+    mac = ctypes.create_string_buffer(8)
+    SODIUM.crypto_shorthash(mac, message, ctypes.c_ulonglong(len(message)), key)
+    return mac.raw
+
+
+def decode_token(token):
+    """Returns the claims, the credential and the content secret."""
+    body = base64.urlsafe_b64decode(token.strip().split(".")[-1] + "==")
+    return body[32:49], body[49:81], body[81:113]
 
 
 def derive_secret(secret, label, context=b""):
@@ -34,32 +43,40 @@ def encode_varint(value):
 
 class Client:
     def __init__(self, token, address):
-        body = base64.urlsafe_b64decode(token.strip().split(".")[-1] + "==")
-        claims, credential, self.content_secret = body[32:49], body[49:81], body[81:113]
+        claims, credential, self.content_secret = decode_token(token)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 2**24)
         self.socket.settimeout(1)
         self.socket.connect(address)
         nonce = os.urandom(8)
         hello = (bytes([HELLO]) + nonce + b"\1" + claims + b"\0").ljust(52, b"\0")
-        self.socket.send(hello + compute_mac(derive_secret(credential, "handshake")[:16], hello))
-        welcome = self.socket.recv(2048)
+        self.hello_size = self.socket.send(hello + compute_mac(derive_secret(credential, "handshake")[:16], hello))
+        self.welcome = welcome = self.socket.recv(2048)
         if welcome[0] != WELCOME:
             raise ValueError(f"the reply to a Hello has type {welcome[0]}; expected {WELCOME}")
         self.connection_id, self.opening = welcome[9:17], nonce + claims
         self.key = derive_secret(credential, "connection", nonce + self.connection_id)[:16]
         self.sequence_number = self.job_id = 0
 
-    def request_parts(self, segment, part_indexes, interval_ms):
+    def request_parts(self, segment, part_indexes, interval_ms, is_closing=False):
+        """Returns the size of the request."""
         self.sequence_number += 1
         message = (bytes([REQUEST]) + self.connection_id
-                   + struct.pack("<IB", self.sequence_number, HAS_OPENING | NEEDS_STATUS) + self.opening
-                   + encode_varint(COMMITTED_RATE_KBPS) + bytes(7) + bytes([len(part_indexes)]))
+                   + struct.pack("<IB", self.sequence_number, HAS_OPENING | NEEDS_STATUS | IS_CLOSING * is_closing)
+                   + self.opening + encode_varint(COMMITTED_RATE_KBPS) + bytes(7) + bytes([len(part_indexes)]))
         for index, part_index in enumerate(part_indexes):
             self.job_id += 1
             message += (struct.pack("<H", self.job_id) + encode_varint(0 if index else 2 * segment)
                         + struct.pack("<BQHH", part_index, ALL_PACKETS, index * interval_ms, 2500))
-        self.socket.send(message + b"\0" + compute_mac(self.key, message + b"\0"))
+        message += bytes(1 + is_closing)
+        return self.socket.send(message + compute_mac(self.key, message))
+
+    def request_from_new_address(self, segment):
+        """Sends a valid request from a port that has not seen the Welcome. Returns its size and the replies."""
+        address = self.socket.getpeername()
+        with self.socket, socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as self.socket:
+            self.socket.connect(address)
+            return self.request_parts(segment, [0, 1], 0), self.receive_datagrams(1)
 
     def receive_datagrams(self, duration_s):
         datagrams, end_time = [], time.time() + duration_s

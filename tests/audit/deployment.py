@@ -152,15 +152,20 @@ class Deployment:
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3]), "--viewers",
                                        viewer_count, "--duration-s", 600, "--report", self.directory / "load.json"])
 
-    def add_refused_viewer(self, name, publisher_key_path, lifetime_s, token_expiry):
+    def issue_token(self, name, publisher_key_path, lifetime_s):
         token_path = self.directory / f"{name}.token"
         subprocess.run([self.executable, "token", "--key", publisher_key_path, "--expires-in-s", str(lifetime_s),
                         "--output", token_path], check=True, capture_output=True)
+        return token_path
+
+    def add_refused_viewer(self, name, publisher_key_path, lifetime_s, token_expiry):
+        token_path = self.issue_token(name, publisher_key_path, lifetime_s)
         self.add_node(name, "watch", [*self.get_viewer_arguments(self.get_names("seed"), token_path), "--output", "-"],
                       token_expiry=token_expiry, expected_status=1)
 
-    def connect_client(self, seeder_name):
-        return Client((self.keys / "viewer.token").read_text(), (self.network.get_address(seeder_name), PORT))
+    def connect_client(self, seeder_name, token_path=None):
+        token = (token_path or self.keys / "viewer.token").read_text()
+        return Client(token, (self.network.get_address(seeder_name), PORT))
 
     def find_publication(self, age_s):
         """Returns the `published` event whose age is nearest to `age_s`."""
@@ -180,9 +185,10 @@ class Deployment:
             digests = dict(zip(seeders, executor.map(fetch_digest, seeders)))
         self.record.probes.append((probe_time, publication["segment"], digests))
 
-    def start_relay(self, name, seeder_name):
+    def start_relay(self, name, seeder_name, behavior):
         command = [*self.network.get_command_prefix(name), sys.executable, pathlib.Path(__file__).with_name("relay.py"),
-                   self.network.get_address(seeder_name), PORT, self.generator.randrange(2**32)]
+                   self.network.get_address(seeder_name), PORT, self.generator.randrange(2**32), behavior,
+                   self.keys / "viewer.token"]
         return subprocess.Popen(map(str, command))
 
     def send_feed(self):

@@ -45,12 +45,16 @@ class FaultInjector:
         interval.end = time.time()
 
     @contextlib.contextmanager
-    def permit_gap(self, viewer_names=None, max_duration_s=math.inf):
+    def permit_gap(self, viewer_names=None, max_duration_s=math.inf, is_exempt=True):
         """Permits the loss of media that is not yet played at the start, until RESUMPTION_TIME_S after the end."""
         start = time.time() - (LIVE_DELAY_S if viewer_names else 2 * SEGMENT_DURATION_S)
         yield
         self.record.permitted_gaps.append(PermittedGap(tuple(viewer_names or self.deployment.get_names("watch")), start,
-                                                       time.time() + RESUMPTION_TIME_S, max_duration_s))
+                                                       time.time() + RESUMPTION_TIME_S, max_duration_s, is_exempt))
+
+    def exempt_segments(self, start, end):
+        """Exempts the segments whose ingest starts in this period from `recovery`."""
+        self.record.permitted_gaps.append(PermittedGap(tuple(self.deployment.get_names("watch")), start, end))
 
     @contextlib.contextmanager
     def stop_nodes(self, names, signal_number):

@@ -203,6 +203,47 @@ def ignore_grant(record):
     record.grants = [(time, name, 2 * received, granted) for time, name, received, granted in record.grants]
 
 
+@register_mutation("access", "access_control")
+def amplify_reply(record):
+    record.unvalidated_replies = [(time, size, replies * 9) for time, size, replies in record.unvalidated_replies]
+
+
+@register_mutation("access", "access_control")
+def obey_foreign_close(record):
+    record.foreign_closes = [(time, 0) for time, _ in record.foreign_closes]
+
+
+@register_mutation("uptake", "rolling_restart")
+def leave_replacements_idle(record):
+    record.datagrams = [datagram for datagram in record.datagrams if datagram.receiver.startswith("seeder")]
+
+
+@register_mutation("uptake", "rolling_restart")
+def serve_before_catching_up(record):
+    for event in record.get_runs("seed")[-1].get_events("stored"):
+        event["time"] += 5
+
+
+def skip_after_exemption(record):
+    """Every viewer skips the first segment after each exempt period."""
+    for gap in record.permitted_gaps:
+        skipped_segment = next(segment for segment, event in record.get_publications().items()
+                               if event["ingest_time"] > max(gap.start + 2, gap.end))
+        for viewer in record.get_runs("watch") if gap.is_exempt else []:
+            viewer.events = [event for event in viewer.events if event["segment"] != skipped_segment]
+
+
+for scenario_name in ("overload_and_failure", "publisher_return", "late_publisher_return"):
+    register_mutation("recovery", scenario_name)(skip_after_exemption)
+
+
+@register_mutation("replication", "tight_restoration")
+def delay_restoration(record):
+    for run in record.get_runs("seed")[5:]:
+        for event in run.get_events("stored"):
+            event["time"] += 1
+
+
 def list_undetected_mutations(scenario, record):
     def collect_problems(check, checked_record):
         return {problem for _, problem in CHECKS[check](checked_record) if problem}

@@ -33,6 +33,7 @@ class Interval:
 class PermittedGap(Interval):
     """Viewers in `names` may miss media that the encoder sent in this period, `max_duration_s` of it at most."""
     max_duration_s: float = math.inf
+    is_exempt: bool = True  # Whether `recovery` permits it too.
 
 
 @dataclasses.dataclass
@@ -86,11 +87,14 @@ class Record:
     stalled_players: list = dataclasses.field(default_factory=list)
     splits: list = dataclasses.field(default_factory=list)  # Two publishers may be active.
     separations: list = dataclasses.field(default_factory=list)  # Viewers reach only one publisher's seeders.
-    corruptions: list = dataclasses.field(default_factory=list)
+    corruptions: list = dataclasses.field(default_factory=list)  # Any misbehavior of the relay.
     sender_failures: list = dataclasses.field(default_factory=list)
     permitted_gaps: list = dataclasses.field(default_factory=list)
     probes: list = dataclasses.field(default_factory=list)  # (time, segment, {seeder name: SHA-256 of what it sent})
     grants: list = dataclasses.field(default_factory=list)  # (time, seeder name, Mbit/s received, Mbit/s granted)
+    unvalidated_replies: list = dataclasses.field(default_factory=list)  # (time, bytes sent, datagrams received)
+    foreign_closes: list = dataclasses.field(default_factory=list)  # (time, bytes that the owner fetched afterward)
+    replacements: list = dataclasses.field(default_factory=list)  # (time of its start, seeder name)
     timeline: list = dataclasses.field(default_factory=list)  # (time, description of a fault)
     scheduling_delays: list = dataclasses.field(default_factory=list)  # (time, process name, seconds)
 

@@ -1,6 +1,8 @@
 """The scenarios. The random seed selects the nodes, the order of the faults and their phase within a segment."""
 
 import contextlib
+import dataclasses
+import functools
 import signal
 import socket
 import subprocess
@@ -18,6 +20,8 @@ CLOCK_OFFSETS_S = {3: 3 * 3600, 4: -5 * 3600}
 OLDEST_PROBED_AGE_S = 28
 # docs/guarantees.md permits a standby's feed to lag by less than 0.5 s.
 FEED_LAG_S = 0.3
+# Half of the longest round trip in HOME_LINKS. The veth pairs need no time for a transfer.
+MIN_FETCH_TIME_S = 0.15
 
 
 def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, viewer_count=6, load_viewer_count=30,
@@ -77,6 +81,7 @@ def run_rolling_restart(deployment, injector):
     for name in injector.generator.sample(seeders, len(seeders)):
         with injector.terminate_nodes([name]):
             pass
+        deployment.record.replacements.append((time.time(), name))
         injector.sleep_for(2)
     deployment.probe_holders(OLDEST_PROBED_AGE_S)
     deployment.add_viewer("late", seeders[:1], live_delay_s=25)
@@ -164,13 +169,13 @@ def run_few_seeders(deployment, injector):
     deployment.probe_holders(OLDEST_PROBED_AGE_S - 8)
 
 
-def run_corruption(deployment, injector):
-    """All media from one seeder is corrupted, while another seeder restarts and fetches the window from its peers."""
+def run_corruption(deployment, injector, behavior="corrupt_media"):
+    """One seeder misbehaves, while another seeder restarts and fetches the window from its peers."""
     deployment.get_endpoint("relay")
     seeders = start_stream(deployment, load_viewer_count=15)
-    relay = deployment.start_relay("relay", seeders[0])
+    relay = deployment.start_relay("relay", seeders[0], behavior)
     injector.sleep_for(25)
-    injector.log_fault("corrupt the media of", seeders[:1])
+    injector.log_fault(f"{behavior} by", seeders[:1])
     deployment.record.corruptions.append(Interval((seeders[0],), time.time()))
     relay.send_signal(signal.SIGUSR1)
     injector.sleep_for(15)
@@ -223,6 +228,51 @@ def run_overload(deployment, injector):
     injector.sleep_for(25)
 
 
+def run_overload_and_failure(deployment, injector):
+    """Utilization is 67%, then 133% while half of the pool is down, and 80% after the next failure."""
+    seeders = start_stream(deployment, seeder_count=6, cap_mbps=40)
+    injector.sleep_for(6)
+    for fault in injector.generator.sample([injector.pause_nodes, injector.isolate_nodes, injector.kill_nodes], 3):
+        start_time = time.time()
+        with injector.permit_gap(deployment.get_names("watch"), is_exempt=False):
+            with fault(injector.generator.sample(seeders, 3)):
+                injector.sleep_for(4)
+            injector.exempt_segments(start_time - LIVE_DELAY_S, time.time())
+        injector.sleep_for(2)
+        with injector.kill_nodes(injector.generator.sample(seeders, 1)):
+            injector.sleep_for(8)
+        injector.sleep_for(2)
+
+
+def run_publisher_return(deployment, injector, outages_s=(0.5, 1, 1)):
+    """Two seeders fail, and then the publisher is cut off. `recovery` covers each segment that can still arrive."""
+    seeders = start_stream(deployment, cap_mbps=100)
+    injector.sleep_for(6)
+    for outage_s in outages_s:
+        with injector.kill_nodes(injector.generator.sample(seeders, 2)):
+            injector.sleep_for(1)
+            with injector.permit_gap(is_exempt=False):
+                start_time = time.time()
+                with injector.isolate_nodes(["publisher0"]):
+                    injector.sleep_for(outage_s)
+                injector.exempt_segments(start_time - 2, time.time() + MIN_FETCH_TIME_S - LIVE_DELAY_S)
+            injector.sleep_for(7)
+        injector.sleep_for(3)
+
+
+def run_tight_restoration(deployment, injector):
+    """Twice, the only holder of a whole window must send it within 2 s, which takes 73% of its cap."""
+    seeders = start_stream(deployment, seeder_count=5, cap_mbps=90, load_viewer_count=15)
+    for _ in range(2):
+        injector.sleep_for(30)
+        # One seeder cannot carry the audience, so segments that are not yet played may be lost too.
+        with injector.permit_gap(deployment.get_names("watch")), injector.kill_nodes(["publisher0"]):
+            with injector.kill_nodes(injector.generator.sample(seeders, 4)):
+                injector.sleep_for(0)
+            injector.sleep_for(5)
+            deployment.probe_holders(OLDEST_PROBED_AGE_S - 8)
+
+
 def run_access_control(deployment, injector):
     """Wrong and expiring tokens, a client that ignores its grant, and random datagrams. No skip is permitted."""
     seeders = start_stream(deployment)
@@ -235,6 +285,21 @@ def run_access_control(deployment, injector):
         injector.log_fault(f"exceed the grant of {name}")
         rates = deployment.connect_client(name).exceed_grant(deployment.find_publication(1)["segment"], 6)
         deployment.record.grants.append((time.time(), name, *rates))
+    injector.log_fault("request from a new address, and close another viewer's connection")
+    publication, record = deployment.find_publication(1), deployment.record
+    for is_open in (False, True):
+        client = deployment.connect_client(seeders[2])
+        record.unvalidated_replies.append((time.time(), client.hello_size, [client.welcome]))
+        if is_open:
+            client.fetch_segment(publication["segment"], 1)
+        record.unvalidated_replies.append((time.time(), *client.request_from_new_address(publication["segment"])))
+    owner = deployment.connect_client(seeders[2])
+    other_token_path = deployment.issue_token("other", deployment.keys / "publisher.key", 60)
+    other = deployment.connect_client(seeders[2], other_token_path)
+    owner.request_parts(publication["segment"], [], 0)
+    other.connection_id, other.sequence_number = owner.connection_id, owner.sequence_number
+    other.request_parts(publication["segment"], [], 0, is_closing=True)
+    record.foreign_closes.append((time.time(), len(owner.fetch_segment(publication["segment"], 1))))
     injector.log_fault("send random datagrams")
     generator = injector.generator
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp_socket:
@@ -252,18 +317,26 @@ def run_mixed_faults(deployment, injector):
     generator, start_time = injector.generator, time.time()
     faults = [injector.kill_nodes, injector.pause_nodes, injector.isolate_nodes]
     viewers = deployment.get_names("watch")
+    gaps = [PermittedGap(tuple(viewers), start_time - 2)]
     while time.time() < start_time + 50:
         with generator.choice(faults)(generator.sample(seeders, 2)):
             injector.sleep_for(0)
             with generator.choice(faults)([injector.find_active_publisher()]):
                 injector.sleep_for(generator.choice([0, 0, 2]))
-        with injector.pause_nodes(generator.sample(viewers, 1)):
+        paused_names = generator.sample(viewers, 1)
+        # A paused viewer cannot play what is due meanwhile, which the encoder may have sent before the first fault.
+        gaps.append(PermittedGap(tuple(paused_names), min(start_time - 2, time.time() - LIVE_DELAY_S)))
+        with injector.pause_nodes(paused_names):
             injector.sleep_for(0)
         injector.sleep_for(2)
-    deployment.record.permitted_gaps.append(PermittedGap(tuple(viewers), start_time - 2, time.time() + 1))
+    deployment.record.permitted_gaps += [dataclasses.replace(gap, end=time.time() + 1) for gap in gaps]
 
 
 SCENARIOS = {function.__name__.removeprefix("run_"): function for function in [
     run_viewer_faults, run_seeder_faults, run_mixed_faults, run_publisher_faults, run_standby_takeover,
     run_split_network, run_few_seeders, run_rolling_restart, run_corruption, run_small_caps, run_overload,
-    run_split_audience, run_paused_standby, run_access_control, run_half_pool_failure]}
+    run_split_audience, run_paused_standby, run_access_control, run_half_pool_failure, run_overload_and_failure,
+    run_publisher_return, run_tight_restoration]} | {
+    "late_publisher_return": functools.partial(run_publisher_return, outages_s=(2.5, 4, 5)),
+    **{behavior: functools.partial(run_corruption, behavior=behavior)
+       for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity"]}}
