@@ -108,6 +108,25 @@ Two rules stayed. The link's demand uses the stream's mean rate: with real sizes
 exempt for every run of large segments, which is what the headroom is for. The 1 s for a new epoch is still this
 protocol's margin, since a restarted publisher could keep that segment; without it 10 more scenarios fail.
 
+### Media that a cut-off publisher ingests
+
+The scenario format says that what the encoder produces while the publisher is "down" is not part of the stream. If that
+covers a partition, the backlog that a returning publisher publishes is outside `recovery`. The checker keeps counting
+it. The format gives a partitioned process as running, a deadline is defined by a publisher's ingest, and the report
+counts these segments when they are played, so it cannot disown them when they are skipped. A pause needs no rule: the
+simulator feeds no segment that begins during one. The text is ambiguous, and this is the stricter reading.
+
+The bound has no request and no repair round either, because a standing request and immediate copies can replace both.
+It is a lower bound, and nobody has shown a protocol that reaches it.
+
+| reading, at 06c2894 on the same 500 seeds | scenarios that break `recovery` |
+| --- | --- |
+| As implemented | 45 |
+| Without the segments that begin while their publisher is down | 38 |
+| With a whole round trip for a fetch, and two on a lossy link | 45 |
+
+### The audit's false positive
+
 The false positive of search seed 20403 came from the audit. After a pause, a seeder of 160 kbit/s needed 3 s to answer
 the Hellos in its socket, and the audit counted three attempts without ever having sent a request. Retrying the Hello
 more often made it worse (123 voided claims, from 94). Attempts now count once the client is connected, or after 10 s.
