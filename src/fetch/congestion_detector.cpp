@@ -19,8 +19,12 @@ constexpr Duration kMinDelaySampleInterval = 25ms;
 // With less loss, an overflow may be the viewer's own bursts in a short queue, and the delay may be jitter.
 constexpr double kMinCrowdedQueueLoss = 0.2;
 
-// Without a baseline, only loss beyond that of the worst home links is evidence by itself.
-constexpr double kMaxRandomLoss = 0.12;
+// A short queue never stands. Packets that are paced below the capacity neither wait in it nor overflow it, so a delay
+// and unexplained loss in this many intervals are due to other flows.
+constexpr double kMinSharedDelayMs = 2;
+constexpr int kSharedIntervalCount = 4;
+constexpr double kMinUnexplainedLoss = 0.005;
+
 constexpr double kMinBaselinePacketCount = 600;
 // A queue may appear before that many are confirmed. The intervals with less delay than this then serve as a baseline.
 constexpr double kMaxEmptyQueueDelayMs = 1;
@@ -74,6 +78,22 @@ bool CongestionDetector::has_excess_loss() const {
   return recent_loss_.get_loss() > baseline + 4 * recent_loss_.get_standard_error(std::max(baseline, 0.001));
 }
 
+bool CongestionDetector::has_unexplained_loss() const {
+  return recent_loss_.get_loss() > estimate_max_random_loss(4) + kMinUnexplainedLoss;
+}
+
+double CongestionDetector::estimate_max_random_loss(double error_count) const {
+  const auto compute_bound = [&](const LossEstimator& baseline) {
+    const double loss = baseline.get_loss();
+    // A baseline of few packets may have lost none by chance.
+    const double variance_loss = std::max(loss, 1 / (baseline.get_packet_count() + 2));
+    return loss +
+           error_count * std::hypot(recent_loss_.get_standard_error(loss), baseline.get_standard_error(variance_loss));
+  };
+  const bool is_provisional = baseline_loss_.get_packet_count() >= kMinProvisionalPacketCount;
+  return std::max(is_provisional ? compute_bound(baseline_loss_) : 0, has_baseline() ? 0 : compute_bound(uplink_loss_));
+}
+
 void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
   delivery_rate_ = kMaxIpPacketSize * (interval_.packet_count - interval_.lost_count) / (now - interval_start_time_);
   interval_loss_ = static_cast<double>(interval_.lost_count) / interval_.packet_count;
@@ -88,19 +108,41 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
     saturation_time_ = now;
     is_contended_ = false;
   }
-  const bool is_standing = now - saturation_time_ > kSaturationMemory && (is_full || has_standing_queue());
+  const bool is_long = is_full || has_standing_queue();
+  const bool is_shared = is_below_capacity_ && mean_delay_ms_ > kMinSharedDelayMs && has_unexplained_loss();
+  const bool is_standing = now - saturation_time_ > kSaturationMemory && (is_long || is_shared);
   standing_interval_count_ = std::clamp(standing_interval_count_ + (is_standing ? 1 : -1), 0, kPersistentIntervalCount);
-  quiet_interval_count_ = is_standing ? 0 : quiet_interval_count_ + 1;
-
-  if (is_standing && (is_full || has_excess_loss() || standing_interval_count_ == kPersistentIntervalCount))
-    mark_contended();
-  if (quiet_interval_count_ >= hold_interval_count_) is_contended_ = false;
-  if (quiet_interval_count_ >= 2 * kMaxHoldIntervalCount) hold_interval_count_ = 0;
+  if (is_standing) {
+    quiet_interval_count_ = 0;
+    const int required_count = is_shared ? kSharedIntervalCount : kPersistentIntervalCount;
+    if (is_full || (is_long && has_excess_loss()) || standing_interval_count_ >= required_count) mark_contended();
+  } else {
+    add_quiet_intervals(1);
+  }
 
   interval_.had_empty_queue = mean_delay_ms_ < kMaxEmptyQueueDelayMs;
-  update_baseline(!is_standing && !is_contended_ && !is_overflowing && interval_loss_ < 1.5 * kMaxRandomLoss);
+  update_baseline((!is_paced_ || interval_.had_empty_queue) && !is_standing && !is_contended_ && !is_overflowing &&
+                  interval_loss_ < 1.5 * kMaxRandomLoss);
   interval_ = {};
   interval_start_time_ = now;
+}
+
+void CongestionDetector::add_quiet_intervals(int interval_count) {
+  quiet_interval_count_ += interval_count;
+  if (quiet_interval_count_ >= hold_interval_count_) is_contended_ = false;
+  if (quiet_interval_count_ >= 2 * kMaxHoldIntervalCount) hold_interval_count_ = 0;
+}
+
+void CongestionDetector::add_idle_period(Duration duration) {
+  add_quiet_intervals(static_cast<int>(duration / kIntervalDuration));
+}
+
+void CongestionDetector::discard_evidence(TimePoint end_time) {
+  saturation_time_ = end_time;
+  recent_loss_.clear_packets();
+  if (!has_baseline()) baseline_loss_.clear_packets();
+  unconfirmed_intervals_ = {};
+  last_burst_time_ = kDistantPast;
 }
 
 void CongestionDetector::mark_contended() {
@@ -112,7 +154,8 @@ void CongestionDetector::mark_contended() {
 void CongestionDetector::update_baseline(bool is_uncongested) {
   if (!is_uncongested) {
     for (const Interval& interval : std::exchange(unconfirmed_intervals_, {})) {
-      if (!has_baseline() && interval.had_empty_queue)
+      // The base delay of a paced viewer's first intervals may include a short queue that is nearly always full.
+      if (!has_baseline() && !is_paced_ && interval.had_empty_queue)
         baseline_loss_.add_packets(interval.packet_count, interval.lost_count);
     }
     return;
@@ -125,10 +168,7 @@ void CongestionDetector::update_baseline(bool is_uncongested) {
 double CongestionDetector::get_congestive_fraction() const {
   const double loss = recent_loss_.get_loss();
   if (!is_contended_ || loss <= 0) return 0;
-  if (baseline_loss_.get_packet_count() < kMinProvisionalPacketCount) return 1;
-  const double baseline = baseline_loss_.get_loss();
-  const double baseline_error = has_baseline() ? 0 : baseline_loss_.get_standard_error(std::max(baseline, 0.01));
-  return std::max(1 - (baseline + 2 * (recent_loss_.get_standard_error(baseline) + baseline_error)) / loss, 0.0);
+  return std::max(1 - estimate_max_random_loss(2.5) / loss, 0.0);
 }
 
 }  // namespace braidcast

@@ -4,10 +4,14 @@
 
 namespace braidcast {
 
+// Without a baseline, only loss beyond that of the worst home links is evidence by itself.
+inline constexpr double kMaxRandomLoss = 0.12;
+
 // Tells the home link's random loss from its congestion, on the bursts of all paths together.
 //
 // The link is contended when other flows keep a queue standing on it. Loss beyond the baseline, which is the loss
 // without such a queue, is then congestion. Delay alone may be jitter and loss alone may be random, so both are needed.
+// Until the baseline is known, the loss of the requests stands in for it, because a full downlink drops none of those.
 // A queue that stands while the viewer receives nearly the whole capacity is its own.
 class CongestionDetector {
  public:
@@ -17,15 +21,27 @@ class CongestionDetector {
   // The queueing delay that most paths have. A longer one on a few paths is their seeders', not the home link's.
   void set_common_delay(Duration delay) { common_delay_ = delay; }
   void set_link_capacity(std::optional<DataRate> capacity) { link_capacity_ = capacity; }
+  void set_uplink_loss(const LossEstimator& loss) { uplink_loss_ = loss; }
+  // `is_below_capacity` says that the pacing rate is below a measured capacity.
+  void set_pacing(bool is_paced, bool is_below_capacity) {
+    is_paced_ = is_paced;
+    is_below_capacity_ = is_below_capacity;
+  }
   // Whether the bursts are paced, and so small, on a link whose arrival rates disagree.
   void set_jitter(bool may_have_jitter) { may_have_jitter_ = may_have_jitter; }
   void mark_contended();
+  // Discards the loss and excuses the queue that the viewer's own bursts may have caused until `end_time`.
+  void discard_evidence(TimePoint end_time);
+  // Reports a period without traffic, so that a verdict that stops all fetching expires too.
+  void add_idle_period(Duration duration);
 
   [[nodiscard]] bool is_contended() const { return is_contended_; }
   [[nodiscard]] bool has_standing_queue() const;
   [[nodiscard]] Duration get_queue_delay() const {
     return std::min(from_milliseconds(mean_delay_ms_), 2 * common_delay_);
   }
+  // Whether the recent loss is clearly above the baseline.
+  [[nodiscard]] bool has_unexplained_loss() const;
   // The probability that a loss is due to congestion.
   [[nodiscard]] double get_congestive_fraction() const;
   // The loss ratio in the last interval beyond the baseline.
@@ -42,6 +58,9 @@ class CongestionDetector {
 
   [[nodiscard]] bool has_baseline() const;
   [[nodiscard]] bool has_excess_loss() const;
+  // The highest recent loss ratio that random loss explains, with a margin of `error_count` standard errors.
+  [[nodiscard]] double estimate_max_random_loss(double error_count) const;
+  void add_quiet_intervals(int interval_count);
   void finish_interval(TimePoint now, bool is_overflowing);
   void update_baseline(bool is_uncongested);
 
@@ -52,6 +71,7 @@ class CongestionDetector {
   Duration common_delay_{};
   LossEstimator recent_loss_{600};
   LossEstimator baseline_loss_{4000};
+  LossEstimator uplink_loss_{1};
   Interval interval_;
   // Newest first. They count toward the baseline late, because congestion is noticed only after it has begun.
   std::array<Interval, 5> unconfirmed_intervals_;
@@ -65,6 +85,8 @@ class CongestionDetector {
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;
   bool may_have_jitter_ = false;
+  bool is_paced_ = false;
+  bool is_below_capacity_ = false;
   bool is_contended_ = false;
 };
 

@@ -154,12 +154,13 @@ void FetchState::abandon_download(TimePoint now, Download& download) {
 }
 
 void FetchState::request_packets(Path& path, Download& download, int part_index, PacketMask packets,
-                                 TimePoint send_time, int request_copy_count) {
+                                 TimePoint send_time, int request_copy_count, Duration train_interval) {
   path.add_job({.segment = download.get_segment(),
                 .part_index = static_cast<std::uint8_t>(part_index),
                 .packets = packets,
                 .send_time = send_time,
-                .deadline = download.deadline},
+                .deadline = download.deadline,
+                .train_interval = train_interval},
                request_copy_count);
   PartDownload& part = download.get_part(part_index);
   download.repeated_count += std::popcount(part.requested & packets);

@@ -40,7 +40,7 @@ struct FetchState {
   bool drop_jobs(TimePoint now, SegmentNumber segment);
   void abandon_download(TimePoint now, Download& download);
   void request_packets(Path& path, Download& download, int part_index, PacketMask packets, TimePoint send_time,
-                       int request_copy_count);
+                       int request_copy_count, Duration train_interval = {});
 
   FetchPolicy policy;
   bool is_replica;  // The client is a seeder, which fetches without pacing.

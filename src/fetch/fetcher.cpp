@@ -333,16 +333,18 @@ void Fetcher::send_requests(TimePoint now) {
       state_.rate_controller.has_shallow_queue() && !state_.is_paced ? state_.profile.get_rate() * 0.6 : DataRate{};
   for (const auto& path : state_.paths) {
     if (needs_announcements && !path->has_announcements()) path->schedule_request();
-    if (now >= path->get_next_send_time()) {
-      const ClientState client_state{.pacing_rate = pacing_rate,
-                                     .needs_announcements = needs_announcements,
-                                     .is_playing = is_playing_,
-                                     .report = make_client_report(*path, state_.senders, unsent_report_)};
-      if (path->has_connection()) unsent_report_ = {};
-      path->send_message(now, client_state, handshaker_, output_);
-    }
-    schedule_timeout(path->get_next_send_time());
   }
+  for (Path* path : link_pacer_.select_requesting_paths(now)) {
+    const ClientState client_state{.pacing_rate = pacing_rate,
+                                   .needs_announcements = needs_announcements,
+                                   .is_playing = is_playing_,
+                                   .has_exact_timing = state_.is_paced,
+                                   .report = make_client_report(*path, state_.senders, unsent_report_)};
+    if (path->has_connection()) unsent_report_ = {};
+    path->send_message(now, client_state, handshaker_, output_);
+  }
+  for (const auto& path : state_.paths)
+    schedule_timeout(std::max(path->get_next_send_time(), link_pacer_.get_uplink_idle_time()));
 }
 
 }  // namespace braidcast

@@ -79,7 +79,8 @@ TimePoint JobMonitor::get_timeout(const Path& path, const PendingJob& job, const
     return job.sent_report_time + (job.received == job.packets ? 0ms : kReorderingWindow);
   }
   // A sender with a low cap splits a job, and serves other clients in between.
-  const Duration transmission_time = path.get_packet_interval() * 2 * std::popcount(job.packets & ~job.received);
+  const Duration transmission_time =
+      std::max(path.get_packet_interval() * 2, job.train_interval) * std::popcount(job.packets & ~job.received);
   const Duration link_lateness = std::max<Duration>(std::ranges::min(recent_lateness_), 0ms);
   const TimePoint expected_time =
       job.received != 0 ? job.last_arrival_time : get_due_time(path, job, download) + link_lateness;
@@ -100,9 +101,13 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
   path.get_estimates().add_packets(now, packet_count, packet_count - std::popcount(job.received));
   BurstSample sample{job.send_time, job.packets, job.received, job.burst_offset, job.queue_delay};
   const int received_count = std::popcount(job.received);
-  if (job.queue_delay && received_count >= BurstSizer::kMinBurstSize) {
+  sample.is_train = job.train_interval > 0us;
+  DataRate arrival_rate = job.last_burst_rate;
+  if (!job.is_split && job.queue_delay && received_count >= BurstSizer::kMinBurstSize) {
     const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});
-    const DataRate arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
+    arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
+  }
+  if (arrival_rate > DataRate{}) {
     // Near the sender's cap, the narrowest link may be the sender's own, and the home link's rate is unknown.
     const bool is_home_rate = arrival_rate < path.get_upload_cap() * 0.7;
     sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;

@@ -7,7 +7,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kSampleLifetime = 5s;
-constexpr int kUpdateSampleCount = 16;
+constexpr int kUpdateSampleCount = 8;
 constexpr double kMaxQuartileRatio = 1.3;
 // Intervals this close together belong to one period of saturation, and the best of them counts.
 constexpr Duration kSaturationMemory = 3s;
@@ -35,6 +35,10 @@ void LinkCapacityEstimator::add_saturated_interval(TimePoint now, DataRate deliv
   if (is_consistent_) return;
   if (now - std::exchange(saturation_time_, now) > kSaturationMemory) saturated_rate_.reset();
   saturated_rate_ = std::max(saturated_rate_.value_or(delivery_rate), delivery_rate);
+}
+
+void LinkCapacityEstimator::renew_estimate(TimePoint now) {
+  if (now - sample_time_ <= kSampleLifetime) sample_time_ = now;
 }
 
 std::optional<DataRate> LinkCapacityEstimator::get_capacity(TimePoint now) const {

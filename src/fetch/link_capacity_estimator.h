@@ -13,6 +13,8 @@ class LinkCapacityEstimator {
   void add_sample(TimePoint now, DataRate arrival_rate);
   // `delivery_rate` is what arrived in an interval with a long queue. It counts only while the bursts' rates disagree.
   void add_saturated_interval(TimePoint now, DataRate delivery_rate);
+  // Reports traffic that yields no samples. An estimate expires only so that an idle viewer tries again.
+  void renew_estimate(TimePoint now);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
   // Whether the bursts' rates agree, as they do behind a bottleneck without jitter.
   [[nodiscard]] bool is_consistent() const { return is_consistent_; }

@@ -24,18 +24,26 @@ constexpr double kMeasuredLinkFactor = 2;
 constexpr double kUnmeasuredLinkFactor = 1.25;
 constexpr double kQueuedLinkFactor = 1.1;
 constexpr Duration kLongQueueDelay = 50ms;
-constexpr double kMaxRandomLoss = 0.1;  // More is an overflow, which a higher rate would not make up for.
-constexpr DataSize kStatusSize{160};    // Follows each burst.
-constexpr double kStatusShare = 0.02;   // Of the link, which the rate controller's limit has already deducted.
+constexpr double kMaxCompensatedLoss = 0.1;  // More is an overflow, which a higher rate would not make up for.
+constexpr DataSize kStatusSize{160};         // Follows each job.
+constexpr double kStatusShare = 0.02;        // Of the link, which the rate controller's limit has already deducted.
 
-// How far the schedule runs ahead. A repair waits for half of this on average, and each extension costs a request.
-constexpr Duration kHorizon = 70ms;
-constexpr Duration kWakeupLead = 5ms;
+// How far the schedule runs ahead. A repair waits for half of this on average, and each extension costs requests.
+constexpr Duration kRoundDuration = 80ms;
+// A round is requested this long before it starts, so that all senders' requests leave in time, plus the jitter.
+constexpr Duration kMinLead = 10ms;
+constexpr Duration kMaxJitter = 30ms;
+constexpr Duration kRequestSpacing = 2500us;  // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
 constexpr Duration kMaxBurstDuration = 40ms;
-constexpr Duration kMinQueueDuration = 5ms;  // What the shallowest queue or token bucket holds.
-// Smaller bursts measure nothing, so one of the BurstSizer's minimum is sent once in this many packets.
+// With N interleaved trains, a sender's delay bunches only one in N packets, and each needs only that share of the
+// rate.
+constexpr int kMaxLaneCount = 4;
+constexpr int kMinLaneSize = 6;  // Each lane costs a request.
+// Trains measure nothing, so a burst follows this many of their packets; fewer for the first probes of a new link.
 constexpr int kProbeIntervalPacketCount = 100;
-// Successive bursts go to one sender, and so share a request, while it can send them in this time.
+constexpr int kInitialProbeIntervalPacketCount = 20;
+constexpr int kInitialProbeCount = 24;
+// Successive jobs of a lane go to one sender, and so share a request, while it can send them in this time per lane.
 constexpr Duration kMaxRunDuration = 30ms;
 
 constexpr int kLengthProbePacketCount = 8;  // Of a last part before the commit. Any of its packets tells its length.
@@ -45,7 +53,19 @@ constexpr double kMaxCopyLoss = 0.15;
 constexpr double kRequestFailureProbability = 0.002;
 
 double estimate_delivery_ratio(const FetchState& state) {
-  return 1 - std::min(state.rate_controller.get_link_loss(), kMaxRandomLoss);
+  return 1 - std::min(state.rate_controller.get_link_loss(), kMaxCompensatedLoss);
+}
+
+bool is_link_constrained(const FetchState& state) {
+  const RateController& controller = state.rate_controller;
+  if (controller.get_link_rate() < state.profile.get_rate() * kNarrowLinkFactor ||
+      controller.get_max_burst_size() < BurstSizer::kInitialBurstSize || controller.has_heavy_loss()) {
+    return true;
+  }
+  // Senders with low caps split their bursts, which then measure neither the link nor its queue.
+  return !controller.has_capacity() && std::ranges::all_of(state.senders, [](const Path* path) {
+    return path->get_rtt() - path->get_estimates().get_base_rtt() > 2 * kMaxJitter;
+  });
 }
 
 }  // namespace
@@ -54,10 +74,7 @@ void LinkPacer::update_mode(TimePoint now) {
   if (state_.is_replica || !state_.policy.link_pacing || state_.senders.empty() || state_.downloads.empty()) return;
   const RateController& controller = state_.rate_controller;
   const DataRate stream_rate = state_.profile.get_rate();
-  if (controller.get_link_rate() < stream_rate * kNarrowLinkFactor ||
-      controller.get_max_burst_size() < BurstSizer::kInitialBurstSize) {
-    constraint_time_ = now;
-  }
+  if (is_link_constrained(state_)) constraint_time_ = now;
   const auto is_sufficient = [&] {
     const Download& newest = state_.downloads.back();
     const Duration rtt = get_base_rtt();
@@ -70,12 +87,12 @@ void LinkPacer::update_mode(TimePoint now) {
   const bool is_paced = now - constraint_time_ < kModeHoldDuration && is_sufficient();
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
   state_.is_paced = is_paced;
-  state_.rate_controller.set_paced(is_paced);
+  state_.rate_controller.set_paced(now, is_paced);
 }
 
 // The jobs that were planned before the link was known would overflow it for another second.
 void LinkPacer::withdraw_jobs(TimePoint now) {
-  idle_time_ = now + kHorizon;
+  idle_time_ = now + kRoundDuration;
   for (const auto& path : state_.paths) {
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
       if (job.part_index == kCommitPartIndex || job.send_time < idle_time_) return false;
@@ -87,6 +104,17 @@ void LinkPacer::withdraw_jobs(TimePoint now) {
       return true;
     });
   }
+}
+
+PathList LinkPacer::select_requesting_paths(TimePoint now) {
+  PathList paths;
+  if (now < uplink_idle_time_) return paths;
+  for (const auto& path : state_.paths) {
+    if (now >= path->get_next_send_time()) paths.push_back(path.get());
+  }
+  if (!state_.is_paced || paths.empty()) return paths;
+  uplink_idle_time_ = now + kRequestSpacing;
+  return {std::ranges::min(paths, {}, &Path::get_last_send_time)};
 }
 
 Duration LinkPacer::get_base_rtt() const {
@@ -127,14 +155,62 @@ bool LinkPacer::is_feasible(const Download& download) const {
 
 TimePoint LinkPacer::request_packets(TimePoint now) {
   if (state_.senders.empty()) return kNever;
-  if (now < idle_time_ - kWakeupLead) return idle_time_ - kWakeupLead;
-  idle_time_ = std::max(idle_time_, now);
+  const Duration base_rtt = get_base_rtt();
+  idle_time_ += std::exchange(base_rtt_, base_rtt) - base_rtt;
+  const Duration lead = kMinLead + std::clamp<Duration>(state_.rtt - base_rtt, 0ms, kMaxJitter);
+  if (now < idle_time_ - lead) return idle_time_ - lead;
+  idle_time_ = std::max(idle_time_, now + lead / 2);
   rate_ = compute_rate();
-  run_packet_count_ = 0;
-  const Edge edge = find_confirmed_edge();
+  edge_ = find_confirmed_edge();
+  const DownloadList downloads = select_downloads(now);
+  int missing_count = 0;
+  for (const Download* download : downloads) {
+    for (int index = 0; index < std::ssize(download->get_parts()); ++index)
+      missing_count += std::popcount(get_requestable_packets(*download, index));
+  }
+  if (missing_count == 0) return kNever;
+
+  const int round_size = std::max(count_packets(kRoundDuration), BurstSizer::kMinBurstSize);
+  if (state_.rate_controller.needs_trains(now)) {
+    request_trains(downloads, std::min(missing_count, round_size));
+    if (missing_count >= round_size + compute_burst_size()) request_probe(downloads);
+  } else {
+    request_round(downloads, {.packet_count = round_size, .job_size = compute_burst_size()});
+  }
+  // After a short round, either nothing is missing or the senders' limits are exhausted.
+  return idle_time_ - lead > now ? idle_time_ - lead : now + kRoundDuration / 2;
+}
+
+// Two thirds of the limit leave room for timing errors, and still let the limit grow.
+int LinkPacer::compute_burst_size() const {
+  const int limit = state_.rate_controller.get_max_burst_size();
+  return std::max(std::min((2 * limit + 2) / 3, count_packets(kMaxBurstDuration)), BurstSizer::kMinBurstSize);
+}
+
+void LinkPacer::request_trains(const DownloadList& downloads, int packet_count) {
+  const int lane_count = std::min((packet_count + kMinLaneSize - 1) / kMinLaneSize, kMaxLaneCount);
+  const int lane_size = (packet_count + lane_count - 1) / lane_count;
+  request_round(
+      downloads,
+      {.packet_count = lane_size * lane_count, .job_size = lane_size, .is_train = true, .lanes = Lanes(lane_count)});
+  unprobed_count_ += packet_count;
+}
+
+void LinkPacer::request_probe(const DownloadList& downloads) {
+  const bool is_initial = !state_.rate_controller.has_capacity() && probe_count_ < kInitialProbeCount;
+  if (unprobed_count_ < (is_initial ? kInitialProbeIntervalPacketCount : kProbeIntervalPacketCount)) return;
+  unprobed_count_ = 0;
+  probe_count_ += is_initial ? 1 : 0;
+  request_round(downloads, {.packet_count = compute_burst_size(), .job_size = compute_burst_size()});
+}
+
+int LinkPacer::count_packets(Duration duration) const { return static_cast<int>(rate_ * duration / kMaxIpPacketSize); }
+
+LinkPacer::DownloadList LinkPacer::select_downloads(TimePoint now) {
+  DownloadList downloads;
   for (Download& download : state_.downloads) {
-    if (download.is_abandoned || now >= download.deadline) continue;
-    if (download.get_segment() == edge.segment && !download.has_end()) download.mark_known(now, edge.part_index);
+    if (download.is_abandoned || state_.compute_round_count(idle_time_, download.deadline) == 0) continue;
+    if (download.get_segment() == edge_.segment && !download.has_end()) download.mark_known(now, edge_.part_index);
     if (download.get_known_time(0) == kNever) continue;
     if (state_.policy.whole_skips && !is_feasible(download)) {
       // A segment of unknown size may be smaller than the mean.
@@ -142,83 +218,91 @@ TimePoint LinkPacer::request_packets(TimePoint now) {
       continue;
     }
     download.planned_count = kMaxPacketCount;
-    if (request_download(now, download, edge)) return std::max(idle_time_ - kWakeupLead, now + kHorizon / 2);
+    downloads.push_back(&download);
   }
-  return kNever;
+  return downloads;
 }
 
-bool LinkPacer::request_download(TimePoint now, Download& download, const Edge& edge) {
+PacketMask LinkPacer::get_requestable_packets(const Download& download, int part_index) const {
+  const bool lacks_length = !download.has_end() && download.get_segment() == edge_.segment && edge_.is_last_part &&
+                            part_index == edge_.part_index;
+  return download.get_missing_packets(part_index) &
+         make_prefix_mask(lacks_length ? kLengthProbePacketCount : kPacketsPerPart);
+}
+
+void LinkPacer::request_round(const DownloadList& downloads, Round round) {
+  for (Download* download : downloads) {
+    if (!request_download(round, *download)) break;
+  }
+  const int lane_size = std::ranges::max(round.lanes, {}, &Lane::packet_count).packet_count;
+  idle_time_ += (kMaxIpPacketSize * lane_size * std::ssize(round.lanes) + kStatusSize * round.job_count) / rate_;
+}
+
+bool LinkPacer::request_download(Round& round, Download& download) {
   const int round_count = state_.compute_round_count(idle_time_, download.deadline);
-  if (round_count == 0) return false;
   const double loss = std::min(state_.rate_controller.get_link_loss(), kMaxCopyLoss);
   const int max_copy_count =
       state_.policy.repair_copies ? kMaxCopyPacketCount / std::max(download.get_missing_count(), 1) : 1;
-  const bool lacks_length = !download.has_end() && download.get_segment() == edge.segment && edge.is_last_part;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     PartDownload& part = download.get_part(part_index);
-    const PacketMask existing =
-        make_prefix_mask(lacks_length && part_index == edge.part_index ? kLengthProbePacketCount : kPacketsPerPart);
-    while (const PacketMask missing = download.get_missing_packets(part_index) & existing) {
-      if (idle_time_ >= now + kHorizon) return true;
+    while (const PacketMask missing = get_requestable_packets(download, part_index)) {
+      if (round.packet_count <= 0) return false;
       const PacketMask repairs = missing & part.requested;
-      const PacketMask burst = request_burst(download, part_index, repairs != 0 ? repairs : missing);
-      if (burst == 0) return true;
+      const PacketMask packets = request_job(round, download, part_index, repairs != 0 ? repairs : missing);
+      if (packets == 0) return false;
       if (repairs == 0) continue;
-      const bool was_repaired = (burst & part.requested_twice) != 0;
+      const bool was_repaired = (packets & part.requested_twice) != 0;
       const int copy_count = std::min(compute_repair_copy_count(loss, round_count, was_repaired), max_copy_count);
-      for (int copy_index = 1; copy_index < copy_count; ++copy_index) request_burst(download, part_index, burst);
-      part.requested_twice |= burst;
-      if (round_count == 1) part.hedged |= burst;
+      for (int copy_index = 1; copy_index < copy_count; ++copy_index) request_job(round, download, part_index, packets);
+      part.requested_twice |= packets;
+      if (round_count == 1) part.hedged |= packets;
     }
   }
-  return false;
+  return true;
 }
 
-PacketMask LinkPacer::request_burst(Download& download, int part_index, PacketMask packets) {
+PacketMask LinkPacer::request_job(Round& round, Download& download, int part_index, PacketMask packets) {
+  Lane& lane = *std::ranges::min_element(round.lanes, {}, &Lane::packet_count);
   PathId& packet_sender = download.get_part(part_index).senders[std::countr_zero(packets)];
-  Path* path = select_sender(packet_sender);
+  Path* path = select_sender(round, lane, packet_sender);
   if (path == nullptr) return 0;
+  const Duration packet_interval = kMaxIpPacketSize / rate_;
+  const Duration lane_interval = packet_interval * std::ssize(round.lanes);
   // Queueing and jitter disturb the smoothed round trips by more than a shallow queue absorbs.
-  const TimePoint send_time = idle_time_ + get_base_rtt() - path->get_estimates().get_base_rtt();
-  const int burst_size = select_burst_size(std::popcount(packets));
-  packets = select_lowest_packets(packets, std::min(burst_size, path->get_available_count(send_time)));
+  const TimePoint send_time = idle_time_ + packet_interval * (&lane - round.lanes.data()) +
+                              lane_interval * lane.packet_count + base_rtt_ - path->get_estimates().get_base_rtt();
+  const int job_size = round.job_size - (round.is_train && lane.packet_count < round.job_size ? lane.packet_count : 0);
+  packets = select_lowest_packets(packets, std::min(job_size, path->get_available_count(send_time)));
   if (packets == 0) return 0;
   const bool is_last_round = state_.compute_round_count(idle_time_, download.deadline) <= 1;
   state_.request_packets(*path, download, part_index, packets, send_time,
-                         state_.compute_request_copy_count(kRequestFailureProbability, is_last_round));
+                         state_.compute_request_copy_count(kRequestFailureProbability, is_last_round),
+                         round.is_train ? std::min(lane_interval, kMaxTrainInterval) : 0us);
   packet_sender = path->get_id();  // A copy goes to another sender.
-  idle_time_ += (kMaxIpPacketSize * std::popcount(packets) + kStatusSize) / rate_;
-  charge_sender(*path, std::popcount(packets));
+  const int packet_count = std::popcount(packets);
+  if (std::exchange(lane.sender, path->get_id()) != path->get_id()) lane.run_count = 0;
+  lane.run_count += packet_count;
+  lane.packet_count += packet_count;
+  round.packet_count -= packet_count;
+  ++round.job_count;
+  charge_sender(*path, packet_count);
   return packets;
 }
 
-int LinkPacer::select_burst_size(int packet_count) {
-  constexpr int kProbeSize = BurstSizer::kMinBurstSize;
-  const auto count_packets = [&](Duration duration) { return static_cast<int>(rate_ * duration / kMaxIpPacketSize); };
-  // Two thirds of the limit leave room for timing errors, and still let the limit grow.
-  if (const int limit = state_.rate_controller.get_max_burst_size(); limit > kProbeSize)
-    return std::max(std::min((2 * limit + 2) / 3, count_packets(kMaxBurstDuration)), kProbeSize);
-  if (packet_count >= kProbeSize && idle_time_ - probe_time_ > kMaxIpPacketSize * kProbeIntervalPacketCount / rate_) {
-    probe_time_ = idle_time_;
-    return kProbeSize;
-  }
-  return std::clamp(count_packets(kMinQueueDuration), 1, kProbeSize - 1);
-}
-
-Path* LinkPacer::select_sender(PathId avoided_sender) {
+Path* LinkPacer::select_sender(const Round& round, const Lane& lane, PathId avoided_sender) {
   const auto rank_sender = [&](const Path* path) {
-    const bool continues_run = path->get_id() == last_sender_ && run_packet_count_ > 0 &&
-                               kMaxIpPacketSize * run_packet_count_ < path->get_usable_rate() * kMaxRunDuration;
+    const bool continues_run =
+        path->get_id() == lane.sender &&
+        kMaxIpPacketSize * lane.run_count < path->get_usable_rate() * kMaxRunDuration * std::ssize(round.lanes);
+    const auto lane_count = std::ranges::count(round.lanes, path->get_id(), &Lane::sender);
     return std::tuple{path->get_available_count(idle_time_) > 0, path->get_id() != avoided_sender, continues_run,
-                      credits_[path->get_id()]};
+                      credits_[path->get_id()] - static_cast<double>(lane_count * round.job_size)};
   };
   Path* path = std::ranges::max(state_.senders, {}, rank_sender);
   return path->get_available_count(idle_time_) > 0 ? path : nullptr;
 }
 
 void LinkPacer::charge_sender(const Path& path, int packet_count) {
-  if (std::exchange(last_sender_, path.get_id()) != path.get_id()) run_packet_count_ = 0;
-  run_packet_count_ += packet_count;
   const SenderRates rates = divide_fetch_rate(state_, state_.profile.get_rate());
   DataRate total_rate;
   for (const DataRate rate : rates) total_rate += rate;

@@ -11,6 +11,7 @@ namespace braidcast {
 // Those plan independently and up to a second ahead, so their bursts collide. The pacer keeps one schedule for the
 // link: it requests the missing packets in deadline order, only of parts that exist, and only a few bursts ahead. A
 // repair therefore delays a first transmission instead of adding to it. The cost is several times as many requests.
+// If even such bursts overflow the link, the packets leave one by one, in interleaved trains from several senders.
 class LinkPacer {
  public:
   explicit LinkPacer(FetchState& state) : state_(state) {}
@@ -19,8 +20,31 @@ class LinkPacer {
   void update_mode(TimePoint now);
   // Requires `state.is_paced`. Returns when to call again.
   TimePoint request_packets(TimePoint now);
+  // The paths that may send a message now. While pacing, that is one at most, because the uplink's queue may be short.
+  PathList select_requesting_paths(TimePoint now);
+  // Before this time, select_requesting_paths returns none.
+  [[nodiscard]] TimePoint get_uplink_idle_time() const { return uplink_idle_time_; }
 
  private:
+  using DownloadList = absl::InlinedVector<Download*, 8>;
+
+  // Of N lanes, each has every Nth packet slot of the link.
+  struct Lane {
+    int packet_count = 0;
+    PathId sender = 0;  // Of its last job.
+    int run_count = 0;  // Packets given to that sender in succession.
+  };
+  using Lanes = absl::InlinedVector<Lane, 4>;
+
+  // The jobs that are requested together, and start at `idle_time_`.
+  struct Round {
+    int packet_count = 0;  // Still to request.
+    int job_size = 0;
+    bool is_train = false;
+    Lanes lanes = Lanes(1);
+    int job_count = 0;
+  };
+
   void withdraw_jobs(TimePoint now);
   // The longest of the senders'.
   [[nodiscard]] Duration get_base_rtt() const;
@@ -28,23 +52,33 @@ class LinkPacer {
   [[nodiscard]] DataRate compute_rate() const;
   [[nodiscard]] Edge find_confirmed_edge() const;
   [[nodiscard]] bool is_feasible(const Download& download) const;
-  // Returns whether packets of `download` remain for a later call.
-  bool request_download(TimePoint now, Download& download, const Edge& edge);
-  // Requests the first burst of `packets`, and returns it.
-  PacketMask request_burst(Download& download, int part_index, PacketMask packets);
-  int select_burst_size(int packet_count);
+  [[nodiscard]] int count_packets(Duration duration) const;
+  // Returns those that can still arrive in time, and abandons the others.
+  DownloadList select_downloads(TimePoint now);
+  [[nodiscard]] PacketMask get_requestable_packets(const Download& download, int part_index) const;
+  [[nodiscard]] int compute_burst_size() const;
+  void request_trains(const DownloadList& downloads, int packet_count);
+  // Requests one burst, if one is due.
+  void request_probe(const DownloadList& downloads);
+  void request_round(const DownloadList& downloads, Round round);
+  // Returns whether the round has room for later downloads.
+  bool request_download(Round& round, Download& download);
+  // Requests the first of `packets` as one job, and returns them.
+  PacketMask request_job(Round& round, Download& download, int part_index, PacketMask packets);
   // Returns `avoided_sender` only if the other senders' limits are exhausted, and nullptr if all are.
-  Path* select_sender(PathId avoided_sender);
+  Path* select_sender(const Round& round, const Lane& lane, PathId avoided_sender);
   void charge_sender(const Path& path, int packet_count);
 
   FetchState& state_;
   DataRate rate_;
   TimePoint idle_time_ = kDistantPast;  // When a request to the most distant sender would next find the link idle.
-  TimePoint probe_time_ = kDistantPast;
+  Duration base_rtt_{};                 // Of that sender.
+  TimePoint uplink_idle_time_ = kDistantPast;
+  Edge edge_;
+  int probe_count_ = 0;
+  int unprobed_count_ = 0;                       // Packets in trains since the last burst.
   TimePoint constraint_time_ = kDistantPast;     // When the link last showed that it needs pacing.
   absl::flat_hash_map<PathId, double> credits_;  // Each sender's share of the requested packets, less its own.
-  PathId last_sender_ = 0;
-  int run_packet_count_ = 0;  // Given to `last_sender_` in succession, in this call.
 };
 
 }  // namespace braidcast

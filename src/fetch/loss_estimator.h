@@ -15,6 +15,13 @@ class LossEstimator {
     lost_count_ = (lost_count_ + lost_count) * decay;
   }
 
+  // Pools the packets of both, without forgetting any.
+  void merge_packets(const LossEstimator& other) {
+    packet_count_ += other.packet_count_;
+    lost_count_ += other.lost_count_;
+  }
+  void clear_packets() { packet_count_ = lost_count_ = 0; }
+
   // Shrinks toward `prior_loss`, which weighs as much as `prior_packet_count` packets.
   [[nodiscard]] double get_loss(double prior_loss = 0, double prior_packet_count = 1e-9) const {
     return (lost_count_ + prior_loss * prior_packet_count) / (packet_count_ + prior_packet_count);

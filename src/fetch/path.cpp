@@ -113,6 +113,8 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
     job.received |= packet;
     job.first_arrival_time = std::min(job.first_arrival_time, now);
     job.last_arrival_time = now;
+    std::shift_right(arrival_times_.begin(), arrival_times_.end(), 1);
+    arrival_times_.front() = now;
     record_receipt(now);
     return &job;
   }
@@ -142,6 +144,7 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
     if (*request_time >= resume_time_) estimates_.add_rtt(now - *request_time - status_.request_age);
   }
   if (jobs_.empty()) estimates_.decay_lateness();
+  estimates_.add_acknowledgment(status_.request_sequence, status_.request_mask);
   acknowledge_jobs(now);
   record_sent_jobs(now);
   return true;
@@ -181,10 +184,25 @@ void Path::record_sent_jobs(TimePoint now) {
     job->burst_offset = std::max(preceding_count, 0);
     first_job = &*job;
   }
-  // The send time in the Status is that of the first packet only if the jobs were not split over several messages.
-  if (first_job == nullptr || preceding_count != 0 || first_job->received == 0 || first_job->spans_pause) return;
-  const auto arrival_time_us = static_cast<std::uint32_t>(first_job->first_arrival_time.time_since_epoch().count());
+  if (first_job == nullptr || preceding_count > 0 || first_job->received == 0 || first_job->spans_pause) return;
+  // The send time in the Status is that of the last burst, if the job was split or is a train.
+  first_job->is_split = preceding_count < 0;
+  const std::optional<TimePoint> arrival_time =
+      preceding_count == 0 ? first_job->first_arrival_time : measure_last_burst(*first_job, -preceding_count);
+  if (!arrival_time) return;
+  const auto arrival_time_us = static_cast<std::uint32_t>(arrival_time->time_since_epoch().count());
   first_job->queue_delay = estimates_.add_one_way_delay(now, arrival_time_us - status_.send_time_us);
+}
+
+std::optional<TimePoint> Path::measure_last_burst(PendingJob& job, int earlier_count) const {
+  const PacketMask packets = job.packets & ~select_lowest_packets(job.packets, earlier_count);
+  const int packet_count = status_.burst_packet_count;
+  if (packet_count == 0 || (packets & ~job.received) != 0 || status_.burst_job_count > 1) return std::nullopt;
+  if (packet_count >= kArrivalTimeCount) {
+    const Duration duration = std::max(arrival_times_.front() - arrival_times_.back(), Duration{1});
+    job.last_burst_rate = kMaxIpPacketSize * (kArrivalTimeCount - 1) / duration;
+  }
+  return packet_count <= kArrivalTimeCount ? std::optional(arrival_times_[packet_count - 1]) : std::nullopt;
 }
 
 void Path::receive_challenge(TimePoint now, ByteView payload) {
@@ -252,20 +270,24 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .canceled_jobs = canceled_jobs_};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
+  if (state.has_exact_timing) request.timing = {.origin_time_us = estimates_.predict_request_arrival_us(now)};
   for (const PendingJob& job : jobs_) {
     if (job.is_acknowledged) continue;
+    if (request.timing && job.train_interval > 0us) request.timing->train_interval = job.train_interval;
     request.jobs.push_back({.id = job.id,
                             .segment = job.segment,
                             .part_index = job.part_index,
                             .packets = job.packets,
                             .send_delay = compute_job_delay(now, job.send_time),
-                            .deadline_delay = compute_job_delay(now, job.deadline - transit_time)});
+                            .deadline_delay = compute_job_delay(now, job.deadline - transit_time),
+                            .is_train = job.train_interval > 0us});
   }
-  for (int copy_index = 0; copy_index < std::max(request_copy_count_, 1); ++copy_index) {
+  const int copy_count = state.has_exact_timing ? 1 : std::max(request_copy_count_, 1);
+  for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     connection_->send_request(now, request, output);
     request.report.played_count = request.report.skipped_count = 0;
   }
-  request_copy_count_ = 0;
+  request_copy_count_ = std::max(request_copy_count_ - copy_count, 0);
 }
 
 }  // namespace braidcast

@@ -22,18 +22,21 @@ struct PendingJob {
   PacketMask packets = 0;
   TimePoint send_time{};  // When a request would have to leave for the sender to send at once.
   TimePoint deadline{};
+  Duration train_interval{};                          // Between its packets; 0 for a burst.
   std::optional<BackfillPriority> backfill_priority;  // Of a job that the BackfillScheduler manages.
 
   JobId id = 0;
   std::uint32_t request_sequence = 0;  // Of the first request that carries it.
   bool is_acknowledged = false;
   bool spans_pause = false;  // Of the client, so its timing and loss say nothing about the path.
+  bool is_split = false;     // It left in several bursts.
   PacketMask received = 0;
   TimePoint first_arrival_time = kNever;
   TimePoint last_arrival_time = kDistantPast;
   TimePoint sent_report_time = kNever;  // When a Status said that it was sent.
   int burst_offset = 0;
   std::optional<Duration> queue_delay;
+  DataRate last_burst_rate;  // At which the last burst of a split job arrived; 0 if unknown.
 };
 
 // What the fetcher tells all of its senders.
@@ -41,6 +44,7 @@ struct ClientState {
   DataRate pacing_rate;
   bool needs_announcements = false;
   bool is_playing = false;
+  bool has_exact_timing = false;  // Requests carry a RequestTiming, and their copies are sent one per call.
   ClientReport report;
 };
 
@@ -76,6 +80,7 @@ class Path {
   [[nodiscard]] Duration get_backlog() const { return status_.backlog; }
   // Whether the sender is saturated, or has committed so much of its capacity that it soon may be.
   [[nodiscard]] bool is_near_capacity() const;
+  [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
   // Since when the sender has owed an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] bool is_suspected() const { return is_suspected_; }
@@ -172,9 +177,14 @@ class Path {
   void schedule_request() { request_copy_count_ = std::max(request_copy_count_, 1); }
 
  private:
+  static constexpr int kArrivalTimeCount = 4;
+
   void record_receipt(TimePoint now);
   void acknowledge_jobs(TimePoint now);
   void record_sent_jobs(TimePoint now);
+  // Sets `job.last_burst_rate` and returns when that burst began to arrive, each if known. `earlier_count` packets of
+  // the job left before it.
+  std::optional<TimePoint> measure_last_burst(PendingJob& job, int earlier_count) const;
   [[nodiscard]] DataRate get_request_limit() const;
   [[nodiscard]] TimePoint get_poll_time() const;
 
@@ -197,6 +207,7 @@ class Path {
   TimePoint last_receive_time_;
   TimePoint unanswered_time_ = kNever;
   std::vector<PendingJob> jobs_;
+  std::array<TimePoint, kArrivalTimeCount> arrival_times_{};  // Of the latest packets, newest first.
 
   TimePoint creation_time_;
   TimePoint last_send_time_ = kDistantPast;

@@ -1,6 +1,8 @@
 #include "fetch/path_estimates.h"
 
 #include <algorithm>
+#include <bit>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -14,6 +16,7 @@ constexpr double kLatenessDecay = 0.97;  // Per burst: a peak halves in about 6 
 constexpr int kInverseBaseDelayRise = 3000;
 constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
 constexpr Duration kReceiveRateMemory = 2s;
+constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
 
 }  // namespace
 
@@ -46,11 +49,24 @@ Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_d
   return queue_delay;
 }
 
+std::optional<std::uint32_t> PathEstimates::predict_request_arrival_us(TimePoint now) const {
+  if (!base_delay_us_) return std::nullopt;
+  return static_cast<std::uint32_t>((now + base_rtt_).time_since_epoch().count()) - *base_delay_us_;
+}
+
 void PathEstimates::add_packets(TimePoint now, int packet_count, int lost_count) {
   recent_loss_.add_packets(packet_count, lost_count);
   long_term_loss_.add_packets(packet_count, lost_count);
   received_count_ = get_receive_rate(now) * kReceiveRateMemory / kMaxIpPacketSize + packet_count - lost_count;
   received_count_time_ = now;
+}
+
+void PathEstimates::add_acknowledgment(std::uint32_t request_sequence, std::uint32_t request_mask) {
+  // A longer gap is an outage or a new connection.
+  const std::uint32_t request_count = request_sequence - std::exchange(request_sequence_, request_sequence);
+  if (request_count == 0 || request_count > kMaxAcknowledgedCount) return;
+  const int count = static_cast<int>(request_count);
+  uplink_loss_.add_packets(count, std::popcount(~request_mask & make_prefix_mask(count - 1)));
 }
 
 DataRate PathEstimates::get_receive_rate(TimePoint now) const {

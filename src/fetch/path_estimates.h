@@ -15,6 +15,7 @@ struct BurstSample {
   int burst_offset = 0;                  // How many packets of other jobs preceded it in the same burst.
   std::optional<Duration> queue_delay;   // Met by the first packet of the burst.
   std::optional<DataRate> arrival_rate;  // Of packets that left back to back: the rate of the narrowest link.
+  bool is_train = false;                 // Its packets left one by one, and `queue_delay` is that of the last.
 };
 
 // What the client has measured of one path.
@@ -30,15 +31,21 @@ class PathEstimates {
   // Returns the queueing delay. `one_way_delay_us` includes the unknown offset between the clocks, modulo 2^32.
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
   void add_packets(TimePoint now, int packet_count, int lost_count);
+  // The arguments are those of the newest Status.
+  void add_acknowledgment(std::uint32_t request_sequence, std::uint32_t request_mask);
 
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
   // The round trip without queueing and jitter.
   [[nodiscard]] Duration get_base_rtt() const { return base_rtt_; }
+  // When a request that leaves at `now` arrives without queueing and jitter, on the clock of Status::send_time_us.
+  [[nodiscard]] std::optional<std::uint32_t> predict_request_arrival_us(TimePoint now) const;
   // How long after its due time a burst is presumed lost.
   [[nodiscard]] Duration get_timeout_margin() const;
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   [[nodiscard]] const LossEstimator& get_recent_loss() const { return recent_loss_; }
   [[nodiscard]] const LossEstimator& get_long_term_loss() const { return long_term_loss_; }
+  // Of the requests.
+  [[nodiscard]] const LossEstimator& get_uplink_loss() const { return uplink_loss_; }
   [[nodiscard]] DataRate get_receive_rate(TimePoint now) const;
 
  private:
@@ -52,6 +59,8 @@ class PathEstimates {
   Duration queue_delay_{};
   LossEstimator recent_loss_{120};
   LossEstimator long_term_loss_{2000};
+  LossEstimator uplink_loss_{300};
+  std::uint32_t request_sequence_ = 0;
   double received_count_ = 0;
   TimePoint received_count_time_{};
 };

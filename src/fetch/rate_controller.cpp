@@ -9,6 +9,7 @@ namespace {
 using enum FetchPolicy::RateControl;
 
 // The equation is for a flow that always has data, and a viewer pauses between segments, so its mean share is lower.
+// A paced viewer that the equation limits does not pause.
 constexpr double kContendedShareCount = 1.4;
 constexpr double kMaxFlowCount = 20;
 
@@ -28,6 +29,11 @@ constexpr Duration kMinRecoveryDuration = 6s;
 constexpr Duration kMaxRecoveryDuration = 120s;
 constexpr Duration kIdleDuration = 1s;
 
+// In standard errors of independent loss. Runs of four packets make the true error 2.6 times as large.
+constexpr double kHeavyLossErrorCount = 7;
+constexpr Duration kUnpacedJobDuration = 100ms;  // What is left of a plan when pacing begins.
+constexpr Duration kTrainHoldDuration = 30s;     // Trains remove the evidence for them.
+
 constexpr Duration kBreakerQueueDelay = 60ms;
 constexpr Duration kBreakerMemory = 5s;
 constexpr double kBreakerDecrease = 0.75;
@@ -40,18 +46,43 @@ int RateController::get_max_burst_size() const {
   return algorithm_ == kTfrc ? kMaxBurstPacketCount : burst_sizer_.get_max_burst_size();
 }
 
+bool RateController::has_heavy_loss() const {
+  const double margin = kHeavyLossErrorCount * link_loss_.get_standard_error(kMaxRandomLoss);
+  return algorithm_ != kTfrc && link_loss_.get_loss() > kMaxRandomLoss + margin;
+}
+
+bool RateController::needs_trains(TimePoint now) const {
+  return get_max_burst_size() < BurstSizer::kInitialBurstSize || now - unexplained_loss_time_ < kTrainHoldDuration;
+}
+
+// The loss of unpaced bursts says nothing about paced ones, and would call for copies that the link has no room for.
+void RateController::set_paced(TimePoint now, bool is_paced) {
+  if (std::exchange(is_paced_, is_paced) || !is_paced || detector_.is_contended()) return;
+  pacing_time_ = now + kUnpacedJobDuration;
+  link_loss_.clear_packets();
+  run_loss_.clear_packets();
+  detector_.discard_evidence(now + kPlanningHorizon / 2);
+  severe_interval_count_ = 0;
+}
+
 void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sample) {
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
   activity_time_ = now;
   if (algorithm_ != kTfrc && sample.send_time < overflow_time_ + kPlanningHorizon) return;
+  if (sample.is_train) {
+    capacity_.renew_estimate(now);
+  } else {
+    burst_sizer_.add_burst(now, sample);
+    if (sample.arrival_rate) capacity_.add_sample(now, *sample.arrival_rate);
+  }
+  // A burst among trains is a probe, which is expected to overflow.
+  if (sample.send_time < pacing_time_ || (is_paced_ && !sample.is_train && needs_trains(now))) return;
   link_loss_.add_packets(packet_count, lost_count);
   const PacketMask lost = sample.requested & ~sample.received;
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));
-  burst_sizer_.add_burst(now, sample);
   if (detector_.add_burst(now, sample, burst_sizer_.is_overflowing())) finish_interval(now);
-  if (sample.arrival_rate) capacity_.add_sample(now, *sample.arrival_rate);
 
   bool has_counted_loss = lost_count > 0;
   if (algorithm_ == kExcessLoss) {
@@ -67,6 +98,7 @@ void RateController::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
   has_measured_link_ = true;
+  if (is_paced_ && detector_.has_unexplained_loss()) unexplained_loss_time_ = now;
   const double excess_loss = detector_.get_interval_excess_loss();
   // Loss from oversized bursts ends without a lower rate.
   const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2 * kPlanningHorizon);
@@ -95,7 +127,7 @@ void RateController::finish_interval(TimePoint now) {
   peak_delivery_rate_ = {};
   overflow_time_ = now;
   burst_sizer_.clear_overflow();
-  link_loss_ = LossEstimator(kLinkLossMemory);
+  link_loss_.clear_packets();
 }
 
 // A deep queue can make segments late without dropping a packet, which the equation never sees. As a circuit breaker
@@ -120,9 +152,11 @@ void RateController::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
   link_rate_ = breaker_rate_;
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
+  has_capacity_ = capacity.has_value();
   has_exact_capacity_ = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
   // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
   detector_.set_link_capacity(is_paced_ && has_exact_capacity_ ? std::nullopt : capacity);
+  detector_.set_pacing(is_paced_, is_paced_ && has_exact_capacity_);
   detector_.set_jitter(is_paced_ && capacity && !has_exact_capacity_);
   if (capacity) link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
   const double recovery = get_overflow_recovery(now);
@@ -133,6 +167,7 @@ void RateController::update_link_rate(TimePoint now) {
 void RateController::relax_idle_flows(TimePoint now, const Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
+  detector_.add_idle_period(kIdleDuration);
   backlog_ /= 2;  // No segment measures it meanwhile.
   raise_breaker_rate();
   for (const auto& path : paths) {
@@ -148,7 +183,8 @@ DataRate RateController::compute_path_rate(const Path& path, const Paths& paths)
   const TfrcFlow& flow = path.get_flow();
   if (algorithm_ == kTfrc) return flow.get_allowed_rate(path.get_rtt());
   if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
-  const double share_count = algorithm_ == kFlowCount ? flow_count_ : kContendedShareCount;
+  double share_count = is_paced_ ? 1 : kContendedShareCount;
+  if (algorithm_ == kFlowCount) share_count = flow_count_;
   if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
   // A new path shares the link with the others, so it starts at their rate instead of in slow start.
   DataRate total_rate;
@@ -165,10 +201,13 @@ void RateController::update_rates(TimePoint now, const Paths& paths, DataRate st
   stream_rate_ = stream_rate;
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
   absl::InlinedVector<Duration, 12> queue_delays;
+  LossEstimator uplink_loss(1);
   for (const auto& path : paths) {
+    uplink_loss.merge_packets(path->get_estimates().get_uplink_loss());
     if (path->get_estimates().get_recent_loss().get_packet_count() > 0)
       queue_delays.push_back(path->get_estimates().get_queue_delay());
   }
+  detector_.set_uplink_loss(uplink_loss);
   std::ranges::sort(queue_delays);
   if (!queue_delays.empty())
     detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);

@@ -21,7 +21,7 @@ class RateController {
   // Reports whether a fetched segment arrived in time. `lateness` is how long its senders usually delay a burst.
   void add_segment(TimePoint now, bool is_complete, Duration lateness);
   void update_rates(TimePoint now, const Paths& paths, DataRate stream_rate);
-  void set_paced(bool is_paced) { is_paced_ = is_paced; }
+  void set_paced(TimePoint now, bool is_paced);
 
   // The loss ratio over all paths. It errs high while there are few samples.
   [[nodiscard]] double get_link_loss() const { return link_loss_.get_loss(0.05, 20); }
@@ -37,6 +37,11 @@ class RateController {
   [[nodiscard]] Duration get_queue_delay() const { return detector_.get_queue_delay(); }
   // Whether bursts have measured the link's rate, which a policer and jitter prevent.
   [[nodiscard]] bool has_exact_capacity() const { return has_exact_capacity_; }
+  [[nodiscard]] bool has_capacity() const { return has_capacity_; }
+  // Whether the loss is clearly beyond any home link's random loss.
+  [[nodiscard]] bool has_heavy_loss() const;
+  // Whether even paced bursts may overflow the link.
+  [[nodiscard]] bool needs_trains(TimePoint now) const;
   [[nodiscard]] int get_max_burst_size() const;
   [[nodiscard]] bool has_shallow_queue() const { return burst_sizer_.is_limited(); }
 
@@ -63,6 +68,8 @@ class RateController {
   LinkCapacityEstimator capacity_;
   DataRate overflow_rate_ = kUnlimitedRate;  // What was delivered when the smallest bursts last overflowed.
   TimePoint overflow_time_ = kDistantPast;
+  TimePoint pacing_time_ = kDistantPast;  // Earlier send times are those of an unpaced plan.
+  TimePoint unexplained_loss_time_ = kDistantPast;
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
   Duration backlog_{};  // The delay at the home link or at the senders, when the last segment ended.
@@ -72,6 +79,7 @@ class RateController {
   DataRate delivery_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
+  bool has_capacity_ = false;
   bool has_exact_capacity_ = false;
   bool is_paced_ = false;
   bool is_lossy_ = false;

@@ -29,7 +29,8 @@ void JobList::add_job(TimePoint now, const Job& job, const std::optional<Request
   const TimePoint deadline = now + job.deadline_delay;
   auto* position = jobs_.end();
   while (position != jobs_.begin() && (position - 1)->deadline > deadline) --position;
-  const bool is_repair = job.send_delay == 0ms && std::popcount(job.packets) <= kMaxRepairPacketCount;
+  // A train goes ahead of the queue too: it takes one packet at a time, and a delay would turn it into a burst.
+  const bool is_repair = job.is_train || (job.send_delay == 0ms && std::popcount(job.packets) <= kMaxRepairPacketCount);
   const TimePoint due_time = now + std::max<Duration>(job.send_delay - compute_origin_age(now, timing), 0ms);
   position = jobs_.insert(position, {job.segment, job.packets, due_time, deadline, job.id, job.part_index, is_repair});
   if (job.is_train && timing) position->train_interval_us = static_cast<std::uint16_t>(timing->train_interval.count());

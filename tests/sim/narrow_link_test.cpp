@@ -7,13 +7,13 @@ namespace braidcast {
 namespace {
 
 // The first failure follows the viewers' first segments, in which they measure their links.
-Report simulate_narrow_link(double size_variation, std::string_view link_keys) {
+Report simulate_narrow_link(double size_variation, std::string_view link_keys, double upload_cap_mbps = 50) {
   return run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
       stream = {{size_variation = {}}}
-      seeders = [{{name = "edge", count = 12, upload_cap_mbps = 50}}]
+      seeders = [{{name = "edge", count = 12, upload_cap_mbps = {}}}]
       viewers = [{{name = "home", count = 20, join_s = [0, 3], {}}}]
       faults = [{{action = "kill", target = "edge", at_s = 13.4, duration_s = 4, repeat_every_s = 9.3}}])",
-                                                         size_variation, link_keys))));
+                                                         size_variation, upload_cap_mbps, link_keys))));
 }
 
 TEST(NarrowLinkTest, LargeSegmentsArePacedAtTheLinksRate) {
@@ -43,6 +43,31 @@ TEST(NarrowLinkTest, BurstsFitATokenBucketOfThreePackets) {
 TEST(NarrowLinkTest, JitterAndAShortQueueAreNotTakenForOtherFlows) {
   EXPECT_TRUE(check_report(
       simulate_narrow_link(0, "downlink_mbps = 7, loss_percent = 8, rtt_ms = 45, queue_ms = 9, jitter_ms = 29")));
+}
+
+TEST(NarrowLinkTest, RequestsFitASlowUplinkWithAShortQueue) {
+  EXPECT_TRUE(check_report(
+      simulate_narrow_link(0, "downlink_mbps = 7, uplink_mbps = 0.6, loss_percent = 10, rtt_ms = 280, queue_ms = 7")));
+}
+
+TEST(NarrowLinkTest, UplinkJitterDoesNotMakeSendersCollide) {
+  EXPECT_TRUE(check_report(
+      simulate_narrow_link(0, "downlink_mbps = 5.65, loss_percent = 2, rtt_ms = 200, queue_ms = 6, jitter_ms = 25")));
+}
+
+TEST(NarrowLinkTest, DelaysAtBusySeedersDoNotOverflowAShortQueue) {
+  EXPECT_TRUE(
+      check_report(simulate_narrow_link(0, "downlink_mbps = 6.1, loss_percent = 3, rtt_ms = 300, queue_ms = 9", 12)));
+}
+
+TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 60
+      seeders = [{name = "edge", count = 12, upload_cap_mbps = 200}]
+      viewers = [
+        {name = "two", count = 8, downlink_mbps = 5, rtt_ms = 200, queue_ms = 15, tcp_flows = 2, max_tcp_share_ratio = 2},
+        {name = "four", count = 8, downlink_mbps = 6, rtt_ms = 200, queue_ms = 15, tcp_flows = 4, max_tcp_share_ratio = 2},
+      ])")));
+  EXPECT_TRUE(check_report(report));
 }
 
 }  // namespace
