@@ -48,12 +48,15 @@ void FetchState::update_senders() {
   max_rtt = is_replica ? Duration::max() : compute_median(paths, &Path::get_rtt) + kMaxExcessRtt;
   senders.clear();
   DataRate usable_rate;
+  DataRate granted_rate;
   for (int path_class = 0; path_class < (is_replica ? 1 : 3); ++path_class) {
-    if (senders.size() >= 3 && usable_rate > profile.get_rate() * 1.5) break;
+    if (senders.size() >= 3 && usable_rate > profile.get_rate() * 1.5 && granted_rate > profile.get_rate()) break;
     for (const auto& path : paths) {
       if (classify_path(*path, max_rtt, max_margin) != path_class) continue;
       senders.push_back(path.get());
       usable_rate += path->get_usable_rate();
+      // The burst limit of a full sender is not capacity that could replace a draining one.
+      granted_rate += path->is_near_capacity() ? path->get_committed_rate() : path->get_usable_rate();
     }
   }
   if (senders.empty()) return;

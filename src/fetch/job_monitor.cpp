@@ -16,6 +16,7 @@ constexpr Duration kTolerableMargin = 100ms;
 // not help against the home link, and would add to the load of seeders that are merely late.
 constexpr Duration kMaxStallDuration = 600ms;
 constexpr int kStallRoundCount = 5;
+constexpr Duration kStallMemory = 5s;
 // A sender near its capacity reports a job that waits in its queue, so only missing notices show a failure. The
 // timeouts allow for the loss of one. A lost burst is detected earlier, because the next Status lists it as sent.
 constexpr Duration kFirstNoticeTimeout = 140ms;
@@ -197,6 +198,8 @@ void JobMonitor::update_stall(TimePoint now) {
     return now - path->get_creation_time() > duration && path->get_silence(now) < duration;
   };
   if (std::ranges::none_of(state_.paths, has_resumed)) return;
+  // One stall may be an outage or a pause. Longer timeouts would slow the repairs that must make up for it.
+  if (now - std::exchange(stall_end_time_, now) > kStallMemory) return;
   for (const auto& path : state_.paths) {
     if (!path->is_near_capacity()) path->get_estimates().add_lateness(std::min(duration, kMaxStallDuration));
   }

@@ -39,6 +39,7 @@ class JobMonitor {
   std::array<Duration, 2> recent_lateness_{};
   // When a sender became suspected, if nothing has arrived from any sender since. Otherwise kNever.
   TimePoint stall_time_ = kNever;
+  TimePoint stall_end_time_ = kDistantPast;
   TimePoint shortage_time_ = kDistantPast;  // When the senders last lacked ample spare capacity.
   bool has_ended_jobs_ = false;
 };

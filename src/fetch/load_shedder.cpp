@@ -11,7 +11,8 @@ constexpr int kOverloadRoundCount = 3;          // With fewer, repairs need copi
 constexpr double kSlightShortageFactor = 0.75;  // Of the stream's rate: one sender in four is still to be replaced.
 constexpr Duration kOverloadMemory = 1500ms;    // Covers the plan of the next segment.
 
-constexpr double kOutageRateFactor = 0.6;  // Of the stream's rate. More than one sender in four has failed.
+constexpr double kOutageRateFactor = 0.6;       // Of the stream's rate. More than one sender in four has failed.
+constexpr Duration kMinOutageDuration = 400ms;  // A sender that was suspected by mistake answers sooner.
 // A viewer takes up to this long to find and connect to seeders that have returned, so a segment that began within
 // this time of its last shortage may have begun after the outage.
 constexpr Duration kReconnectionDuration = 2s;
@@ -23,9 +24,11 @@ constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much d
 }  // namespace
 
 bool LoadShedder::is_expendable(const Download& download) const {
-  return download.ingest_time + kReconnectionDuration < outage_time_ &&
-         (2 * std::ranges::count_if(state_.senders, &Path::is_near_capacity) >= std::ssize(state_.senders) ||
-          has_insufficient_grants(state_));
+  if (download.ingest_time + kReconnectionDuration >= outage_time_) return false;
+  // The first sender to answer after a silence says nothing about the others.
+  return has_insufficient_grants(state_) ||
+         (2 * std::ranges::count_if(state_.senders, &Path::is_full) >= std::ssize(state_.senders) &&
+          std::ranges::none_of(state_.paths, &Path::is_suspected));
 }
 
 Duration LoadShedder::compute_fair_duration(DataSize size) const {
@@ -33,7 +36,9 @@ Duration LoadShedder::compute_fair_duration(DataSize size) const {
 }
 
 void LoadShedder::shed_downloads(TimePoint now) {
-  if (sum_committed_rates(state_) < state_.profile.get_rate() * kOutageRateFactor) outage_time_ = now;
+  const bool is_short = sum_committed_rates(state_) < state_.profile.get_rate() * kOutageRateFactor;
+  if (now - shortage_start_time_ > kMinOutageDuration) outage_time_ = now;
+  shortage_start_time_ = is_short ? std::min(shortage_start_time_, now) : kNever;
   if (state_.senders.empty()) return;
   TimePoint start_time = now;
   for (Download& download : state_.downloads) {

@@ -27,7 +27,8 @@ class LoadShedder {
   [[nodiscard]] Duration compute_fair_duration(DataSize size) const;
 
   FetchState& state_;
-  TimePoint outage_time_ = kDistantPast;  // When the senders last committed much less than the stream's rate.
+  TimePoint shortage_start_time_ = kNever;  // Since when the senders have committed much less than the stream's rate.
+  TimePoint outage_time_ = kDistantPast;    // The latest time at which that had lasted.
 };
 
 }  // namespace braidcast

@@ -44,9 +44,7 @@ bool Path::holds_part(SegmentNumber segment, int part_index) const {
   return (is_from_origin && segment >= status_.edge.segment) || (get_announced_parts(segment) >> part_index & 1) != 0;
 }
 
-bool Path::is_near_capacity() const {
-  return is_saturated() || get_backlog() > kMinBacklog || status_.load.utilization > kQueueingUtilization;
-}
+bool Path::is_full() const { return is_saturated() || status_.load.utilization > kQueueingUtilization; }
 
 bool Path::has_urgent_rate_change() const {
   return is_open() && is_near_capacity() &&

@@ -79,7 +79,9 @@ class Path {
   [[nodiscard]] bool is_saturated() const { return status_.load.is_saturated; }
   [[nodiscard]] Duration get_backlog() const { return status_.backlog; }
   // Whether the sender is saturated, or has committed so much of its capacity that it soon may be.
-  [[nodiscard]] bool is_near_capacity() const;
+  [[nodiscard]] bool is_full() const;
+  // Whether that is so, or this client's jobs wait in its queue.
+  [[nodiscard]] bool is_near_capacity() const { return is_full() || get_backlog() > kMinBacklog; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
   // Since when the sender has owed an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }

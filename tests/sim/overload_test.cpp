@@ -79,6 +79,36 @@ TEST(OverloadTest, GivesUpTheBacklogWhenMostOfThePoolReturns) {
   }
 }
 
+// Every timeout was overdue during the pause. That must not pass for congestion once the seeders continue.
+TEST(OverloadTest, ResumesAtTheFullRateAfterAPauseOfAllSeeders) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const Report report = simulate_scenario(fmt::format(R"(seed = {}
+        duration_s = 18
+        seeders = [{{name = "edge", count = 5, upload_cap_mbps = 80}}]
+        viewers = [{{name = "home", count = 30, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [200, 300]}}]
+        faults = [{{at_s = 9.5, action = "pause", target = "edge", count = "all", duration_s = 1.5}}])",
+                                                        seed))
+                              .report;
+    expect_promises_hold(report);
+    EXPECT_LT(report.total.skipped_segments, 30);
+  }
+}
+
+// The other half of the pool cannot replace the draining seeders, which still serve until they restart.
+TEST(OverloadTest, KeepsUsingDrainingSeedersWhileTheOthersAreFull) {
+  for (const std::uint64_t seed : {6, 7, 8}) {
+    const Report report = simulate_scenario(fmt::format(R"(seed = {}
+        duration_s = 16
+        seeders = [{{name = "edge", count = 8, upload_cap_mbps = 24.5}}]
+        viewers = [{{name = "home", count = 38, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [100, 300]}}]
+        faults = [{{at_s = 9.5, action = "stop", target = "edge", count = 4, duration_s = 2.2}}])",
+                                                        seed))
+                              .report;
+    EXPECT_EQ(report.total.skipped_segments, 0) << "seed=" << seed;
+  }
+}
+
 class MassFailureTest : public testing::TestWithParam<const char*> {};
 
 // Utilization is 72%, then 145% for 4 s, and 87% after the second fault.
