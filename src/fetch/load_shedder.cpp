@@ -18,6 +18,9 @@ constexpr Duration kMinOutageDuration = 400ms;  // A sender that was suspected b
 constexpr Duration kReconnectionDuration = 2s;
 // Of the stream's rate. Grants are still arriving after an outage, so their present sum is too low an estimate.
 constexpr double kMinFairRateFactor = 0.9;
+// Seeders that have just returned report a low utilization until their viewers have all reconnected.
+constexpr Duration kSettlingDuration = 4s;
+constexpr double kHighUtilization = 0.75;  // Above this, a backlog of one segment takes over 3 s to work off.
 constexpr int kExpendableRoundCount = 2;
 constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much delays no other segment.
 
@@ -25,6 +28,7 @@ constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much d
 
 bool LoadShedder::is_expendable(const Download& download) const {
   if (download.ingest_time + kReconnectionDuration >= outage_time_) return false;
+  if (usual_utilization_ > kHighUtilization) return true;
   // The first sender to answer after a silence says nothing about the others.
   return has_insufficient_grants(state_) ||
          (2 * std::ranges::count_if(state_.senders, &Path::is_full) >= std::ssize(state_.senders) &&
@@ -32,7 +36,8 @@ bool LoadShedder::is_expendable(const Download& download) const {
 }
 
 Duration LoadShedder::compute_fair_duration(DataSize size) const {
-  return size / std::max(compute_fair_fetch_rate(state_), state_.profile.get_rate() * kMinFairRateFactor);
+  return size /
+         std::max(compute_fair_fetch_rate(state_, usual_utilization_), state_.profile.get_rate() * kMinFairRateFactor);
 }
 
 void LoadShedder::shed_downloads(TimePoint now) {
@@ -40,6 +45,11 @@ void LoadShedder::shed_downloads(TimePoint now) {
   if (now - shortage_start_time_ > kMinOutageDuration) outage_time_ = now;
   shortage_start_time_ = is_short ? std::min(shortage_start_time_, now) : kNever;
   if (state_.senders.empty()) return;
+  if (!is_short && now - outage_time_ > kSettlingDuration) {
+    usual_utilization_ = 0;
+    for (const Path* path : state_.senders) usual_utilization_ += path->get_status().load.utilization;
+    usual_utilization_ /= static_cast<double>(state_.senders.size());
+  }
   TimePoint start_time = now;
   for (Download& download : state_.downloads) {
     if (download.planned_count == 0 || download.is_abandoned || !is_expendable(download)) continue;

@@ -27,6 +27,7 @@ class LoadShedder {
   [[nodiscard]] Duration compute_fair_duration(DataSize size) const;
 
   FetchState& state_;
+  double usual_utilization_ = 0;            // The senders' mean, apart from outages and their aftermath.
   TimePoint shortage_start_time_ = kNever;  // Since when the senders have committed much less than the stream's rate.
   TimePoint outage_time_ = kDistantPast;    // The latest time at which that had lasted.
 };

@@ -73,10 +73,11 @@ DataRate compute_max_fetch_rate(const FetchState& state) {
   return std::min(compute_max_sender_rate(state), compute_max_link_rate(state));
 }
 
-DataRate compute_fair_fetch_rate(const FetchState& state) {
+DataRate compute_fair_fetch_rate(const FetchState& state, double min_utilization) {
   DataRate total_rate;
   for (const Path* path : state.senders) {
-    const double utilization = std::clamp<double>(path->get_status().load.utilization, 0.01, kMaxGrantedUtilization);
+    const double utilization = std::clamp(std::max<double>(path->get_status().load.utilization, min_utilization), 0.01,
+                                          kMaxGrantedUtilization);
     total_rate += path->get_committed_rate() * (kMaxGrantedUtilization / utilization);
   }
   return std::clamp(total_rate * get_delivery_ratio(state), kMinRate, compute_max_fetch_rate(state));

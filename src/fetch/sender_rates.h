@@ -19,8 +19,9 @@ using SenderRates = absl::InlinedVector<DataRate, 12>;
 [[nodiscard]] DataRate compute_max_link_rate(const FetchState& state);
 [[nodiscard]] DataRate compute_max_sender_rate(const FetchState& state);
 [[nodiscard]] DataRate compute_max_fetch_rate(const FetchState& state);
-// The rate of first transmissions if all viewers of the senders want more than their grants.
-[[nodiscard]] DataRate compute_fair_fetch_rate(const FetchState& state);
+// The rate of first transmissions if all viewers of the senders want more than their grants, and each sender has
+// at least `min_utilization`.
+[[nodiscard]] DataRate compute_fair_fetch_rate(const FetchState& state, double min_utilization);
 // The weights of `state.senders` in a first transmission at `rate`. What exceeds the grants goes to those with spare
 // capacity.
 [[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);
