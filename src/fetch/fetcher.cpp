@@ -30,7 +30,7 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       handshaker_(config.credential, config.entropy, output),
       former_senders_(output),
       job_monitor_(state_, output),
-      range_allocator_(state_),
+      range_allocator_(state_, load_shedder_),
       repair_planner_(state_),
       link_pacer_(state_) {}
 
@@ -312,6 +312,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   is_playing_ = is_playing_ || (!state_.is_replica && has_granted_stream(state_));
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
+  if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
   link_pacer_.update_mode(now);
   window_allocator_.update_mode();
   next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);

@@ -120,10 +120,11 @@ class Fetcher {
   FormerSenders former_senders_;
   ClockEstimator clock_;
   JobMonitor job_monitor_;
+  LoadShedder load_shedder_{state_};
   RangeAllocator range_allocator_;
   RepairPlanner repair_planner_;
   LinkPacer link_pacer_;
-  WindowAllocator window_allocator_{state_};
+  WindowAllocator window_allocator_{state_, load_shedder_};
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;

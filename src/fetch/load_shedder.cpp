@@ -20,7 +20,8 @@ constexpr Duration kReconnectionDuration = 2s;
 constexpr double kMinFairRateFactor = 0.9;
 // Seeders that have just returned report a low utilization until their viewers have all reconnected.
 constexpr Duration kSettlingDuration = 4s;
-constexpr double kHighUtilization = 0.75;  // Above this, a backlog of one segment takes over 3 s to work off.
+constexpr double kHighUtilization = 0.75;           // Above this, a backlog of one segment takes over 3 s to work off.
+constexpr Duration kGrantArrivalDuration = 1500ms;  // From a first sender until the viewer has enough of them.
 constexpr int kExpendableRoundCount = 2;
 constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much delays no other segment.
 
@@ -44,7 +45,10 @@ void LoadShedder::shed_downloads(TimePoint now) {
   const bool is_short = sum_committed_rates(state_) < state_.profile.get_rate() * kOutageRateFactor;
   if (now - shortage_start_time_ > kMinOutageDuration) outage_time_ = now;
   shortage_start_time_ = is_short ? std::min(shortage_start_time_, now) : kNever;
-  if (state_.senders.empty()) return;
+  if (state_.senders.empty()) {
+    disconnection_time_ = now;
+    return;
+  }
   if (!is_short && now - outage_time_ > kSettlingDuration) {
     usual_utilization_ = 0;
     for (const Path* path : state_.senders) usual_utilization_ += path->get_status().load.utilization;
@@ -53,21 +57,29 @@ void LoadShedder::shed_downloads(TimePoint now) {
   TimePoint start_time = now;
   for (Download& download : state_.downloads) {
     if (download.planned_count == 0 || download.is_abandoned || !is_expendable(download)) continue;
-    const int packet_count = download.get_missing_count() + state_.count_unsent_packets(now, download);
-    const Duration duration = compute_fair_duration(kMaxIpPacketSize * packet_count);
+    const int unplanned_count =
+        download.has_end() ? std::max(download.get_packet_count() - download.planned_count, 0) : 0;
+    const int packet_count =
+        unplanned_count + download.get_missing_count() + state_.count_unsent_packets(now, download);
+    const DataSize size = kMaxIpPacketSize * packet_count;
     if (packet_count > state_.profile.get_high_packet_count() * kRepairFraction &&
-        duration > state_.get_remaining_time(download, start_time, kExpendableRoundCount)) {
+        is_shed(download, size, start_time)) {
       state_.abandon_download(now, download);
     } else {
-      start_time += duration;
+      start_time += compute_fair_duration(size);
     }
   }
 }
 
+bool LoadShedder::is_reconnecting(TimePoint now) const { return now - disconnection_time_ < kGrantArrivalDuration; }
+
+bool LoadShedder::is_shed(const Download& download, DataSize size, TimePoint start_time) const {
+  return is_expendable(download) &&
+         compute_fair_duration(size) > state_.get_remaining_time(download, start_time, kExpendableRoundCount);
+}
+
 bool LoadShedder::is_feasible(const Download& download, DataSize size, TimePoint start_time, Duration duration) const {
-  if (is_expendable(download) &&
-      compute_fair_duration(size) > state_.get_remaining_time(download, start_time, kExpendableRoundCount))
-    return false;
+  if (is_shed(download, size, start_time)) return false;
   // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
   const double rate_factor = compute_max_fetch_rate(state_) / state_.profile.get_rate();
   const double loss = state_.rate_controller.get_link_loss();

@@ -21,13 +21,20 @@ class LoadShedder {
   [[nodiscard]] bool is_feasible(const Download& download, DataSize size, TimePoint start_time,
                                  Duration duration) const;
 
+  // Whether an outage has delayed `download` so much that its remaining `size` is not worth sending from `start_time`.
+  [[nodiscard]] bool is_shed(const Download& download, DataSize size, TimePoint start_time) const;
+
+  // Whether the viewer had no sender a moment ago, so that its rate is still rising.
+  [[nodiscard]] bool is_reconnecting(TimePoint now) const;
+
  private:
   // Whether `download` began well before the end of an outage, and the senders have no capacity to spare.
   [[nodiscard]] bool is_expendable(const Download& download) const;
   [[nodiscard]] Duration compute_fair_duration(DataSize size) const;
 
   FetchState& state_;
-  double usual_utilization_ = 0;            // The senders' mean, apart from outages and their aftermath.
+  double usual_utilization_ = 0;                 // The senders' mean, apart from outages and their aftermath.
+  TimePoint disconnection_time_ = kDistantPast;  // When there last was no sender.
   TimePoint shortage_start_time_ = kNever;  // Since when the senders have committed much less than the stream's rate.
   TimePoint outage_time_ = kDistantPast;    // The latest time at which that had lasted.
 };

@@ -30,8 +30,8 @@ Duration compute_awaited_backlog(const PathList& senders) {
 
 }  // namespace
 
-RangeAllocator::RangeAllocator(FetchState& state)
-    : state_(state), load_shedder_(state), phase_(state.random.draw_fraction()) {}
+RangeAllocator::RangeAllocator(FetchState& state, const LoadShedder& load_shedder)
+    : state_(state), load_shedder_(load_shedder), phase_(state.random.draw_fraction()) {}
 
 // The last plan may have assumed too low a rate or too large a segment, and a backlog delays its end. Waiting for the
 // work that is really left also drains the senders' queues.
@@ -130,7 +130,6 @@ RangeAllocator::Schedule RangeAllocator::schedule_early_fetch(TimePoint now, con
 }
 
 TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
-  if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
   if (state_.senders.empty()) return kNever;
   max_rate_ = compute_max_fetch_rate(state_);
   for (Download& download : state_.downloads) {

@@ -14,7 +14,7 @@ class RangeAllocator {
  public:
   static constexpr int kMaxRoundCount = 24;  // Keeps a sender's jobs for one segment within one request.
 
-  explicit RangeAllocator(FetchState& state);
+  RangeAllocator(FetchState& state, const LoadShedder& load_shedder);
 
   // Plans the downloads that are ready, and returns when the next one will be.
   TimePoint allocate_downloads(TimePoint now);
@@ -40,7 +40,7 @@ class RangeAllocator {
   void request_standing_jobs(TimePoint now, Path& origin, Download& download);
 
   FetchState& state_;
-  LoadShedder load_shedder_;
+  const LoadShedder& load_shedder_;
   DataRate max_rate_;  // Of first transmissions, in this pass.
   double phase_;       // In [0, 1). Spreads the viewers' schedules over the slack that they have.
   TimePoint planned_end_time_ = kDistantPast;

@@ -217,8 +217,9 @@ void RepairPlanner::request_copies(Batch& batch, Download& download, int part_in
       }
       const bool is_paced = batch.pacing_rate > DataRate{};
       // Copies are spaced as far as the deadline allows, so that one run of losses does not take them all.
+      // A job with a send delay would wait in the sender's queue instead of passing it.
       const Duration spacing =
-          batch.round_count > 1
+          batch.round_count > 1 || path.get_backlog() > kMinBacklog
               ? 0ms
               : std::clamp<Duration>((download.deadline - batch.now - path.get_rtt() - kBatchingMargin) / copy_count,
                                      0ms, kCopySpacing);

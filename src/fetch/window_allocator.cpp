@@ -58,9 +58,11 @@ WindowAllocator::Windows WindowAllocator::compute_windows() const {
 bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const {
   if (!download.has_end() || !state_.policy.whole_skips) return true;
   const DataSize size = kMaxIpPacketSize * (download.get_packet_count() - download.planned_count);
-  const Duration duration = size / compute_max_fetch_rate(state_);
+  const DataRate min_rate = load_shedder_.is_reconnecting(now) ? state_.profile.get_rate() : DataRate{};
+  const Duration duration = size / std::max(compute_max_fetch_rate(state_), min_rate);
   const Duration time_left = download.deadline - now - state_.rtt;
   if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
+  if (load_shedder_.is_shed(download, size, now)) return false;
   const int repair_round_count = state_.rate_controller.get_link_loss() > 0.005 ? 2 : 1;
   return duration + state_.round_duration * repair_round_count <= time_left;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "fetch/load_shedder.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -12,7 +13,7 @@ namespace braidcast {
 // one request per burst.
 class WindowAllocator {
  public:
-  explicit WindowAllocator(FetchState& state) : state_(state) {}
+  WindowAllocator(FetchState& state, const LoadShedder& load_shedder) : state_(state), load_shedder_(load_shedder) {}
 
   // Sets `state.is_windowed`.
   void update_mode();
@@ -40,6 +41,7 @@ class WindowAllocator {
   bool request_range(Download& download, TimePoint send_time, Windows& windows);
 
   FetchState& state_;
+  const LoadShedder& load_shedder_;
   TimePoint idle_time_ = kDistantPast;  // When the home link can take the next burst.
 };
 
