@@ -289,7 +289,10 @@ void BackfillScheduler::cancel_overdue_jobs(TimePoint now, const Candidate& cand
                                : nullptr;
       const bool is_slower = source != path.get() && source != nullptr &&
                              estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
-      if (!is_slower && has_priority(job, candidate.priority)) return false;
+      // A job whose priority has fallen would delay the other seeders' jobs.
+      const bool has_other_priority =
+          job.received == 0 ? job.backfill_priority != candidate.priority : !has_priority(job, candidate.priority);
+      if (!is_slower && !has_other_priority) return false;
       download->get_part(job.part_index).pending &= ~job.packets;
       return true;
     });

@@ -32,6 +32,8 @@ class EpochController {
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const PoolObservation& observation);
   void record_commit(const Commit& commit) { newest_commit_segment_ = commit.descriptor.segment; }
 
+  // The newest that it has published, or that a signed record in a heartbeat names. 0 if there is none.
+  [[nodiscard]] SegmentNumber get_newest_commit_segment() const { return newest_commit_segment_; }
   // Present while active.
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.

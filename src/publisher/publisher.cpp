@@ -32,7 +32,8 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
               output),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
       epoch_controller_(signer_, config.is_standby, derive_random_seed(config.entropy, "epoch jitter")),
-      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output) {}
+      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
+      mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_) {}
 
 bool Publisher::is_ready() const {
   return registry_.get_live_count() >= kMinHolderCount && (get_epoch() != 0 || epoch_controller_.is_on_standby());
@@ -69,7 +70,9 @@ void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_control_message(datagram.payload)) {
     receive_control_message(now, datagram);
   } else {
+    // Each ignores the other's message types.
     server_.receive_datagram(now, datagram);
+    mirror_.receive_datagram(now, datagram);
   }
 }
 
@@ -78,14 +81,18 @@ void Publisher::process_timeouts(TimePoint now) {
     next_update_time_ = now + kUpdateInterval;
     registry_.update_registrations(now, pipeline_.get_stream_rate());
     update_epoch(now);
+    update_mirror(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
     finish_if_done(now);
   }
+  mirror_.process_timeouts(now);
   server_.process_timeouts(now);
 }
 
-TimePoint Publisher::get_next_timeout() const { return std::min(next_update_time_, server_.get_next_timeout()); }
+TimePoint Publisher::get_next_timeout() const {
+  return std::min({next_update_time_, mirror_.get_next_timeout(), server_.get_next_timeout()});
+}
 
 void Publisher::begin_shutdown(TimePoint now) {
   has_input_ended_ = true;
@@ -135,9 +142,8 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   }
 
   reply.clock = read_clock(now);
-  const Commit* commit = pipeline_.get_window().get_newest_commit();
   if (get_epoch() == 0) {
-    if (commit != nullptr) reply.next_segment = commit->descriptor.segment + 1;
+    if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
@@ -147,6 +153,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   reply.next_segment = pipeline_.get_next_segment();
   if (!reply.is_registered) return reply;
   if (heartbeat.epoch < get_epoch()) reply.epoch_record = epoch_controller_.get_epoch_record();
+  const Commit* commit = pipeline_.get_window().get_newest_commit();
   if (commit != nullptr && heartbeat.newest_commit_segment < commit->descriptor.segment) reply.newest_commit = *commit;
   return reply;
 }
@@ -201,9 +208,22 @@ void Publisher::update_epoch(TimePoint now) {
   }
 }
 
+void Publisher::update_mirror(TimePoint now) {
+  SegmentNumber newest_segment = epoch_controller_.get_newest_commit_segment();
+  if (const auto& record = epoch_controller_.get_epoch_record()) {
+    const bool has_live_predecessor = now - pipeline_.get_epoch_start_time() < kRetentionDuration;
+    newest_segment = has_live_predecessor ? record->previous_epoch_last_segment : 0;
+  }
+  mirror_.update_plan(now, registry_.get_registrations(), newest_segment, pipeline_.get_window());
+  if (!mirror_.get_window().shares_all_entries(served_mirror_window_)) update_content(now);
+}
+
 void Publisher::update_content(TimePoint now) {
+  served_mirror_window_ = mirror_.get_window();
+  SegmentWindow window = pipeline_.get_window();
+  window.add_missing_segments(served_mirror_window_);
   server_.set_content(now, std::make_shared<const ServerContent>(
-                               ServerContent{.window = pipeline_.get_window(),
+                               ServerContent{.window = std::move(window),
                                              .members = std::make_shared<const std::vector<MemberRecord>>(),
                                              .clock_epoch = get_epoch(),
                                              .clock_offset = clock_offset_}));
@@ -231,7 +251,10 @@ void Publisher::report_seeder_shortage(TimePoint now) {
 
 void Publisher::finish_if_done(TimePoint now) {
   if (!has_input_ended_ || is_finished_) return;
-  if (!pipeline_.get_segment_awaiting_quorum()) {
+  // Seeders that restart may need its copies, and their 2 s begin when there are three of them.
+  const bool lacks_holders = registry_.get_live_count() < kMinHolderCount && get_newest_held_segment() != 0;
+  has_awaited_holders_ |= lacks_holders && finish_deadline_ == kNever;
+  if (!pipeline_.get_segment_awaiting_quorum() && !lacks_holders) {
     finish_deadline_ = std::min(finish_deadline_, now + kFinishTimeout);
     const Commit* commit = pipeline_.get_window().get_newest_commit();
     const auto lacks_commit = [&](const Heartbeat& heartbeat) {
@@ -241,8 +264,9 @@ void Publisher::finish_if_done(TimePoint now) {
     // Seeders that are still fetching the window may have no other source.
     const auto burst_count = server_.get_statistics().burst_count;
     const bool is_idle = std::exchange(final_burst_count_, burst_count) == burst_count;
-    if (get_epoch() == 0 || commit == nullptr || (is_idle && registry_.count_live_seeders(lacks_commit) == 0))
-      finish_deadline_ = now;
+    const bool is_complete =
+        get_epoch() == 0 || commit == nullptr ? !has_awaited_holders_ : registry_.count_live_seeders(lacks_commit) == 0;
+    if (is_idle && is_complete) finish_deadline_ = now;
   }
   if (now < finish_deadline_) return;
   is_finished_ = true;
@@ -253,6 +277,14 @@ int Publisher::count_holders(SegmentNumber segment) const {
   return registry_.count_live_seeders([&](const Heartbeat& heartbeat) {
     return heartbeat.epoch == get_epoch() && heartbeat.acknowledgements.has_segment(segment);
   });
+}
+
+SegmentNumber Publisher::get_newest_held_segment() const {
+  SegmentNumber segment = 0;
+  for (const SegmentWindow* window : {&pipeline_.get_window(), &served_mirror_window_}) {
+    if (const Commit* commit = window->get_newest_commit()) segment = std::max(segment, commit->descriptor.segment);
+  }
+  return segment;
 }
 
 ClockReading Publisher::read_clock(TimePoint now) const {

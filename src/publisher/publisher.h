@@ -5,6 +5,7 @@
 #include "publisher/epoch_controller.h"
 #include "publisher/seeder_registry.h"
 #include "publisher/segment_pipeline.h"
+#include "publisher/window_mirror.h"
 #include "serve/server.h"
 
 namespace braidcast {
@@ -61,10 +62,13 @@ class Publisher : public Node {
   void commit_acknowledged_segments(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
+  void update_mirror(TimePoint now);
   void update_content(TimePoint now);
   void report_seeder_shortage(TimePoint now);
   void finish_if_done(TimePoint now);
   [[nodiscard]] int count_holders(SegmentNumber segment) const;
+  // The newest published segment of any epoch that it can serve, or 0.
+  [[nodiscard]] SegmentNumber get_newest_held_segment() const;
   [[nodiscard]] ClockReading read_clock(TimePoint now) const;
   [[nodiscard]] SegmentNumber get_epoch() const;
   [[nodiscard]] bool has_input(TimePoint now) const;
@@ -77,6 +81,8 @@ class Publisher : public Node {
   SeederRegistry registry_;
   EpochController epoch_controller_;
   SegmentPipeline pipeline_;
+  WindowMirror mirror_;
+  SegmentWindow served_mirror_window_;
 
   TimePoint next_update_time_ = kDistantPast;
   TimePoint last_input_time_ = kDistantPast;
@@ -87,6 +93,7 @@ class Publisher : public Node {
   bool has_input_ended_ = false;
   TimePoint finish_deadline_ = kNever;
   std::uint64_t final_burst_count_ = 0;  // At the last update after the end of the input.
+  bool has_awaited_holders_ = false;     // After the end of the input.
   bool is_finished_ = false;
 };
 

@@ -32,6 +32,8 @@ class SegmentPipeline {
   bool remove_expired_segments(TimePoint now);
 
   [[nodiscard]] SegmentNumber get_first_pending_segment() const;
+  // kNever outside an epoch.
+  [[nodiscard]] TimePoint get_epoch_start_time() const { return epoch_start_time_; }
   [[nodiscard]] SegmentNumber get_next_segment() const { return next_segment_; }
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }
   // Counts IP bytes.

@@ -101,12 +101,14 @@ std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(c
 
 bool BackfillPlanner::has_fast_origin(int fed_count) const {
   const StreamProfile& profile = fetcher_.get_state().profile;
-  const int join_count = static_cast<int>(kJoinSegmentCount) * fed_count;
-  const DataSize size =
-      profile.get_rate() * (profile.get_segment_duration() * join_count + kRetentionDuration * kMinHolderCount);
-  return fed_count > 0 && std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
-           return path->is_origin() && size < path->get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
-         });
+  return std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
+    const std::optional<Holdings>& holdings = path->get_status().holdings;
+    if (!path->is_origin() || !holdings || fed_count == 0) return false;
+    const int copy_count =
+        static_cast<int>(kJoinSegmentCount) * fed_count + kMinHolderCount * holdings->published.count_segments();
+    return profile.get_rate() * profile.get_segment_duration() * copy_count <
+           path->get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
+  });
 }
 
 int BackfillPlanner::compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const {

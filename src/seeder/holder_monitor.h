@@ -8,7 +8,7 @@
 #include "common/random.h"
 #include "protocol/node.h"
 #include "seeder/member_table.h"
-#include "seeder/replica_store.h"
+#include "serve/replica_store.h"
 
 namespace braidcast {
 

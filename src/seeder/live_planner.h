@@ -3,8 +3,8 @@
 #include <map>
 
 #include "fetch/fetcher.h"
-#include "seeder/replica_store.h"
 #include "seeder/stream_position.h"
+#include "serve/replica_store.h"
 
 namespace braidcast {
 

@@ -246,7 +246,8 @@ void Seeder::update_sources(TimePoint now) {
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
             .own_endpoint = get_own_endpoint(),
-            .invited_peers = find_invited_peers(now)});
+            .invited_peers = find_invited_peers(now),
+            .has_invitations = !monitor_.find_invitations(now).empty()});
 }
 
 std::vector<Endpoint> Seeder::find_invited_peers(TimePoint now) const {
@@ -261,7 +262,7 @@ std::vector<Endpoint> Seeder::find_invited_peers(TimePoint now) const {
     add_peer(invitation->holder);
     for (const MemberRecord& member : invitation->group) add_peer(member.endpoint);
   }
-  // A publisher that has stepped down still has its window.
+  // A publisher that is not active has the window too.
   if (const std::optional<Endpoint> publisher = publisher_client_.find_former_owner(now)) add_peer(*publisher);
   return peers;
 }

@@ -69,7 +69,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
     }
   }
   const bool needs_peers = demand.needs_peers || (origin_ && has_corrupted_packets(now, *fetcher_.find_path(*origin_)));
-  if (needs_peers || !demand.invited_peers.empty()) peer_release_time_ = now + kPeerReleaseDelay;
+  if (needs_peers || demand.has_invitations) peer_release_time_ = now + kPeerReleaseDelay;
   for (const Endpoint& endpoint : demand.invited_peers) {
     if (endpoint == origin_) continue;
     if (!peers_.contains(endpoint)) add_peer(now, endpoint);

@@ -23,6 +23,12 @@ void SegmentWindow::add_commit(const Commit& commit) {
   }
 }
 
+void SegmentWindow::add_missing_segments(const SegmentWindow& other) {
+  std::vector<Slot> slots;
+  std::ranges::set_union(slots_, other.slots_, std::back_inserter(slots), std::greater{}, &Slot::first, &Slot::first);
+  slots_ = std::move(slots);
+}
+
 void SegmentWindow::remove_segment(SegmentNumber segment) {
   std::erase_if(slots_, [&](const Slot& slot) { return slot.first == segment; });
 }

@@ -12,6 +12,8 @@ class SegmentWindow {
  public:
   void add_part(PartPointer part);
   void add_commit(const Commit& commit);
+  // Adds the segments of `other` of which this window has nothing.
+  void add_missing_segments(const SegmentWindow& other);
   void remove_segment(SegmentNumber segment);
 
   [[nodiscard]] const Part* find_part(SegmentNumber segment, int part_index) const;

@@ -129,6 +129,25 @@ TEST(RestorationTest, PublisherFinishesTheCopiesBeforeItExits) {
   expect_restoration(scenario);
 }
 
+// The holder's link carries a sixth of the window in 2 s, and its first publisher is gone.
+TEST(RestorationTest, RestartedOrStandbyPublisherRestoresTheWindowOfItsPredecessor) {
+  for (const bool has_standby : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_standby={}", has_standby));
+    Scenario scenario = make_sole_holder_scenario(10, 11, 10);
+    scenario.has_standby_publisher = has_standby;
+    scenario.faults = {make_fault(25.3, FaultAction::kKill, kPublisherTarget, has_standby ? 60 : 0.5),
+                       make_fault(31.3, FaultAction::kKill, "edge", 0.5, 11)};
+    expect_restoration(scenario);
+  }
+}
+
+TEST(RestorationTest, StandbyOutlastsTheStreamWhileFewerThanThreeSeedersAreLive) {
+  Scenario scenario = make_sole_holder_scenario(10, 2, 10);
+  scenario.has_standby_publisher = true;
+  scenario.faults[1].duration_s = 5;
+  expect_restoration(scenario);
+}
+
 // Adds the size of the Inventories that a seeder sends from 40 s on to `size`.
 class InventoryMeter : public WrappedNode {
  public:

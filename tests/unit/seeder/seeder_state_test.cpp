@@ -3,8 +3,8 @@
 #include "common/random.h"
 #include "seeder/heartbeat_session.h"
 #include "seeder/member_table.h"
-#include "seeder/replica_store.h"
 #include "seeder/stream_clock.h"
+#include "serve/replica_store.h"
 #include "support/control_output.h"
 #include "support/sample_segment.h"
 

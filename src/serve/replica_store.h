@@ -9,7 +9,7 @@
 
 namespace braidcast {
 
-// A seeder's verified parts and commits, and when each segment leaves the window.
+// The parts and commits that a node has fetched and verified, and when each segment leaves the window.
 class ReplicaStore {
  public:
   // A segment that must have three live holders.

@@ -1,4 +1,4 @@
-#include "seeder/replica_store.h"
+#include "serve/replica_store.h"
 
 #include <algorithm>
 

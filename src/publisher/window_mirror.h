@@ -1,0 +1,41 @@
+// Fetches the segments that other publisher processes published, so that a restarted or standby publisher can restore
+// three holders as fast as the original one could. It takes only capacity that the seeders' viewers leave.
+#pragma once
+
+#include "fetch/fetcher.h"
+#include "publisher/registration.h"
+#include "serve/replica_store.h"
+#include "serve/server.h"
+
+namespace braidcast {
+
+class WindowMirror : private FetchObserver, private NodeOutput {
+ public:
+  // It sends through `server`, which must outlive it.
+  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server);
+
+  // Chooses the senders, and fetches what they announce up to `newest_segment`, unless `own_window` has it. With
+  // `newest_segment` 0 it only evicts. Call it periodically.
+  void update_plan(TimePoint now, const Registrations& registrations, SegmentNumber newest_segment,
+                   const SegmentWindow& own_window);
+  void receive_datagram(TimePoint now, const Datagram& datagram);
+  void process_timeouts(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const { return fetcher_.get_next_timeout(); }
+  [[nodiscard]] const SegmentWindow& get_window() const { return store_.get_window(); }
+
+ private:
+  void handle_part(TimePoint now, const PartPointer& part) override { store_.add_part(now, part); }
+  void handle_commit(TimePoint now, const Commit& commit) override;
+  void send_burst(const Burst& burst) override { server_.send_message(now_, burst.destination, burst.message); }
+  void emit_event(Event /*event*/) override {}
+  void update_senders(TimePoint now, const Registrations& registrations);
+
+  Server& server_;
+  ReplicaStore store_{*this};
+  Fetcher fetcher_;
+  TimePoint now_ = kDistantPast;
+  TimePoint rotation_time_ = kDistantPast;
+  Endpoint last_added_endpoint_;
+};
+
+}  // namespace braidcast
