@@ -28,13 +28,19 @@ void require_type(WireReader& reader, ControlType type) {
 }
 
 // The fields that begin both a Heartbeat and a HeartbeatReply.
+void write_cookie(WireWriter& writer, const Cookie& cookie) {
+  writer.write_duration(cookie.issue_time.time_since_epoch());
+  writer.write_u64(cookie.mac);
+}
+
+Cookie read_cookie(WireReader& reader) { return {TimePoint{reader.read_duration()}, reader.read_u64()}; }
+
 template <typename Message>
 void write_session(WireWriter& writer, const Message& message) {
   writer.write_u64(message.session_id);
   writer.write_u32(message.sequence);
   writer.write_duration(message.send_time.time_since_epoch());
-  writer.write_duration(message.cookie.issue_time.time_since_epoch());
-  writer.write_u64(message.cookie.mac);
+  write_cookie(writer, message.cookie);
 }
 
 template <typename Message>
@@ -42,7 +48,7 @@ void read_session(WireReader& reader, Message& message) {
   message.session_id = reader.read_u64();
   message.sequence = reader.read_u32();
   message.send_time = TimePoint{reader.read_duration()};
-  message.cookie = {TimePoint{reader.read_duration()}, reader.read_u64()};
+  message.cookie = read_cookie(reader);
 }
 
 void write_interval(WireWriter& writer, Duration duration) {
@@ -157,9 +163,10 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   inventory.sender = reader.read_endpoint();
   inventory.recipient = reader.read_endpoint();
   bool has_echo = false;
-  reader.read_flags(inventory.is_reply, has_echo, inventory.needs_records);
-  inventory.send_time = TimePoint{reader.read_duration()};
-  if (has_echo) inventory.echo_time = TimePoint{reader.read_duration()};
+  inventory.kind = reader.read_bounded(Inventory::Kind::kReply);
+  reader.read_flags(has_echo, inventory.needs_records);
+  inventory.cookie = read_cookie(reader);
+  if (has_echo) inventory.echo = read_cookie(reader);
   inventory.segments = reader.read_segment_set(0);
   inventory.scarce_segments = reader.read_segment_set(0);
   inventory.members.resize(reader.read_bounded(Inventory::kMaxMemberCount));
@@ -187,6 +194,15 @@ void sign_record(EpochRecord& record, const Signer& signer) {
 bool verify_record(const EpochRecord& record, const Verifier& verifier) {
   ByteArray<32> buffer;
   return verifier.verify_signature(encode_statement(record, buffer), record.signature);
+}
+
+Cookie make_cookie(const MacKey& key, TimePoint issue_time, const Endpoint& endpoint, std::uint64_t session_id) {
+  MessageBuffer buffer;
+  WireWriter writer(buffer);
+  writer.write_duration(issue_time.time_since_epoch());
+  writer.write_endpoint(endpoint);
+  writer.write_u64(session_id);
+  return {issue_time, compute_mac(key, writer.get_written())};
 }
 
 void Acknowledgements::add_segment(SegmentNumber segment) {
@@ -272,9 +288,10 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   WireWriter writer = begin_message(ControlType::kInventory, buffer);
   writer.write_endpoint(inventory.sender);
   writer.write_endpoint(inventory.recipient);
-  writer.write_u8(pack_flags(inventory.is_reply, inventory.echo_time.has_value(), inventory.needs_records));
-  writer.write_duration(inventory.send_time.time_since_epoch());
-  if (inventory.echo_time) writer.write_duration(inventory.echo_time->time_since_epoch());
+  writer.write_u8(static_cast<std::uint8_t>(inventory.kind));
+  writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records));
+  write_cookie(writer, inventory.cookie);
+  if (inventory.echo) write_cookie(writer, *inventory.echo);
   writer.write_segment_set(inventory.segments, 0);
   writer.write_segment_set(inventory.scarce_segments, 0);
   writer.write_u8(static_cast<std::uint8_t>(inventory.members.size()));

@@ -47,13 +47,16 @@ struct EpochRecord {
 void sign_record(EpochRecord& record, const Signer& signer);
 [[nodiscard]] bool verify_record(const EpochRecord& record, const Verifier& verifier);
 
-// Shows that a session recently received a reply at its address. Only the issuing process can verify it.
+// Shows that a node recently received a message at its address. Only the issuing process can verify it.
 struct Cookie {
   TimePoint issue_time{};
   std::uint64_t mac = 0;
 
   bool operator==(const Cookie&) const = default;
 };
+
+[[nodiscard]] Cookie make_cookie(const MacKey& key, TimePoint issue_time, const Endpoint& endpoint,
+                                 std::uint64_t session_id);
 
 enum class PublisherActivity : std::uint8_t {
   kNone,       // Unreachable, on standby or without enough seeders.
@@ -177,13 +180,19 @@ struct Relay {
 struct Inventory {
   static constexpr int kMaxMemberCount = 8;  // With full segment sets, this many fit one datagram.
 
+  enum class Kind : std::uint8_t {
+    kProbe,      // Gets a reply if its echo is valid, and otherwise a challenge.
+    kChallenge,  // Gets a reply if its echo is valid.
+    kReply,
+  };
+
   Endpoint sender;  // Both as a publisher lists them. An unset sender stands for the datagram's source.
   Endpoint recipient;
-  bool is_reply = false;       // Any other Inventory gets one.
+  Kind kind = Kind::kProbe;
   bool needs_records = false;  // No publisher has told the sender of itself or of the other members.
-  TimePoint send_time{};
-  std::optional<TimePoint> echo_time;  // The recipient's latest `send_time`. It shows that this one is no replay.
-  SegmentSet segments;                 // Of which it has all parts, or which have just left its window.
+  Cookie cookie;
+  std::optional<Cookie> echo;  // The recipient's latest `cookie`. It shows who sent this one, and when.
+  SegmentSet segments;         // Of which it has all parts, or which have just left its window.
   SegmentSet scarce_segments;
   std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
   std::vector<MemberRecord> members;

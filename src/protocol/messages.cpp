@@ -15,7 +15,6 @@ constexpr int kLossScale = 1000;
 constexpr int kUtilizationScale = 255;
 constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 2 + kMacSize;
 constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + kCommitSize + 1 + kMacSize;
-constexpr std::size_t kAmplificationLimit = 3;
 
 constexpr std::size_t compute_hello_padding_size(std::size_t member_count) {
   const std::size_t welcome_size = kMaxEmptyWelcomeSize + member_count * kMemberRecordSize;

@@ -25,6 +25,9 @@ enum class MessageType : std::uint8_t {
   kFirstControl = 0x20,  // Types from here on are in control_messages.h.
 };
 
+// An address that is not validated gets at most this many times the bytes that came from it.
+inline constexpr std::size_t kAmplificationLimit = 3;
+
 // Bytes 1 to 8 of a Hello and of a Request hold the nonce and the connection ID, and byte 1 is their low byte. A server
 // copies that byte from the nonce into the ID, so that it selects one thread for the handshake and the connection.
 using ConnectionId = std::uint64_t;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/wire.h"
 #include "publisher/feed_selection.h"
 
 namespace braidcast {
@@ -44,7 +43,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   HeartbeatReply reply{.session_id = heartbeat.session_id,
                        .sequence = heartbeat.sequence,
                        .send_time = heartbeat.send_time,
-                       .cookie = make_cookie(now, source, heartbeat.session_id),
+                       .cookie = make_cookie(cookie_key_, now, source, heartbeat.session_id),
                        .heartbeat_interval = kFastHeartbeatInterval};
   if (!is_acceptable(now, source, heartbeat, is_relayed)) return reply;
 
@@ -130,19 +129,11 @@ Duration SeederRegistry::get_max_heartbeat_interval() const {
   return live_count_ > kDirectoryBucketCount ? kSlowHeartbeatInterval : kFastHeartbeatInterval;
 }
 
-Cookie SeederRegistry::make_cookie(TimePoint issue_time, const Endpoint& source, std::uint64_t session_id) const {
-  MessageBuffer buffer;
-  WireWriter writer(buffer);
-  writer.write_duration(issue_time.time_since_epoch());
-  writer.write_endpoint(source);
-  writer.write_u64(session_id);
-  return {issue_time, compute_mac(cookie_key_, writer.get_written())};
-}
-
 bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                    bool is_relayed) const {
   const TimePoint issue_time = heartbeat.cookie.issue_time;
-  if (heartbeat.cookie != make_cookie(issue_time, source, heartbeat.session_id) || now - issue_time > kCookieLifetime) {
+  if (heartbeat.cookie != make_cookie(cookie_key_, issue_time, source, heartbeat.session_id) ||
+      now - issue_time > kCookieLifetime) {
     return false;
   }
   const auto entry = registrations_.find(source);

@@ -43,7 +43,6 @@ class SeederRegistry {
   }
 
  private:
-  [[nodiscard]] Cookie make_cookie(TimePoint issue_time, const Endpoint& source, std::uint64_t session_id) const;
   [[nodiscard]] bool is_acceptable(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                    bool is_relayed) const;
   void check_contact(TimePoint now);

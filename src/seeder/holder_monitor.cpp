@@ -25,8 +25,10 @@ constexpr std::size_t kRejoinCandidateCount = 4;
 constexpr double kListedRecordShare = 0.75;  // Of the records for a peer that has no publisher.
 constexpr std::size_t kMaxContactCount = 32;
 constexpr Duration kInvitationLifetime = 500ms;
-// An Inventory that repeats an older time may be a replay. It is above the longest probe interval.
-constexpr Duration kMaxEchoAge = 10s;
+// An echo may be this much older than the last exchange.
+constexpr Duration kMaxRtt = 1s;
+// The Hello that may follow a challenge counts toward the amplification limit.
+constexpr std::size_t kMaxHelloSize = 64;
 // Each fetches a share of the scarce segments and passes it on, so a holder's cap may be this many times theirs.
 constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
 // The 2 s of the promise, less the time that it takes to notice a deficit.
@@ -34,63 +36,69 @@ constexpr Duration kRestoreDuration = 1600ms;
 
 }  // namespace
 
-HolderMonitor::HolderMonitor(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed,
+HolderMonitor::HolderMonitor(const MacKey& control_key, DataRate upload_cap, const Secret& entropy,
                              const ReplicaStore& store, MemberTable& members, NodeOutput& output)
     : control_key_(control_key),
       upload_cap_(upload_cap),
       store_(store),
       members_(members),
       output_(output),
-      random_(random_seed),
+      validator_(entropy),
+      random_(derive_random_seed(entropy, "holder search")),
       search_index_(random_.draw_index(UINT32_MAX)) {}
 
-bool HolderMonitor::receive_inventory(TimePoint now, const Inventory& inventory) {
-  if (!own_endpoint_) own_endpoint_ = inventory.recipient;
-  Contact* contact = find_contact(inventory.sender);
-  for (const MemberRecord& member : inventory.members) {
-    if (member.endpoint == inventory.sender && contact != nullptr) continue;
-    if (member.endpoint == inventory.sender) members_.add_provisional_member(now, member);
-    members_.add_unlisted_member(now, member);
+InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size) {
+  // An answer in another seeder's name would count this one twice.
+  if (own_endpoint_.value_or(inventory.recipient) != inventory.recipient || inventory.sender == inventory.recipient) {
+    return InventoryResult::kNone;
   }
-  if (contact == nullptr) {
-    // Only an address that the publisher has signed is ever contacted.
-    const MemberRecord* record = members_.find_record(inventory.sender);
-    if (record == nullptr || record->endpoint == own_endpoint_ || contacts_.size() == kMaxContactCount) return false;
-    contact = &contacts_.emplace_back(Contact{*record});
+  for (const MemberRecord& member : inventory.members) members_.add_unlisted_member(now, member);
+  // Only an address that the publisher has signed is ever contacted.
+  const MemberRecord* known_record = members_.find_record(inventory.sender);
+  if (known_record == nullptr) return InventoryResult::kNone;
+  const MemberRecord record = *known_record;
+  const bool is_invitation = !inventory.scarce_segments.is_empty();
+  if (!validator_.accept_inventory(now, inventory, get_silence_timeout(record) + kMaxRtt)) {
+    const bool is_answered = inventory.kind == Inventory::Kind::kProbe && send_challenge(now, inventory, record, size);
+    return is_answered && is_invitation ? InventoryResult::kUnverifiedInvitation : InventoryResult::kNone;
   }
 
-  contact->echo_time = inventory.send_time;
-  contact->needs_records = inventory.needs_records;
-  if (!inventory.is_reply) contact->exchange_time = now;
-  if (inventory.echo_time && *inventory.echo_time <= now && now - *inventory.echo_time < kMaxEchoAge) {
-    // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
-    const bool has_lost_segments = 2 * inventory.segments.count_segments() < contact->segments.count_segments();
-    if (has_lost_segments && scarce_segments_.is_empty()) next_timeout_ = now;
-    contact->segments = inventory.segments;
-    contact->report_time = now;
+  own_endpoint_ = inventory.recipient;
+  Contact* contact = find_contact(inventory.sender);
+  if (contact == nullptr) {
+    members_.add_provisional_member(now, record);
+    if (contacts_.size() == kMaxContactCount) return InventoryResult::kNone;
+    contact = &contacts_.emplace_back(Contact{record});
   }
+  // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
+  const bool has_lost_segments = 2 * inventory.segments.count_segments() < contact->segments.count_segments();
+  if (has_lost_segments && scarce_segments_.is_empty()) next_timeout_ = now;
+  contact->cookie = inventory.cookie;
+  contact->needs_records = inventory.needs_records;
+  contact->segments = inventory.segments;
+  contact->report_time = now;
   contact->invitation = {inventory.sender, inventory.scarce_segments};
-  contact->invitation_time = now;
   for (const MemberRecord& member : std::span(inventory.members).first(inventory.group_size)) {
     if (members_.find_record(member.endpoint) != nullptr) contact->invitation.group.push_back(member);
   }
-  if (!inventory.is_reply) send_inventory(now, contact->record, true);
-  return !inventory.scarce_segments.is_empty();
+  if (inventory.kind != Inventory::Kind::kReply) {
+    contact->exchange_time = now;
+    send_inventory(make_inventory(now, record, Inventory::Kind::kReply));
+  }
+  return is_invitation ? InventoryResult::kInvitation : InventoryResult::kNone;
 }
 
 void HolderMonitor::process_timeouts(TimePoint now) {
-  std::erase_if(contacts_, [&](const Contact& contact) {
-    return now - contact.invitation_time > kSilentIntervalCount * get_probe_interval(contact);
-  });
+  std::erase_if(contacts_, [&](const Contact& contact) { return !is_responsive(now, contact); });
   const bool has_new_group = assess_holders(now);
   next_timeout_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
-    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact) - kRecruitingInterval / 2;
+    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kRecruitingInterval / 2;
     const bool is_needed = contact.is_witness || (!scarce_segments_.is_empty() && is_responsive(now, contact));
     if (!(is_needed && is_due) && !(is_in_group && has_new_group)) continue;
     contact.exchange_time = now;
-    send_inventory(now, contact.record, false);
+    send_inventory(make_inventory(now, contact.record, Inventory::Kind::kProbe));
   }
   search_for_peers(now, std::ranges::count(contacts_, true, &Contact::is_witness) >= kWitnessCount);
 }
@@ -99,7 +107,7 @@ std::vector<const Invitation*> HolderMonitor::find_invitations(TimePoint now) co
   std::vector<const Invitation*> invitations;
   for (const Contact& contact : contacts_) {
     const auto is_stored = [&](SegmentNumber segment) { return store_.has_stored_segment(segment); };
-    if (now - contact.invitation_time < kInvitationLifetime &&
+    if (now - contact.report_time < kInvitationLifetime &&
         !std::ranges::all_of(contact.invitation.segments.list_segments(), is_stored)) {
       invitations.push_back(&contact.invitation);
     }
@@ -184,18 +192,37 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
                           add_recipient);
   }
   DataSize size;
-  for (const MemberRecord* recipient : recipients) size += send_inventory(now, *recipient, false);
+  for (const MemberRecord* recipient : recipients) {
+    size += send_inventory(make_inventory(now, *recipient, Inventory::Kind::kProbe));
+  }
   next_search_time_ = now + size / (upload_cap_ * kSearchShare);
 }
 
-DataSize HolderMonitor::send_inventory(TimePoint now, const MemberRecord& recipient, bool is_reply) {
+bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender,
+                                   std::size_t probe_size) {
+  Inventory challenge = make_inventory(now, sender, Inventory::Kind::kChallenge);
+  challenge.sender = probe.recipient;
+  challenge.echo = probe.cookie;
+  MessageBuffer buffer;
+  while (encode_message(challenge, control_key_, buffer).size() + kMaxHelloSize > kAmplificationLimit * probe_size) {
+    if (challenge.members.empty()) return false;
+    // A partial group would give its members other ranks than the whole one.
+    challenge.members.erase(challenge.members.begin(),
+                            challenge.members.begin() + std::max<int>(std::exchange(challenge.group_size, 0), 1));
+  }
+  send_inventory(challenge);
+  return true;
+}
+
+Inventory HolderMonitor::make_inventory(TimePoint now, const MemberRecord& recipient, Inventory::Kind kind) {
   const Contact* contact = find_contact(recipient.endpoint);
+  const bool is_reply = kind != Inventory::Kind::kProbe;
   Inventory inventory{.sender = own_endpoint_.value_or(Endpoint{}),
                       .recipient = recipient.endpoint,
-                      .is_reply = is_reply,
+                      .kind = kind,
                       .needs_records = !is_registered_,
-                      .send_time = now,
-                      .echo_time = contact == nullptr ? std::nullopt : std::optional(contact->echo_time),
+                      .cookie = validator_.issue_cookie(now, recipient.endpoint),
+                      .echo = contact == nullptr ? std::nullopt : std::optional(contact->cookie),
                       .segments = store_.get_stored_segments(),
                       .scarce_segments = scarce_segments_};
   const bool is_known = contact != nullptr && is_responsive(now, *contact);
@@ -212,10 +239,14 @@ DataSize HolderMonitor::send_inventory(TimePoint now, const MemberRecord& recipi
   if (!others.empty() && (needs_records || (!is_reply && members_.get_members()->size() <= kMaxSmallPoolSize))) {
     inventory.members.push_back(others[random_.draw_index(others.size())]);
   }
+  return inventory;
+}
+
+DataSize HolderMonitor::send_inventory(const Inventory& inventory) {
   MessageBuffer buffer;
   const ByteView message = encode_message(inventory, control_key_, buffer);
-  output_.send_message(recipient.endpoint, message);
-  return DataSize{std::ssize(message)} + recipient.endpoint.get_header_size();
+  output_.send_message(inventory.recipient, message);
+  return DataSize{std::ssize(message)} + inventory.recipient.get_header_size();
 }
 
 HolderMonitor::Contact* HolderMonitor::find_contact(const Endpoint& endpoint) {
@@ -227,12 +258,16 @@ Duration HolderMonitor::get_probe_interval() const {
   return members_.get_members()->size() > kMaxSmallPoolSize ? kLargePoolProbeInterval : kProbeInterval;
 }
 
-Duration HolderMonitor::get_probe_interval(const Contact& contact) const {
-  return std::max(get_probe_interval(), kProbeSize / (std::min(upload_cap_, contact.record.upload_cap) * kProbeShare));
+Duration HolderMonitor::get_probe_interval(const MemberRecord& peer) const {
+  return std::max(get_probe_interval(), kProbeSize / (std::min(upload_cap_, peer.upload_cap) * kProbeShare));
+}
+
+Duration HolderMonitor::get_silence_timeout(const MemberRecord& peer) const {
+  return kSilentIntervalCount * get_probe_interval(peer);
 }
 
 bool HolderMonitor::is_responsive(TimePoint now, const Contact& contact) const {
-  return now - contact.report_time <= kSilentIntervalCount * get_probe_interval(contact);
+  return now - contact.report_time <= get_silence_timeout(contact.record);
 }
 
 }  // namespace braidcast

@@ -7,6 +7,7 @@
 
 #include "common/random.h"
 #include "protocol/node.h"
+#include "seeder/inventory_validator.h"
 #include "seeder/member_table.h"
 #include "serve/replica_store.h"
 
@@ -19,10 +20,16 @@ struct Invitation {
   std::vector<MemberRecord> group;  // The seeders that are to fetch them.
 };
 
+enum class InventoryResult : std::uint8_t {
+  kNone,
+  kUnverifiedInvitation,  // The sender has been challenged, and may be sent one Hello.
+  kInvitation,
+};
+
 class HolderMonitor {
  public:
   // The references must outlive the monitor.
-  HolderMonitor(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed, const ReplicaStore& store,
+  HolderMonitor(const MacKey& control_key, DataRate upload_cap, const Secret& entropy, const ReplicaStore& store,
                 MemberTable& members, NodeOutput& output);
 
   // `endpoint` is the address under which a publisher lists this seeder. Until then it believes its peers.
@@ -32,8 +39,8 @@ class HolderMonitor {
   }
   [[nodiscard]] std::optional<Endpoint> get_own_endpoint() const { return own_endpoint_; }
 
-  // `inventory` is authenticated. Returns whether it is an invitation.
-  bool receive_inventory(TimePoint now, const Inventory& inventory);
+  // `inventory` has a valid MAC, and had `size` bytes.
+  InventoryResult receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
@@ -43,14 +50,14 @@ class HolderMonitor {
   [[nodiscard]] bool is_missing_from_peers(TimePoint now, SegmentNumber segment) const;
 
  private:
+  // A peer whose address is validated.
   struct Contact {
     MemberRecord record;
     SegmentSet segments;
-    TimePoint report_time = kDistantPast;    // Of `segments`.
+    TimePoint report_time = kDistantPast;    // Of `segments` and `invitation`.
     TimePoint exchange_time = kDistantPast;  // Of the last probe in either direction.
-    TimePoint echo_time{};
+    Cookie cookie;
     Invitation invitation;
-    TimePoint invitation_time = kDistantPast;
     bool needs_records = false;
     bool is_witness = false;  // It counts as one of the three holders of a segment.
   };
@@ -58,11 +65,15 @@ class HolderMonitor {
   // Updates the witnesses, the scarce segments and the group. Returns whether the group has changed.
   bool assess_holders(TimePoint now);
   void search_for_peers(TimePoint now, bool has_witnesses);
+  // Keeps no state. Returns false if no challenge fits the amplification limit.
+  bool send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender, std::size_t probe_size);
+  Inventory make_inventory(TimePoint now, const MemberRecord& recipient, Inventory::Kind kind);
   // Returns the size on the wire.
-  DataSize send_inventory(TimePoint now, const MemberRecord& recipient, bool is_reply);
+  DataSize send_inventory(const Inventory& inventory);
   [[nodiscard]] Contact* find_contact(const Endpoint& endpoint);
   [[nodiscard]] Duration get_probe_interval() const;
-  [[nodiscard]] Duration get_probe_interval(const Contact& contact) const;
+  [[nodiscard]] Duration get_probe_interval(const MemberRecord& peer) const;
+  [[nodiscard]] Duration get_silence_timeout(const MemberRecord& peer) const;
   [[nodiscard]] bool is_responsive(TimePoint now, const Contact& contact) const;
 
   MacKey control_key_;
@@ -70,6 +81,7 @@ class HolderMonitor {
   const ReplicaStore& store_;
   MemberTable& members_;
   NodeOutput& output_;
+  InventoryValidator validator_;
   Random random_;
   std::optional<Endpoint> own_endpoint_;
   bool is_registered_ = false;

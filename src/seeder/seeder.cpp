@@ -45,8 +45,7 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       publisher_client_(
           {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap}, position_,
           members_, capped_output_),
-      monitor_(control_key_, config.upload_cap, derive_random_seed(config.entropy, "holder search"), store_, members_,
-               capped_output_),
+      monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, capped_output_),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")) {}
 
 SeederStatistics Seeder::get_statistics() const {
@@ -155,7 +154,7 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     publisher_client_.receive_relay(now, datagram.source, *relay);
   } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
     if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
-    receive_inventory(now, *inventory);
+    receive_inventory(now, *inventory, datagram.payload.size());
   } else if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
     prober_.receive_probe(now, datagram.source, *probe);
     publisher_client_.set_upload_cap(prober_.get_rate());
@@ -165,10 +164,13 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   }
 }
 
-void Seeder::receive_inventory(TimePoint now, const Inventory& inventory) {
+void Seeder::receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size) {
   if (drain_end_time_ != kNever) return;
   const auto members = members_.get_members();
-  const bool is_invitation = monitor_.receive_inventory(now, inventory);
+  const InventoryResult result = monitor_.receive_inventory(now, inventory, size);
+  // The Welcome follows the answer to the challenge, and opens the connection a round trip sooner.
+  if (result == InventoryResult::kUnverifiedInvitation) fetcher_.send_probe(now, inventory.sender, 0);
+  const bool is_invitation = result == InventoryResult::kInvitation;
   if (is_invitation || members != members_.get_members()) has_changes_ = are_sources_due_ = true;
   // The holder is reachable again, whatever the connection's retries have shown.
   const Path* path = fetcher_.find_path(inventory.sender);

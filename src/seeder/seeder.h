@@ -68,7 +68,7 @@ class Seeder : public Node, private FetchObserver {
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
   void receive_control_message(TimePoint now, const Datagram& datagram);
-  void receive_inventory(TimePoint now, const Inventory& inventory);
+  void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
   void advance_time(TimePoint now);
   // Acts on what the last input changed.

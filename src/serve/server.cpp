@@ -5,8 +5,6 @@
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kAmplificationLimit = 3;
-
 // Bounds the memory: one connection per this much of the budget is ten times what viewers use.
 constexpr DataRate kRatePerConnection = DataRate::from_kbps(64);
 constexpr double kMinConnectionLimit = 4096;  // Not less than a large pool of seeders.

@@ -80,9 +80,9 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
 
 TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
   Inventory inventory{.sender = kMember.endpoint,
-                      .is_reply = true,
-                      .send_time = TimePoint{1s},
-                      .echo_time = TimePoint{2s},
+                      .kind = Inventory::Kind::kReply,
+                      .cookie = {TimePoint{1s}, 2},
+                      .echo = Cookie{TimePoint{3s}, 4},
                       .group_size = 2,
                       .members = std::vector(Inventory::kMaxMemberCount, kMember)};
   for (int index = 0; index < SegmentSet::kMaxRangeCount; ++index)

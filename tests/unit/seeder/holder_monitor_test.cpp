@@ -39,21 +39,33 @@ class HolderMonitorTest : public testing::Test {
       for (const auto& [endpoint, probe] : output_.take_messages<Inventory>()) {
         if (now_ > end_time - 200ms) probes[endpoint] = probe;
         if (!holds_segment_.contains(endpoint)) continue;
-        Inventory reply{endpoint, probe.sender, true, false, now_, probe.send_time - echo_age_};
+        Inventory reply{endpoint, probe.sender, Inventory::Kind::kReply, false, {now_}, probe.cookie};
         if (holds_segment_.at(endpoint)) reply.segments.append_segment(kSegment);
-        monitor_.receive_inventory(now_, reply);
+        deliver_inventory(last_replies_[endpoint] = reply);
       }
+      if (send_forgeries_) send_forgeries_();
     }
     return probes;
   }
 
+  template <typename Message>
+  static std::size_t get_encoded_size(const Message& message) {
+    MessageBuffer buffer;
+    return encode_message(message, {}, buffer).size();
+  }
+
+  InventoryResult deliver_inventory(const Inventory& inventory) {
+    return monitor_.receive_inventory(now_, inventory, get_encoded_size(inventory));
+  }
+
   TimePoint now_{2s};
-  Duration echo_age_{};
+  std::map<Endpoint, Inventory> last_replies_;
+  std::function<void()> send_forgeries_;
   std::map<Endpoint, bool> holds_segment_;
   ControlOutput output_;
   ReplicaStore store_{output_};
   MemberTable members_{Verifier(derive_signer(sample::kPublisherKey).get_public_key())};
-  HolderMonitor monitor_{{}, DataRate::from_mbps(100), 1, store_, members_, output_};
+  HolderMonitor monitor_{{}, DataRate::from_mbps(100), {}, store_, members_, output_};
 };
 
 TEST_F(HolderMonitorTest, ProbesOnlyTwoHoldersOfAHealthyPool) {
@@ -74,15 +86,61 @@ TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
 
 TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
-  echo_age_ = 1min;
+  ASSERT_TRUE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty());
+  holds_segment_.erase(make_member(2).endpoint);
+  send_forgeries_ = [&] { deliver_inventory(last_replies_.at(make_member(2).endpoint)); };
+  for (int second = 0; second < 3; ++second) {
+    EXPECT_FALSE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty()) << second;
+  }
+}
+
+TEST_F(HolderMonitorTest, DoesNotCountAReplyInAnotherMembersName) {
+  holds_segment_ = {{make_member(1).endpoint, true}};
+  send_forgeries_ = [&] {
+    for (auto [endpoint, reply] : last_replies_) {
+      reply.sender = make_member(2).endpoint;
+      reply.cookie.issue_time = now_;
+      deliver_inventory(reply);
+    }
+  };
   EXPECT_FALSE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty());
+}
+
+TEST_F(HolderMonitorTest, DoesNotAnswerAProbeForAnotherMember) {
+  deliver_inventory({.sender = make_member(1).endpoint, .recipient = make_member(2).endpoint});
+  EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
+}
+
+TEST_F(HolderMonitorTest, FollowsAnInvitationOnlyAfterItsSenderHasAnsweredAChallenge) {
+  Inventory invitation{.sender = make_member(1).endpoint, .recipient = make_member(0).endpoint};
+  invitation.scarce_segments.append_segment(kSegment + 1);
+  EXPECT_EQ(deliver_inventory(invitation), InventoryResult::kUnverifiedInvitation);
+  EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
+  invitation.echo = output_.take_messages<Inventory>().at(0).second.cookie;
+  EXPECT_EQ(deliver_inventory(invitation), InventoryResult::kInvitation);
+  EXPECT_EQ(monitor_.find_invitations(now_).size(), 1);
+}
+
+TEST_F(HolderMonitorTest, AnswersAnUnvalidatedProbeWithAtMostThreeTimesItsSize) {
+  for (int index = 1; index < 8; ++index) holds_segment_[make_member(index).endpoint] = false;
+  run_for_a_second();
+  for (int member_count = 0; member_count < 3; ++member_count) {
+    const Inventory probe{.sender = make_member(1).endpoint,
+                          .recipient = make_member(0).endpoint,
+                          .members = std::vector(member_count, make_member(1))};
+    deliver_inventory(probe);
+    const auto answers = output_.take_messages<Inventory>();
+    ASSERT_EQ(answers.size(), 1);
+    EXPECT_LE(get_encoded_size(answers[0].second) + get_encoded_size(Hello{}), 3 * get_encoded_size(probe));
+  }
 }
 
 TEST_F(HolderMonitorTest, IgnoresAnAddressThatThePublisherDidNotSign) {
   const MemberRecord forged_member = make_member(50, 100, PublisherKey{{9}});
-  Inventory invitation{.sender = forged_member.endpoint, .members = {forged_member}};
+  Inventory invitation{
+      .sender = forged_member.endpoint, .recipient = make_member(0).endpoint, .members = {forged_member}};
   invitation.scarce_segments.append_segment(kSegment + 1);
-  monitor_.receive_inventory(now_, invitation);
+  deliver_inventory(invitation);
   EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
   EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
 }
