@@ -64,8 +64,10 @@ bool SegmentPipeline::finish_segment(TimePoint now, SegmentFlags flags) {
 
   const DataSize size = kMaxIpPacketSize * compute_packet_count(open_media_.size());
   mean_segment_size_.bytes += (size - mean_segment_size_).bytes / kAveragedSegmentCount;
-  mean_segment_duration_ +=
-      (std::max(open_commit_.ingest_duration, kMinSegmentDuration) - mean_segment_duration_) / kAveragedSegmentCount;
+  // A segment that spans a pause would lower the measured rate, and the publisher would then feed too many seeders.
+  const Duration duration =
+      std::clamp(open_commit_.ingest_duration, kMinSegmentDuration, mean_segment_duration_ * 3 / 2);
+  mean_segment_duration_ += (duration - mean_segment_duration_) / kAveragedSegmentCount;
   return true;
 }
 
