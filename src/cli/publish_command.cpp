@@ -3,6 +3,7 @@
 #include "cli/key_files.h"
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
+#include "runtime/live_delay.h"
 
 namespace braidcast {
 namespace {
@@ -11,12 +12,14 @@ struct PublishOptions {
   ServerOptions server{.upload_cap_mbps = PublisherConfig{}.upload_cap.to_mbps()};
   std::string input_location;
   bool is_standby = false;
+  int live_delay_ms = ViewerOptions{}.live_delay_ms;
 };
 
 int run_publish_command(const PublishOptions& options) {
   const PublisherConfig config{.key = read_publisher_key(options.server.key_path),
                                .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
-                               .is_standby = options.is_standby};
+                               .is_standby = options.is_standby,
+                               .live_delay = options.live_delay_ms * 1ms};
   PublishSession session(make_server_role_config(options.server), config, options.input_location);
   return session.run_until_finished() ? kExitSuccess : kExitFailure;
 }
@@ -33,6 +36,8 @@ CommandRunner configure_publish_command(CLI::App& parser) {
       ->type_name("INPUT");
   parser.add_flag("--standby", options->is_standby,
                   "Let the other publisher start first; any publisher stands by while another is active");
+  add_number_option(parser, "--live-delay-ms", options->live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
+                    "The viewers' longest live delay; during an outage, segments wait while they could be played");
   parser.footer(
       "A file or pipe is read once three seeders are registered, in real time, and its end is the end of the "
       "stream.\n\n"

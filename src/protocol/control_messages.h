@@ -26,8 +26,6 @@ inline constexpr int kMinHolderCount = 3;
 // The 30 s of the replication promise, and a margin for the error of the clocks that measure it.
 inline constexpr Duration kRetentionMargin = 500ms;
 inline constexpr Duration kRetentionDuration = 30s + kRetentionMargin;
-// A segment without a quorum this long after its end is past the default play deadline, and is never published.
-inline constexpr Duration kMaxCommitDelay = 3s;
 // The period of heartbeats from seeders whose failure matters to a quorum.
 inline constexpr Duration kFastHeartbeatInterval = 250ms;
 // The same for the seeders of a large pool that are not fed.

@@ -14,10 +14,13 @@ struct SegmentFlags {
   bool operator==(const SegmentFlags&) const = default;
 };
 
+inline constexpr Duration kMaxCommitDuration{UINT32_MAX};
+
 // States that a segment is published.
 struct Commit {
   SegmentDescriptor descriptor;
   Duration ingest_duration{};  // From the first byte until the segment was finished.
+  Duration commit_delay{};     // From then until it was published. Both are at most kMaxCommitDuration.
   std::uint32_t media_size = 0;
   Salt salt{};  // Binds the commit to the segment's manifests.
   SegmentFlags flags;

@@ -32,7 +32,8 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u64(commit.descriptor.epoch);
   write_u64(commit.descriptor.previous_epoch_last_segment);
   write_time(commit.descriptor.ingest_time);
-  write_duration(commit.ingest_duration);
+  write_u32(static_cast<std::uint32_t>(commit.ingest_duration.count()));
+  write_u32(static_cast<std::uint32_t>(commit.commit_delay.count()));
   write_u32(commit.media_size);
   write_bytes(commit.salt);
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream));
@@ -41,7 +42,8 @@ void WireWriter::write_commit(const Commit& commit) {
 
 Commit WireReader::read_commit() {
   Commit commit{.descriptor = {read_u64(), read_u64(), read_u64(), read_time()},
-                .ingest_duration = read_duration(),
+                .ingest_duration = Duration{read_u32()},
+                .commit_delay = Duration{read_u32()},
                 .media_size = read_u32(),
                 .salt = read_array<sizeof(Salt)>()};
   require_condition(commit.media_size <= kMaxSegmentSize);

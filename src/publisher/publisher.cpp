@@ -34,7 +34,7 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
               output),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
       epoch_controller_(signer_, config.is_standby, derive_random_seed(config.entropy, "epoch jitter")),
-      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
+      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, config.live_delay, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_) {}
 
 bool Publisher::is_ready() const {

@@ -17,6 +17,7 @@ struct PublisherConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   // Every publisher stands by while another is active. With this, it also lets the other start first.
   bool is_standby = false;
+  Duration live_delay = 4s;  // The longest that its viewers use.
 };
 
 struct PublisherStatistics {

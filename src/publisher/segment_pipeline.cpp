@@ -9,6 +9,8 @@ namespace {
 constexpr int kAveragedSegmentCount = 6;
 // Bounds the effect of input that arrives in a burst on the measured stream rate.
 constexpr Duration kMinSegmentDuration = 250ms;
+// Viewers with the default live delay can play a segment that is published this long after its end.
+constexpr Duration kMinCommitTimeout = 3s;
 
 Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
   const Secret secret = derive_secret(entropy, "segment salt", std::bit_cast<ByteArray<sizeof(segment)>>(segment));
@@ -20,11 +22,12 @@ Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
 }  // namespace
 
 SegmentPipeline::SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy,
-                                 Duration clock_offset, NodeOutput& output)
+                                 Duration clock_offset, Duration live_delay, NodeOutput& output)
     : signer_(signer),
       content_secret_(content_secret),
       entropy_(entropy),
       clock_offset_(clock_offset),
+      max_commit_delay_(std::max<Duration>(live_delay - 1s, kMinCommitTimeout)),
       output_(output) {}
 
 void SegmentPipeline::begin_epoch(TimePoint now, const EpochRecord& record) {
@@ -57,7 +60,8 @@ bool SegmentPipeline::finish_segment(TimePoint now, SegmentFlags flags) {
   window_.add_part(sealer_->seal_last_part());
   sealer_.reset();
   open_commit_.ingest_duration =
-      StreamTime{now.time_since_epoch() + clock_offset_} - open_commit_.descriptor.ingest_time;
+      std::clamp(StreamTime{now.time_since_epoch() + clock_offset_} - open_commit_.descriptor.ingest_time, Duration{},
+                 kMaxCommitDuration);
   open_commit_.media_size = static_cast<std::uint32_t>(open_media_.size());
   open_commit_.flags = flags;
   pending_segments_.push_back({open_commit_, compute_sha256(open_media_), now});
@@ -79,6 +83,7 @@ std::optional<SegmentNumber> SegmentPipeline::get_segment_awaiting_quorum() cons
 Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   PendingSegment pending = pending_segments_.front();
   pending_segments_.pop_front();
+  pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
   eviction_times_.emplace_back(pending.commit.descriptor.segment, now + kRetentionDuration);
@@ -110,7 +115,7 @@ bool SegmentPipeline::is_stale(TimePoint now, const PendingSegment& pending) con
   if (pending.commit.flags.is_end_of_stream) return false;
   // A segment that stayed open for longer than usual spans a pause of the process.
   const Duration excess_duration = std::max(pending.commit.ingest_duration - mean_segment_duration_, Duration{});
-  return now - pending.finish_time + excess_duration > kMaxCommitDelay;
+  return now - pending.finish_time + excess_duration > max_commit_delay_;
 }
 
 void SegmentPipeline::open_segment(TimePoint ingest_time) {

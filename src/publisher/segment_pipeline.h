@@ -11,9 +11,10 @@ namespace braidcast {
 // Takes a publisher's segments from their first byte through their commit, in order, and keeps the window.
 class SegmentPipeline {
  public:
-  // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time.
+  // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time. A segment
+  // waits for its quorum while a viewer with `live_delay` could play it.
   SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy, Duration clock_offset,
-                  NodeOutput& output);
+                  Duration live_delay, NodeOutput& output);
 
   void begin_epoch(TimePoint now, const EpochRecord& record);
   // Discards the segments that are not yet published.
@@ -55,6 +56,7 @@ class SegmentPipeline {
   Secret content_secret_;
   Secret entropy_;
   Duration clock_offset_;
+  Duration max_commit_delay_;
   NodeOutput& output_;
 
   EpochRecord epoch_record_;

@@ -49,6 +49,9 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   is_update_due_ = now < next_update_time_;
   if (is_update_due_) return;
   const std::vector<const Invitation*> invitations = monitor_.find_invitations(now);
+  // The newest segments cannot be published before a longer backlog is.
+  const bool serves_newest_first =
+      has_fast_origin(scope.fed_count) && scope.first_pending_segment + kJoinSegmentCount + 1 >= scope.end_segment;
   std::vector<BackfillSegment> segments;
   for (const SegmentNumber number : find_missing_segments(scope, invitations)) {
     const Download* download = fetcher_.find_segment(number);
@@ -58,7 +61,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (number + kJoinSegmentCount > scope.newest_published_segment) {
       segment.sole_source_priority = segment.shared_priority = BackfillPriority::kJoin;
     }
-    segment.is_first_at_origin = number + kJoinSegmentCount >= scope.end_segment && has_fast_origin(scope.fed_count);
+    segment.is_first_at_origin = serves_newest_first && number + kJoinSegmentCount >= scope.end_segment;
     if (number < scope.first_pending_segment) {
       assign_copy(now, invitations, segment);
     } else {

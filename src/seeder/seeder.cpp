@@ -146,6 +146,9 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   if (const auto reply = authenticate_control_message<HeartbeatReply>(datagram.payload, control_key_)) {
     receive_records(now, reply->epoch_record, reply->newest_commit);
     publisher_client_.receive_reply(now, datagram.source, *reply);
+    if (const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now)) {
+      store_.retain_pending_segments(now, owner_reply->first_pending_segment);
+    }
     if (reply->is_registered) monitor_.set_own_endpoint(publisher_client_.get_member_endpoint());
     has_changes_ = are_sources_due_ = true;
   } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {

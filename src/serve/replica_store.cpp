@@ -12,7 +12,11 @@ constexpr std::size_t kMaxExpiredUncommittedCount = 256;
 constexpr Duration kSpreadDuration = 1s;
 // A commit can be missed for each segment that awaited its quorum when this seeder lost contact.
 constexpr int kMaxMissedCommitCount = 3;
-// A seeder that fetched a segment late keeps it up to kMaxCommitDelay longer than the others, and must not recruit.
+// A publisher counts a seeder's acknowledgement for less than this after the last heartbeat.
+constexpr Duration kAcknowledgementLifetime = 3s;
+// A clock offset is too high by at most about this much.
+constexpr Duration kMaxClockError = 1s;
+// A seeder that fetched a segment late may keep it longer than the others, and must not recruit.
 constexpr int kListedExpiredCount = 16;
 
 }  // namespace
@@ -22,7 +26,8 @@ bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
   if (has_expired(segment)) return false;
   Entry& entry = entries_[segment];
   // An acknowledged segment may be published without this seeder learning of it.
-  if (window_.find_commit(segment) == nullptr) entry.eviction_time = now + kMaxCommitDelay + kRetentionDuration;
+  if (window_.find_commit(segment) == nullptr)
+    entry.eviction_time = now + kAcknowledgementLifetime + kRetentionDuration;
   window_.add_part(part);
   if (entry.is_stored() || !window_.has_all_parts(segment)) return false;
   entry.store_time = now;
@@ -34,19 +39,27 @@ bool ReplicaStore::add_part(TimePoint now, const PartPointer& part) {
 void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset) {
   const SegmentNumber segment = commit.descriptor.segment;
   if (has_expired(segment) || window_.find_commit(segment) != nullptr) return;
-  const TimePoint finish_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration};
+  const TimePoint publication_time{commit.descriptor.ingest_time.time_since_epoch() + commit.ingest_duration +
+                                   commit.commit_delay};
   Entry& entry = entries_[segment];
   entry.commit_epoch = commit.descriptor.epoch;
-  entry.min_clock_offset = finish_time - now;
+  entry.min_clock_offset = publication_time - now;
   // Without the clock, the newer commits date the older ones that a restarted seeder fetches after them.
   Duration offset = clock_offset.value_or(entry.min_clock_offset);
   for (auto other = entries_.upper_bound(segment); !clock_offset && other != entries_.end(); ++other) {
     if (other->second.commit_epoch == entry.commit_epoch) offset = std::max(offset, other->second.min_clock_offset);
   }
   const TimePoint latest_publication_time =
-      commit.flags.is_end_of_stream ? now : std::min(now, finish_time - offset + kMaxCommitDelay);
+      commit.flags.is_end_of_stream ? now : std::min(now, publication_time - offset + kMaxClockError);
   entry.eviction_time = latest_publication_time + kRetentionDuration;
   window_.add_commit(commit);
+}
+
+void ReplicaStore::retain_pending_segments(TimePoint now, SegmentNumber first_segment) {
+  for (auto entry = entries_.lower_bound(first_segment); entry != entries_.end(); ++entry) {
+    if (entry->second.commit_epoch == 0)
+      entry->second.eviction_time = now + kAcknowledgementLifetime + kRetentionDuration;
+  }
 }
 
 void ReplicaStore::evict_segments(TimePoint now) {

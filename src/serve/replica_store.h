@@ -27,6 +27,8 @@ class ReplicaStore {
   void add_commit(TimePoint now, const Commit& commit, std::optional<Duration> clock_offset);
   // Records that a sender announces the stored `segment` as published. Its commit may never arrive.
   void mark_announced(SegmentNumber segment) { entries_.at(segment).is_announced = true; }
+  // Records that the segments from `first_segment` on may still be published.
+  void retain_pending_segments(TimePoint now, SegmentNumber first_segment);
   void evict_segments(TimePoint now);
 
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }

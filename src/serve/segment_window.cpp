@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace braidcast {
+namespace {
+
+// The open segment, and those that a viewer with the default live delay can play.
+constexpr int kNewestPartialCount = 4;
+
+}  // namespace
 
 void SegmentWindow::add_part(PartPointer part) {
   const PacketHeader header = part->get_manifest().header;
@@ -82,6 +88,10 @@ Holdings SegmentWindow::get_holdings() const {
     if (entry->commit && entry->has_all_parts()) {
       holdings.published.append_segment(segment);
     } else if (entry->part_mask != 0 && holdings.partial.size() < Holdings::kMaxPartialCount) {
+      holdings.partial.push_back({segment, entry->part_mask});
+    } else if (entry->has_all_parts() && has_all_parts(holdings.partial[kNewestPartialCount].segment)) {
+      // A backlog is published from its oldest segment on, so its middle is left out.
+      holdings.partial.erase(holdings.partial.begin() + kNewestPartialCount);
       holdings.partial.push_back({segment, entry->part_mask});
     }
   }

@@ -52,6 +52,18 @@ TEST(CatchUpTest, BacklogOfAPublisherThatWasCutOffReachesAllSeeders) {
   }
 }
 
+// The restarted seeders must keep the delayed segments for 30 s from their publication, not from their ingest.
+TEST(CatchUpTest, ViewersWithALongLiveDelayPlayThroughAnOutage) {
+  Scenario scenario = make_pool_scenario(3, 55);
+  scenario.stream.live_delay_ms = 20'000;
+  scenario.seeders[0].upload_cap_mbps = {100};
+  scenario.faults = {make_fault(5.5, FaultAction::kPartition, kPublisherTarget, 14),
+                     make_fault(26.5, FaultAction::kKill, "edge", 0.5)};
+  const SimulationResult result = simulate_scenario(scenario);
+  EXPECT_TRUE(check_report(result.report));
+  expect_continued_playback(result, 0);
+}
+
 TEST(CatchUpTest, RestartedPoolFetchesTheNewestSegmentsFirst) {
   expect_prompt_spread(30, make_fault(20.4, FaultAction::kKill, "edge", 3, 29), 20);
 }

@@ -22,7 +22,7 @@ inline Segment seal_segment(ByteView media, const SegmentDescriptor& descriptor 
                             const PublisherKey& key = kPublisherKey, const Salt& salt = {5}) {
   const Signer signer = derive_signer(key);
   SegmentSealer sealer(descriptor, salt, derive_content_secret(key), signer);
-  Segment segment{{descriptor, 1s, static_cast<std::uint32_t>(media.size()), salt, {.starts_with_keyframe = true}},
+  Segment segment{{descriptor, 1s, 0s, static_cast<std::uint32_t>(media.size()), salt, {.starts_with_keyframe = true}},
                   sealer.append_media(media)};
   segment.parts.push_back(sealer.seal_last_part());
   sign_record(segment.commit, signer);

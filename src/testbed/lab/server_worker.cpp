@@ -110,7 +110,8 @@ class PublisherWorker : public ServerWorker {
                     .entropy = generate_secret(),
                     .upload_cap = context.get_world().get_node(command.node).upload_cap,
                     .unix_time_offset = read_unix_time_offset(),
-                    .is_standby = command.node > 0},
+                    .is_standby = command.node > 0,
+                    .live_delay = context.get_world().get_live_delay()},
                    *this) {
     start_node(publisher_);
     stream_.seek_to_time(read_true_time());

@@ -12,7 +12,8 @@ std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
                                .entropy = entropy,
                                .upload_cap = get_profile().upload_cap,
                                .unix_time_offset = get_clock().get_unix_time_offset() + clock_lead,
-                               .is_standby = get_index() > 0};
+                               .is_standby = get_index() > 0,
+                               .live_delay = get_context().world.get_live_delay()};
   std::unique_ptr<Node> node = wrap_node(
       [&](NodeOutput& output) {
         auto publisher = std::make_unique<Publisher>(config, output);

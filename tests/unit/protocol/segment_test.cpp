@@ -87,8 +87,9 @@ TEST(RecordTest, SignatureCoversEveryField) {
       {+[](Commit& commit) { ++commit.descriptor.segment; }, +[](Commit& commit) { ++commit.descriptor.epoch; },
        +[](Commit& commit) { ++commit.descriptor.previous_epoch_last_segment; },
        +[](Commit& commit) { commit.descriptor.ingest_time += 1us; }, +[](Commit& commit) { ++commit.ingest_duration; },
-       +[](Commit& commit) { ++commit.media_size; }, +[](Commit& commit) { ++commit.salt[15]; },
-       +[](Commit& commit) { commit.flags = {}; }, +[](Commit& commit) { commit.flags.is_discontinuity = true; },
+       +[](Commit& commit) { ++commit.commit_delay; }, +[](Commit& commit) { ++commit.media_size; },
+       +[](Commit& commit) { ++commit.salt[15]; }, +[](Commit& commit) { commit.flags = {}; },
+       +[](Commit& commit) { commit.flags.is_discontinuity = true; },
        +[](Commit& commit) { commit.flags.is_end_of_stream = true; }, +[](Commit& commit) { ++commit.signature[0]; }});
 
   MemberRecord record{Endpoint::from_ipv4(0x7F000001, 7000), DataRate::from_mbps(400), StreamTime{5s}};

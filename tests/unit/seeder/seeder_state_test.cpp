@@ -136,7 +136,7 @@ TEST_F(MemberTableTest, KeepsMembersWhileANewPublisherLearnsThePool) {
 class ReplicaStoreTest : public testing::Test {
  protected:
   // Its ingest ended at stream time 1 s.
-  const Segment segment_ = sample::seal_segment(sample::generate_media(kPartMediaSize + 1), {20, 10});
+  Segment segment_ = sample::seal_segment(sample::generate_media(kPartMediaSize + 1), {20, 10});
   ControlOutput output_;
   ReplicaStore store_{output_};
 };
@@ -146,6 +146,7 @@ TEST_F(ReplicaStoreTest, HoldsASegmentFor30SecondsFromItsCommitAndNeverAgain) {
   EXPECT_THAT(output_.get_events<StoredEvent>(), IsEmpty());
   EXPECT_TRUE(store_.add_part({}, segment_.parts[0]));
   EXPECT_FALSE(store_.is_settled(20));
+  segment_.commit.commit_delay = 2s;
   store_.add_commit(TimePoint{3s}, segment_.commit, 0s);
   store_.evict_segments(TimePoint{33s});
   EXPECT_TRUE(store_.get_window().has_all_parts(20));
@@ -165,6 +166,7 @@ TEST_F(ReplicaStoreTest, KeepsALowerEpochThatWasPublishedLater) {
 }
 
 TEST_F(ReplicaStoreTest, DatesALateCommitByANewerOneWithoutTheClock) {
+  segment_.commit.commit_delay = 2s;
   store_.add_commit(TimePoint{25s}, sample::seal_segment({}, {40, 10, 0, StreamTime{20s}}).commit, std::nullopt);
   store_.add_commit(TimePoint{25s}, segment_.commit, std::nullopt);
   store_.evict_segments(TimePoint{38s});
@@ -181,6 +183,16 @@ TEST_F(ReplicaStoreTest, DoesNotAskAgainForAnExpiredSegmentWithoutACommit) {
   EXPECT_TRUE(store_.has_stored_segment(20));
 }
 
+TEST_F(ReplicaStoreTest, KeepsAnAcknowledgedSegmentFor30SecondsAfterItWasLastPending) {
+  for (const PartPointer& part : segment_.parts) store_.add_part({}, part);
+  store_.retain_pending_segments(TimePoint{20s}, 20);
+  store_.retain_pending_segments(TimePoint{30s}, 21);
+  store_.evict_segments(TimePoint{53s});
+  EXPECT_TRUE(store_.get_window().has_all_parts(20));
+  store_.evict_segments(TimePoint{54s});
+  EXPECT_FALSE(store_.get_window().has_all_parts(20));
+}
+
 TEST_F(ReplicaStoreTest, PromisesAnAnnouncedSegmentBehindAnyNumberOfUncommittedOnes) {
   for (SegmentNumber segment = 20; segment < 30; ++segment) {
     store_.add_part({}, sample::seal_segment(sample::generate_media(1), {segment, 10}).parts[0]);
@@ -191,6 +203,7 @@ TEST_F(ReplicaStoreTest, PromisesAnAnnouncedSegmentBehindAnyNumberOfUncommittedO
 }
 
 TEST_F(ReplicaStoreTest, DatesALateCommitByTheStreamClock) {
+  segment_.commit.commit_delay = 2s;
   store_.add_commit(TimePoint{25s}, segment_.commit, 0s);
   store_.evict_segments(TimePoint{34s});
   EXPECT_NE(store_.get_window().find_commit(20), nullptr);
