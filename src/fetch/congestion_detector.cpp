@@ -21,7 +21,6 @@ constexpr double kMinCrowdedQueueLoss = 0.2;
 
 // A short queue never stands. Packets that are paced below the capacity neither wait in it nor overflow it, so a delay
 // and unexplained loss in this many intervals are due to other flows.
-constexpr double kMinSharedDelayMs = 2;
 constexpr int kSharedIntervalCount = 4;
 constexpr double kMinUnexplainedLoss = 0.005;
 
@@ -109,7 +108,7 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
     is_contended_ = false;
   }
   const bool is_long = is_full || has_standing_queue();
-  const bool is_shared = is_below_capacity_ && mean_delay_ms_ > kMinSharedDelayMs && has_unexplained_loss();
+  const bool is_shared = is_below_capacity_ && mean_delay_ms_ > kMinStandingDelayMs && has_unexplained_loss();
   const bool is_standing = now - saturation_time_ > kSaturationMemory && (is_long || is_shared);
   standing_interval_count_ = std::clamp(standing_interval_count_ + (is_standing ? 1 : -1), 0, kPersistentIntervalCount);
   if (is_standing) {

@@ -13,6 +13,7 @@ namespace {
 constexpr double kNarrowLinkFactor = 2;
 constexpr double kMinRateFactor = 0.95;
 constexpr double kExitRateFactor = 0.8;      // Each change of mode disturbs the schedule.
+constexpr Duration kExitDelay = 1s;          // A failed sender is replaced sooner.
 constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for it.
 // A paced fetch starts a round trip after a part exists, so the live delay must leave this many repair rounds beyond.
 constexpr int kMinRoundCount = 3;
@@ -38,16 +39,18 @@ constexpr Duration kMaxBurstDuration = 40ms;
 // With N interleaved trains, a sender's delay bunches only one in N packets, and each needs only that share of the
 // rate.
 constexpr int kMaxLaneCount = 4;
-constexpr int kMinLaneSize = 6;  // Each lane costs a request.
-// Trains measure nothing, so a burst follows this many of their packets; fewer for the first probes of a new link.
+constexpr Duration kMaxLaneInterval = 8ms;  // A seeder's usual delay is shorter, so further lanes would gain nothing.
+constexpr int kMinLaneSize = 6;             // Each lane costs a request.
+// Trains measure nothing, so a burst follows this many of their packets; fewer at first, until the link is measured.
 constexpr int kProbeIntervalPacketCount = 100;
 constexpr int kInitialProbeIntervalPacketCount = 20;
-constexpr int kInitialProbeCount = 24;
+constexpr Duration kInitialProbeDuration = 2s;
 // Successive jobs of a lane go to one sender, and so share a request, while it can send them in this time per lane.
 constexpr Duration kMaxRunDuration = 30ms;
 
 constexpr int kLengthProbePacketCount = 8;  // Of a last part before the commit. Any of its packets tells its length.
 constexpr int kMaxCopyPacketCount = 48;
+constexpr Duration kMaxCopyDuration = 200ms;  // Of the link's time, which the next segment then lacks.
 constexpr double kMaxCopyLoss = 0.15;
 // A lost request leaves its time on the link unused.
 constexpr double kRequestFailureProbability = 0.002;
@@ -84,7 +87,9 @@ void LinkPacer::update_mode(TimePoint now) {
            std::min(controller.get_link_rate(), compute_max_sender_rate(state_)) >
                stream_rate * (state_.is_paced ? kExitRateFactor : kMinRateFactor);
   };
-  const bool is_paced = now - constraint_time_ < kModeHoldDuration && is_sufficient();
+  const bool is_constrained = now - constraint_time_ < kModeHoldDuration;
+  if (is_constrained && is_sufficient()) sufficiency_time_ = now;
+  const bool is_paced = is_constrained && now - sufficiency_time_ <= (state_.is_paced ? kExitDelay : 0ms);
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
   state_.is_paced = is_paced;
   state_.rate_controller.set_paced(now, is_paced);
@@ -92,6 +97,7 @@ void LinkPacer::update_mode(TimePoint now) {
 
 // The jobs that were planned before the link was known would overflow it for another second.
 void LinkPacer::withdraw_jobs(TimePoint now) {
+  start_time_ = now;
   idle_time_ = now + kRoundDuration;
   for (const auto& path : state_.paths) {
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
@@ -142,7 +148,7 @@ Edge LinkPacer::find_confirmed_edge() const {
 bool LinkPacer::is_feasible(const Download& download) const {
   DataSize size = state_.profile.get_rate() * state_.profile.get_segment_duration();
   if (download.planned_count > 0) {
-    size = kMaxIpPacketSize * download.get_missing_count();
+    size = kMaxIpPacketSize * count_requestable_packets(download);
   } else if (download.has_end()) {
     size = kMaxIpPacketSize * download.get_packet_count();
   }
@@ -164,10 +170,7 @@ TimePoint LinkPacer::request_packets(TimePoint now) {
   edge_ = find_confirmed_edge();
   const DownloadList downloads = select_downloads(now);
   int missing_count = 0;
-  for (const Download* download : downloads) {
-    for (int index = 0; index < std::ssize(download->get_parts()); ++index)
-      missing_count += std::popcount(get_requestable_packets(*download, index));
-  }
+  for (const Download* download : downloads) missing_count += count_requestable_packets(*download);
   if (missing_count == 0) return kNever;
 
   const int round_size = std::max(count_packets(kRoundDuration), BurstSizer::kMinBurstSize);
@@ -188,7 +191,8 @@ int LinkPacer::compute_burst_size() const {
 }
 
 void LinkPacer::request_trains(const DownloadList& downloads, int packet_count) {
-  const int lane_count = std::min((packet_count + kMinLaneSize - 1) / kMinLaneSize, kMaxLaneCount);
+  const int lane_count =
+      std::min({(packet_count + kMinLaneSize - 1) / kMinLaneSize, 1 + count_packets(kMaxLaneInterval), kMaxLaneCount});
   const int lane_size = (packet_count + lane_count - 1) / lane_count;
   request_round(
       downloads,
@@ -197,10 +201,9 @@ void LinkPacer::request_trains(const DownloadList& downloads, int packet_count) 
 }
 
 void LinkPacer::request_probe(const DownloadList& downloads) {
-  const bool is_initial = !state_.rate_controller.has_capacity() && probe_count_ < kInitialProbeCount;
+  const bool is_initial = !state_.rate_controller.has_capacity() && idle_time_ - start_time_ < kInitialProbeDuration;
   if (unprobed_count_ < (is_initial ? kInitialProbeIntervalPacketCount : kProbeIntervalPacketCount)) return;
   unprobed_count_ = 0;
-  probe_count_ += is_initial ? 1 : 0;
   request_round(downloads, {.packet_count = compute_burst_size(), .job_size = compute_burst_size()});
 }
 
@@ -230,6 +233,13 @@ PacketMask LinkPacer::get_requestable_packets(const Download& download, int part
          make_prefix_mask(lacks_length ? kLengthProbePacketCount : kPacketsPerPart);
 }
 
+int LinkPacer::count_requestable_packets(const Download& download) const {
+  int packet_count = 0;
+  for (int index = 0; index < std::ssize(download.get_parts()); ++index)
+    packet_count += std::popcount(get_requestable_packets(download, index));
+  return packet_count;
+}
+
 void LinkPacer::request_round(const DownloadList& downloads, Round round) {
   for (Download* download : downloads) {
     if (!request_download(round, *download)) break;
@@ -241,8 +251,10 @@ void LinkPacer::request_round(const DownloadList& downloads, Round round) {
 bool LinkPacer::request_download(Round& round, Download& download) {
   const int round_count = state_.compute_round_count(idle_time_, download.deadline);
   const double loss = std::min(state_.rate_controller.get_link_loss(), kMaxCopyLoss);
-  const int max_copy_count =
-      state_.policy.repair_copies ? kMaxCopyPacketCount / std::max(download.get_missing_count(), 1) : 1;
+  const int max_copy_count = state_.policy.repair_copies
+                                 ? std::clamp(count_packets(kMaxCopyDuration), 1, kMaxCopyPacketCount) /
+                                       std::max(download.get_missing_count(), 1)
+                                 : 1;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     PartDownload& part = download.get_part(part_index);
     while (const PacketMask missing = get_requestable_packets(download, part_index)) {

@@ -56,6 +56,7 @@ class LinkPacer {
   // Returns those that can still arrive in time, and abandons the others.
   DownloadList select_downloads(TimePoint now);
   [[nodiscard]] PacketMask get_requestable_packets(const Download& download, int part_index) const;
+  [[nodiscard]] int count_requestable_packets(const Download& download) const;
   [[nodiscard]] int compute_burst_size() const;
   void request_trains(const DownloadList& downloads, int packet_count);
   // Requests one burst, if one is due.
@@ -75,8 +76,9 @@ class LinkPacer {
   Duration base_rtt_{};                 // Of that sender.
   TimePoint uplink_idle_time_ = kDistantPast;
   Edge edge_;
-  int probe_count_ = 0;
+  TimePoint start_time_{};                       // Of pacing.
   int unprobed_count_ = 0;                       // Packets in trains since the last burst.
+  TimePoint sufficiency_time_ = kDistantPast;    // When the rate and the live delay last allowed pacing.
   TimePoint constraint_time_ = kDistantPast;     // When the link last showed that it needs pacing.
   absl::flat_hash_map<PathId, double> credits_;  // Each sender's share of the requested packets, less its own.
 };

@@ -9,8 +9,10 @@ namespace {
 using enum FetchPolicy::RateControl;
 
 // The equation is for a flow that always has data, and a viewer pauses between segments, so its mean share is lower.
-// A paced viewer that the equation limits does not pause.
 constexpr double kContendedShareCount = 1.4;
+// In a short queue the viewer's trains lose less than TCP's bursts, for which the equation stands.
+constexpr double kShortQueueShareCount = 0.9;
+constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
 constexpr double kLinkUtilization = 0.96;
@@ -183,7 +185,8 @@ DataRate RateController::compute_path_rate(const Path& path, const Paths& paths)
   const TfrcFlow& flow = path.get_flow();
   if (algorithm_ == kTfrc) return flow.get_allowed_rate(path.get_rtt());
   if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
-  double share_count = is_paced_ ? 1 : kContendedShareCount;
+  const bool has_short_queue = burst_sizer_.is_limited() && detector_.get_queue_delay() < kShortQueueDelay;
+  double share_count = has_short_queue ? kShortQueueShareCount : kContendedShareCount;
   if (algorithm_ == kFlowCount) share_count = flow_count_;
   if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
   // A new path shares the link with the others, so it starts at their rate instead of in slow start.

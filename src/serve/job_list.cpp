@@ -16,6 +16,9 @@ constexpr int kMaxRepairPacketCount = 8;
 // clients' jobs, and leave gaps between bursts that look like a failure.
 constexpr Duration kMaxPriorityGap = 100ms;
 
+// A delayed train makes up for a coarse timer. Making up for more would overflow the client's link.
+constexpr int kMaxTrainBurstSize = 2;
+
 Duration compute_origin_age(TimePoint now, const std::optional<RequestTiming>& timing) {
   if (!timing || !timing->origin_time_us) return {};
   const Duration age{static_cast<std::uint32_t>(now.time_since_epoch().count()) - *timing->origin_time_us};
@@ -113,7 +116,8 @@ void JobList::complete_burst(TimePoint now, const BurstPlan& plan) {
     PendingJob& job = jobs_[plan.split_job_index];
     start_job(job);
     job.packets &= ~plan.selections.front().packets;
-    job.due_time += Duration{job.train_interval_us} * plan.packet_count;
+    if (const Duration interval{job.train_interval_us}; interval > 0us)
+      job.due_time = std::max(job.due_time + interval * plan.packet_count, now + interval / 2);
   }
   int erased_count = 0;
   for (const int index : plan.job_indexes) {
@@ -146,10 +150,9 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
   return true;
 }
 
-// A train that was delayed catches up at once, so that a busy server does not lower its rate.
 int JobList::count_due_packets(TimePoint now, const PendingJob& job) {
   if (job.train_interval_us == 0) return kPacketsPerPart;
-  return 1 + static_cast<int>((now - job.due_time).count() / job.train_interval_us);
+  return std::min(1 + static_cast<int>((now - job.due_time).count() / job.train_interval_us), kMaxTrainBurstSize);
 }
 
 JobKind JobList::get_kind(const PendingJob& job) {

@@ -71,7 +71,7 @@ class JobList {
 
   // Sets the state of a job whose `due_time` has passed. Returns false if the job selects nothing.
   static bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job);
-  // Requires a due job. The result may exceed its size.
+  // How many may leave now. Requires a due job. The result may exceed its size.
   [[nodiscard]] static int count_due_packets(TimePoint now, const PendingJob& job);
   [[nodiscard]] static JobKind get_kind(const PendingJob& job);
   [[nodiscard]] bool is_paced(const PendingJob& job) const;

@@ -7,13 +7,14 @@ namespace braidcast {
 namespace {
 
 // The first failure follows the viewers' first segments, in which they measure their links.
-Report simulate_narrow_link(double size_variation, std::string_view link_keys, double upload_cap_mbps = 50) {
+Report simulate_narrow_link(double size_variation, std::string_view link_keys, double upload_cap_mbps = 50,
+                            int bitrate_kbps = 4000) {
   return run_simulation(World(parse_scenario(fmt::format(R"(duration_s = 40
-      stream = {{size_variation = {}}}
+      stream = {{size_variation = {}, bitrate_kbps = {}}}
       seeders = [{{name = "edge", count = 12, upload_cap_mbps = {}}}]
       viewers = [{{name = "home", count = 20, join_s = [0, 3], {}}}]
       faults = [{{action = "kill", target = "edge", at_s = 13.4, duration_s = 4, repeat_every_s = 9.3}}])",
-                                                         size_variation, upload_cap_mbps, link_keys))));
+                                                         size_variation, bitrate_kbps, upload_cap_mbps, link_keys))));
 }
 
 TEST(NarrowLinkTest, LargeSegmentsArePacedAtTheLinksRate) {
@@ -58,6 +59,10 @@ TEST(NarrowLinkTest, UplinkJitterDoesNotMakeSendersCollide) {
 TEST(NarrowLinkTest, DelaysAtBusySeedersDoNotOverflowAShortQueue) {
   EXPECT_TRUE(
       check_report(simulate_narrow_link(0, "downlink_mbps = 6.1, loss_percent = 3, rtt_ms = 300, queue_ms = 9", 12)));
+}
+
+TEST(NarrowLinkTest, UnknownLengthOfTheLastPartDoesNotCountAsAFullPart) {
+  EXPECT_TRUE(check_report(simulate_narrow_link(0, "downlink_mbps = 1.02, loss_percent = 6, rtt_ms = 300", 3, 650)));
 }
 
 TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {

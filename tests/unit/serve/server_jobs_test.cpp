@@ -59,16 +59,17 @@ TEST_F(ServerJobsTest, SpacesThePacketsOfATrainAndSendsOneStatus) {
   EXPECT_THAT(get_messages<Status>(client), SizeIs(2));
 }
 
-TEST_F(ServerJobsTest, DelayedTrainReturnsToItsSchedule) {
+TEST_F(ServerJobsTest, DelayedTrainDoesNotBecomeABurst) {
   add_all_parts();
   TestClient client = connect_client();
   const TimePoint start = now;
   Job train = client.make_job(0, 0xF);
   train.is_train = true;
   send_request(client, {.jobs = {train}, .timing = RequestTiming{.train_interval = 2ms}});
-  now += 5ms;
+  now += 9ms;
   advance_time(100ms);
-  EXPECT_THAT(sent, ElementsAre(match_burst(start + 5ms, 3), match_burst(start + 6ms, 1)));
+  EXPECT_THAT(sent,
+              ElementsAre(match_burst(start + 9ms, 2), match_burst(start + 10ms, 1), match_burst(start + 12ms, 1)));
 }
 
 TEST_F(ServerJobsTest, CountsSendDelaysFromARecentOriginOnly) {
