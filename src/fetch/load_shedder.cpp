@@ -23,7 +23,7 @@ constexpr Duration kSettlingDuration = 4s;
 constexpr double kHighUtilization = 0.75;           // Above this, a backlog of one segment takes over 3 s to work off.
 constexpr Duration kGrantArrivalDuration = 1500ms;  // From a first sender until the viewer has enough of them.
 constexpr int kExpendableRoundCount = 2;
-constexpr double kRepairFraction = 0.15;  // Of a segment. Finishing this much delays no other segment.
+constexpr double kSmallRemainder = 0.4;  // Of a segment. Finishing this much costs less than what was already sent.
 
 }  // namespace
 
@@ -62,7 +62,7 @@ void LoadShedder::shed_downloads(TimePoint now) {
     const int packet_count =
         unplanned_count + download.get_missing_count() + state_.count_unsent_packets(now, download);
     const DataSize size = kMaxIpPacketSize * packet_count;
-    if (packet_count > state_.profile.get_high_packet_count() * kRepairFraction &&
+    if (packet_count > state_.profile.get_high_packet_count() * kSmallRemainder &&
         is_shed(download, size, start_time)) {
       state_.abandon_download(now, download);
     } else {
