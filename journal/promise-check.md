@@ -123,6 +123,14 @@ of `continuity`. First run: seed 201 at 46b10fb, with a load average of about 30
 | `tight_restoration`: a sole holder sends the window at 73% of its cap | No `replication` violation. One `continuity` violation was the scenario's error: it forbade a skip while one seeder faced the whole audience. |
 | `withhold_media`, `replay_media`, `falsify_time`, `overstate_capacity` | Passed, with no skip. |
 
+All 23 then ran once with seed 202, at ce6bcf3: `FAIL`, 20 of 23, with all 38 mutations detected.
+
+| scenario | violation |
+| --- | --- |
+| `late_publisher_return` | Four of `recovery`, at the viewers with round trips of 150 and 300 ms. One skipped segment had 1.7 s left. |
+| `overstate_capacity` | The seeder kept 12% of its traffic 5 to 10 s after its path narrowed; the limit is 10%. |
+| `rolling_restart` | One of eight replacements first served a viewer after 5.3 s; the limit is 5 s. |
+
 In the simulator, with 18 viewers on 7 seeders, a replacement first served a viewer after 5.0 and 5.8 s in two of five
 seeds. The first limit of `ReplacementTest` was the audit's 5 s; it is 10 s, since the requirement is "within seconds".
 

@@ -115,14 +115,18 @@ class ForgetfulSeeder : public WrappedNode {
   }
 };
 
-// Never welcomes the checker's client, the only one with the port 9.
+// Ignores the checker's client, the only one with the port 9, until `welcome_time`.
 class UnwelcomingSeeder : public WrappedNode {
  public:
-  using WrappedNode::WrappedNode;
+  UnwelcomingSeeder(const NodeContext& context, NodeOutput& output, TrueTime welcome_time)
+      : WrappedNode(context, output), welcome_time_(welcome_time) {}
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    if (datagram.source.port != 9) WrappedNode::receive_datagram(now, datagram);
+    if (datagram.source.port != 9 || get_true_time() >= welcome_time_) WrappedNode::receive_datagram(now, datagram);
   }
+
+ private:
+  TrueTime welcome_time_;
 };
 
 // Reports each segment as evicted when the tenth after it is stored.
@@ -206,19 +210,9 @@ TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatDoNotServe) {
             "replication");
 }
 
-TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatAcceptNoClient) {
-  EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge")), "replication");
-}
-
-// After the pause, each of these seeders takes seconds to answer the Hellos in its socket.
-TEST(BrokenNodeTest, ReplicationDoesNotTripOnHoldersThatWelcomeLate) {
-  EXPECT_EQ(find_violated_promises({}, R"(seed = 20403
-      duration_s = 30
-      stream = {bitrate_kbps = 517, size_variation = 0.3}
-      seeders = [{name = "a", count = 3, upload_cap_mbps = [0.16, 0.49]}, {name = "b", count = 9, upload_cap_mbps = 0.24},
-                 {name = "c", count = 27, upload_cap_mbps = 0.16}]
-      faults = [{at_s = 8.12, action = "pause", target = "c", count = 24, duration_s = 10.66}])"),
-            "");
+TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatAcceptNoClientButNotOnThoseThatWelcomeLate) {
+  EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 1h)), "replication");
+  EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 10s)), "");
 }
 
 TEST(BrokenNodeTest, ReplicationTripsOnEarlyEviction) {
