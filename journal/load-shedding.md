@@ -58,7 +58,7 @@ With the faster restart of seeders and the changes below, the same 160 scenarios
 
 After a silence of all senders, every timeout margin rose to 625 ms, as a defense against seeders that are short of CPU.
 Repair rounds then took 830 ms, and the circuit breaker read the margin as a deep queue and cut the rate to 60%. An outage
-of 1 s cost up to six segments. *Stall*, 120 scenarios:
+of 1 s cost up to five segments. *Stall*, 120 scenarios:
 
 | change | runs | bad skips | skips |
 | --- | --- | --- | --- |
@@ -88,6 +88,9 @@ viewer's side moved that:
 | and fewer copies while a sender has a queue | 32 | 412 | 18 | 934 |
 | and start none that leaves no repair round at the fair rate | 39 | 459 | 6 | 1,007 |
 | and start none that cannot be sent once at the fair rate | 36 | 413 | 0 | 917 |
+
+Only the last rule is kept, by itself and for segments that start over 2 s late without an outage of the senders. On 160
+scenarios it changes neither the 71 runs nor the 1,800 skips, but the segments with over 2.25 s left lose 4 instead of 29.
 
 Two thirds of those skips had under 1 s left when the outage ended. Publication takes 0.2 to 0.45 s of that, and the
 announcement, the request and one repair take two and a half round trips. Standing requests for predicted segments would

@@ -80,6 +80,11 @@ bool LoadShedder::is_shed(const Download& download, DataSize size, TimePoint sta
 
 bool LoadShedder::is_feasible(const Download& download, DataSize size, TimePoint start_time, Duration duration) const {
   if (is_shed(download, size, start_time)) return false;
+  // Without an outage of its senders, a segment is this late for all of their viewers, because it was published late.
+  const bool is_published_late = start_time - download.ingest_time > 2 * state_.profile.get_segment_duration() &&
+                                 start_time - outage_time_ > kSettlingDuration;
+  if (is_published_late && compute_fair_duration(size) > state_.get_remaining_time(download, start_time, 0))
+    return false;
   // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
   const double rate_factor = compute_max_fetch_rate(state_) / state_.profile.get_rate();
   const double loss = state_.rate_controller.get_link_loss();
