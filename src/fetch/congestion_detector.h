@@ -45,7 +45,7 @@ class CongestionDetector {
   // The probability that a loss is due to congestion.
   [[nodiscard]] double get_congestive_fraction() const;
   // The loss ratio in the last interval beyond the baseline.
-  [[nodiscard]] double get_interval_excess_loss() const { return interval_loss_ - baseline_loss_.get_loss(); }
+  [[nodiscard]] double get_interval_excess_loss() const { return interval_loss_ - estimate_max_random_loss(0); }
   // The rate at which packets arrived in the last interval.
   [[nodiscard]] DataRate get_delivery_rate() const { return delivery_rate_; }
 

@@ -103,6 +103,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
   BurstSample sample{job.send_time, job.packets, job.received, job.burst_offset, job.queue_delay};
   const int received_count = std::popcount(job.received);
   sample.is_train = job.train_interval > 0us;
+  sample.is_split = job.is_split;
   DataRate arrival_rate = job.last_burst_rate;
   if (!job.is_split && job.queue_delay && received_count >= BurstSizer::kMinBurstSize) {
     const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});

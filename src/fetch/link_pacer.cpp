@@ -48,6 +48,8 @@ constexpr Duration kInitialProbeDuration = 2s;
 // Successive jobs of a lane go to one sender, and so share a request, while it can send them in this time per lane.
 constexpr Duration kMaxRunDuration = 30ms;
 
+constexpr double kMaxCredit = 64;  // In packets. A sender that could not take its share does not make up for it.
+
 constexpr int kLengthProbePacketCount = 8;  // Of a last part before the commit. Any of its packets tells its length.
 constexpr int kMaxCopyPacketCount = 48;
 constexpr Duration kMaxCopyDuration = 200ms;  // Of the link's time, which the next segment then lacks.
@@ -306,8 +308,10 @@ Path* LinkPacer::select_sender(const Round& round, const Lane& lane, PathId avoi
     const bool continues_run =
         path->get_id() == lane.sender &&
         kMaxIpPacketSize * lane.run_count < path->get_usable_rate() * kMaxRunDuration * std::ssize(round.lanes);
+    // A repair that waits in a sender's queue would miss its round.
+    const bool suits_repair = path->get_id() != avoided_sender && path->get_backlog() <= kTolerableBacklog;
     const auto lane_count = std::ranges::count(round.lanes, path->get_id(), &Lane::sender);
-    return std::tuple{path->get_available_count(idle_time_) > 0, path->get_id() != avoided_sender, continues_run,
+    return std::tuple{path->get_available_count(idle_time_) > 0, avoided_sender == 0 || suits_repair, continues_run,
                       credits_[path->get_id()] - static_cast<double>(lane_count * round.job_size)};
   };
   Path* path = std::ranges::max(state_.senders, {}, rank_sender);
@@ -322,6 +326,7 @@ void LinkPacer::charge_sender(const Path& path, int packet_count) {
   for (std::size_t index = 0; index < rates.size(); ++index)
     credits_[state_.senders[index]->get_id()] += packet_count * (rates[index] / total_rate);
   credits_[path.get_id()] -= packet_count;
+  for (auto& [id, credit] : credits_) credit = std::clamp<double>(credit, -kMaxCredit, kMaxCredit);
 }
 
 }  // namespace braidcast

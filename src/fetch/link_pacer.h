@@ -66,7 +66,7 @@ class LinkPacer {
   bool request_download(Round& round, Download& download);
   // Requests the first of `packets` as one job, and returns them.
   PacketMask request_job(Round& round, Download& download, int part_index, PacketMask packets);
-  // Returns `avoided_sender` only if the other senders' limits are exhausted, and nullptr if all are.
+  // `avoided_sender` is 0 for a first request. Returns nullptr if all senders' limits are exhausted.
   Path* select_sender(const Round& round, const Lane& lane, PathId avoided_sender);
   void charge_sender(const Path& path, int packet_count);
 

@@ -16,6 +16,7 @@ struct BurstSample {
   std::optional<Duration> queue_delay;   // Met by the first packet of the burst.
   std::optional<DataRate> arrival_rate;  // Of packets that left back to back: the rate of the narrowest link.
   bool is_train = false;                 // Its packets left one by one, and `queue_delay` is that of the last.
+  bool is_split = false;                 // It left in several bursts.
 };
 
 // What the client has measured of one path.

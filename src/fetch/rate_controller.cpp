@@ -54,12 +54,13 @@ bool RateController::has_heavy_loss() const {
 }
 
 bool RateController::needs_trains(TimePoint now) const {
-  return get_max_burst_size() < BurstSizer::kInitialBurstSize || now - unexplained_loss_time_ < kTrainHoldDuration;
+  return get_max_burst_size() < BurstSizer::kInitialBurstSize || now - burst_risk_time_ < kTrainHoldDuration;
 }
 
 // The loss of unpaced bursts says nothing about paced ones, and would call for copies that the link has no room for.
 void RateController::set_paced(TimePoint now, bool is_paced) {
   if (std::exchange(is_paced_, is_paced) || !is_paced || detector_.is_contended()) return;
+  if (has_heavy_loss() || !has_exact_capacity_) burst_risk_time_ = now;
   pacing_time_ = now + kUnpacedJobDuration;
   link_loss_.clear_packets();
   run_loss_.clear_packets();
@@ -76,7 +77,8 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
   if (sample.is_train) {
     capacity_.renew_estimate(now);
   } else {
-    burst_sizer_.add_burst(now, sample);
+    // A split probe would let the limit grow beyond what any burst has tested.
+    if (!is_paced_ || !sample.is_split) burst_sizer_.add_burst(now, sample);
     if (sample.arrival_rate) capacity_.add_sample(now, *sample.arrival_rate);
   }
   // A burst among trains is a probe, which is expected to overflow.
@@ -100,7 +102,7 @@ void RateController::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
   has_measured_link_ = true;
-  if (is_paced_ && detector_.has_unexplained_loss()) unexplained_loss_time_ = now;
+  if (is_paced_ && detector_.has_unexplained_loss()) burst_risk_time_ = now;
   const double excess_loss = detector_.get_interval_excess_loss();
   // Loss from oversized bursts ends without a lower rate.
   const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2 * kPlanningHorizon);
@@ -118,7 +120,10 @@ void RateController::finish_interval(TimePoint now) {
   // What a policer delivers under overload is its rate. An overload that survives that limit is other flows' too, even
   // if their queue has been full for so long that it looks like the path's base delay.
   const double recovery = get_overflow_recovery(now);
-  if (recovery < kUnrecoveredFraction || now - overflow_time_ < kPlanningHorizon + 1500ms) detector_.mark_contended();
+  // Paced packets overflow a link that carries the stream only while they catch up.
+  const bool is_displaced = is_paced_ && recovery < 2 && mean_rate < stream_rate_ * kMinSaturatedRateFactor;
+  if (is_displaced || recovery < kUnrecoveredFraction || now - overflow_time_ < kPlanningHorizon + 1500ms)
+    detector_.mark_contended();
   recovery_duration_ = recovery < 2 ? std::min(recovery_duration_ * 4, kMaxRecoveryDuration) : kMinRecoveryDuration;
   severe_interval_count_ = 0;
   is_lossy_ = false;

@@ -68,8 +68,8 @@ class RateController {
   LinkCapacityEstimator capacity_;
   DataRate overflow_rate_ = kUnlimitedRate;  // What was delivered when the smallest bursts last overflowed.
   TimePoint overflow_time_ = kDistantPast;
-  TimePoint pacing_time_ = kDistantPast;  // Earlier send times are those of an unpaced plan.
-  TimePoint unexplained_loss_time_ = kDistantPast;
+  TimePoint pacing_time_ = kDistantPast;      // Earlier send times are those of an unpaced plan.
+  TimePoint burst_risk_time_ = kDistantPast;  // When paced bursts were last suspected to overflow the link.
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
   Duration backlog_{};  // The delay at the home link or at the senders, when the last segment ended.

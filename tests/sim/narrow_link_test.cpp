@@ -71,6 +71,7 @@ TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {
       viewers = [
         {name = "two", count = 8, downlink_mbps = 5, rtt_ms = 200, queue_ms = 15, tcp_flows = 2, max_tcp_share_ratio = 2},
         {name = "four", count = 8, downlink_mbps = 6, rtt_ms = 200, queue_ms = 15, tcp_flows = 4, max_tcp_share_ratio = 2},
+        {name = "many", count = 4, downlink_mbps = 8, rtt_ms = 100, queue_ms = 15, tcp_flows = 32, max_tcp_share_ratio = 2},
       ])")));
   EXPECT_TRUE(check_report(report));
 }

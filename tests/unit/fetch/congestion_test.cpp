@@ -88,7 +88,13 @@ class CongestionDetectorTest : public testing::Test {
     return was_contended;
   }
 
-  [[nodiscard]] const CongestionDetector& get_detector() const { return detector_; }
+  void set_uplink_loss(double loss) {
+    LossEstimator estimator(2000);
+    estimator.add_packets(1000, static_cast<int>(1000 * loss));
+    detector_.set_uplink_loss(estimator);
+  }
+
+  CongestionDetector& get_detector() { return detector_; }
 
  private:
   CongestionDetector detector_;
@@ -111,6 +117,41 @@ TEST_F(CongestionDetectorTest, LongerRouteInTheFirstSecondsDoesNotMakeRandomLoss
   EXPECT_FALSE(add_bursts(2s, 0.05, 0ms, 0ms));
   EXPECT_TRUE(add_bursts(20s, 0.05, 60ms, 60ms));
   EXPECT_LT(get_detector().get_congestive_fraction(), 0.1);
+}
+
+TEST_F(CongestionDetectorTest, UplinkLossIsTheBaselineBehindAQueueThatAlwaysStood) {
+  set_uplink_loss(0.1);
+  EXPECT_TRUE(add_bursts(20s, 0.1, 60ms, 60ms));
+  EXPECT_LT(get_detector().get_congestive_fraction(), 0.1);
+  EXPECT_LT(get_detector().get_interval_excess_loss(), 0.05);
+
+  set_uplink_loss(0);
+  EXPECT_GT(get_detector().get_congestive_fraction(), 0.9);
+}
+
+TEST_F(CongestionDetectorTest, LossAndDelayBelowTheCapacityAreOtherFlows) {
+  get_detector().set_pacing(true, true);
+  set_uplink_loss(0.03);
+  EXPECT_FALSE(add_bursts(20s, 0.03, 0ms, 14ms));
+  set_uplink_loss(0);
+  EXPECT_TRUE(add_bursts(5s, 0.03, 0ms, 14ms));
+}
+
+TEST_F(CongestionDetectorTest, VerdictExpiresWithoutTraffic) {
+  ASSERT_TRUE(add_bursts(5s, 0.3, 80ms, 90ms));
+  get_detector().add_idle_period(3s);
+  EXPECT_TRUE(get_detector().is_contended());
+  get_detector().add_idle_period(1s);
+  EXPECT_FALSE(get_detector().is_contended());
+}
+
+TEST(PathEstimatesTest, CountsEachLostRequestOnceAndIgnoresAnOutage) {
+  PathEstimates estimates;
+  estimates.add_acknowledgment(4, 0b101);
+  estimates.add_acknowledgment(4, 0b101);
+  estimates.add_acknowledgment(8, 0b1011111);
+  estimates.add_acknowledgment(100, 0);
+  EXPECT_NEAR(estimates.get_uplink_loss().get_loss(), 1.0 / 8, 0.01);
 }
 
 TEST(LinkCapacityEstimatorTest, IgnoresTimingNoiseAndExpires) {
