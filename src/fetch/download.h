@@ -86,8 +86,10 @@ class Download {
 // In ascending order of segment number.
 using Downloads = std::vector<Download>;
 
-inline Download* find_download(Downloads& downloads, SegmentNumber segment) {
-  for (Download& download : downloads) {
+// `DownloadList` is Downloads or const Downloads. Returns null if `segment` is absent.
+template <typename DownloadList>
+auto find_download(DownloadList& downloads, SegmentNumber segment) -> decltype(downloads.data()) {
+  for (auto& download : downloads) {
     if (download.get_segment() == segment) return &download;
   }
   return nullptr;

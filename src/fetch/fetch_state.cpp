@@ -11,6 +11,7 @@ constexpr int kMaxRequestCopyCount = 6;
 constexpr Duration kMaxExcessRtt = 350ms;  // Over the median of the senders.
 constexpr Duration kMaxExcessMargin = 150ms;
 constexpr double kPriorPacketCount = 150;
+constexpr double kMaxRequestRatio = 1.4;  // More than this is a failover, not a lasting demand.
 // Of the stream's rate. With this much, only a late start keeps a segment from arriving in time.
 constexpr double kSufficientRateFactor = 1.5;
 // Allows for jitter and for the time that the answer takes to cross the home link.
@@ -154,6 +155,20 @@ void FetchState::abandon_download(TimePoint now, Download& download) {
   }
   download.is_abandoned = true;
   drop_jobs(now, download.get_segment());
+}
+
+void FetchState::record_outcome(TimePoint now, const Download& download) {
+  if (download.planned_count == 0 || !download.has_commit()) return;
+  const bool is_complete = download.has_all_parts();
+  if (!is_complete && is_pool_saturated()) overload_time = now;
+  if (!is_complete && download.is_backlog) return;
+  // Senders that report their queues limit the rate by themselves, and release it sooner than the circuit breaker.
+  const bool has_full_sender = std::ranges::any_of(paths, &Path::is_near_capacity);
+  rate_controller.add_segment(now, is_complete, has_full_sender ? 0ms : timeout_margin);
+  const double download_ratio = 1 + static_cast<double>(download.repeated_count) / download.get_packet_count();
+  // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
+  const double max_ratio = is_pool_saturated() ? request_ratio : kMaxRequestRatio;
+  if (is_complete) request_ratio += (std::min(download_ratio, max_ratio) - request_ratio) / 8;
 }
 
 void FetchState::request_packets(Path& path, Download& download, int part_index, PacketMask packets,

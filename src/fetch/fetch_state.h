@@ -39,6 +39,8 @@ struct FetchState {
   // Removes the jobs for `segment`, and returns whether a sender must be told.
   bool drop_jobs(TimePoint now, SegmentNumber segment);
   void abandon_download(TimePoint now, Download& download);
+  // Updates the estimates that follow whole segments, when a viewer has played or skipped `download`.
+  void record_outcome(TimePoint now, const Download& download);
   void request_packets(Path& path, Download& download, int part_index, PacketMask packets, TimePoint send_time,
                        int request_copy_count, Duration train_interval = {});
 

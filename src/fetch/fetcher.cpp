@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::size_t kRecentCommitCount = 3;
 constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate usually moves.
-constexpr double kMaxRequestRatio = 1.4;        // More than this is a failover, not a lasting demand.
 // Without bursts there is no Status to carry the next commit, so the senders are asked to announce it.
 constexpr Duration kIdleDuration = 1500ms;
 // A seeder that is several hops from the publisher has all parts this long after the commit.
@@ -84,10 +83,7 @@ void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_cou
   handshaker_.send_hello(now, endpoint, member_count, is_playing_);
 }
 
-const Download* Fetcher::find_segment(SegmentNumber segment) const {
-  const auto download = std::ranges::find(state_.downloads, segment, &Download::get_segment);
-  return download == state_.downloads.end() ? nullptr : &*download;
-}
+const Download* Fetcher::find_segment(SegmentNumber segment) const { return find_download(state_.downloads, segment); }
 
 void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
   auto download = std::ranges::lower_bound(state_.downloads, segment, {}, &Download::get_segment);
@@ -117,20 +113,8 @@ void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadli
 void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;
-  const bool is_complete = download->has_all_parts();
-  if (!is_complete && download->planned_count > 0 && download->has_commit() && state_.is_pool_saturated())
-    state_.overload_time = now;
+  if (!state_.is_replica) state_.record_outcome(now, *download);
   if (state_.drop_jobs(now, segment)) schedule_timeout(now);
-  if (!state_.is_replica && download->planned_count > 0 && download->has_commit() &&
-      (is_complete || !download->is_backlog)) {
-    // Senders that report their queues limit the rate by themselves, and release it sooner than the circuit breaker.
-    const bool has_full_sender = std::ranges::any_of(state_.paths, &Path::is_near_capacity);
-    state_.rate_controller.add_segment(now, is_complete, has_full_sender ? 0ms : state_.timeout_margin);
-    const double request_ratio = 1 + static_cast<double>(download->repeated_count) / download->get_packet_count();
-    // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
-    const double max_ratio = state_.is_pool_saturated() ? state_.request_ratio : kMaxRequestRatio;
-    if (is_complete) state_.request_ratio += (std::min(request_ratio, max_ratio) - state_.request_ratio) / 8;
-  }
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
 }
 
@@ -175,56 +159,10 @@ void Fetcher::detect_pause(TimePoint now) {
 }
 
 void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram) {
-  const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
-  if (!header || path.is_corrupt()) return;
-  PendingJob* job = path.record_packet(now, *header);
-  ++packet_counts_.received;
-  last_packet_time_ = now;
-  // The Status that ends the burst may be lost.
-  if (job != nullptr && job->first_arrival_time == now) {
-    schedule_timeout(now + path.get_estimates().get_timeout_margin());
-  }
-
-  Download* download = find_download(state_.downloads, header->segment);
-  const PacketMask packet = PacketMask{1} << header->packet_index;
-  if (download == nullptr || header->part_index >= download->get_parts().size()) return;
-  PartDownload& part = download->get_part(header->part_index);
-  if ((part.requested & packet) == 0) return;
-  if ((part.assembler.get_stored_mask() & packet) != 0) {
-    ++packet_counts_.duplicate;
-    return;
-  }
-  // A packet after its job's timeout shows that the timeout is too short for this path, unless it was queued.
-  if (job == nullptr && part.senders[header->packet_index] == path.get_id() && !path.is_near_capacity())
-    path.get_estimates().add_spurious_timeout(now);
-
-  part.senders[header->packet_index] = path.get_id();
-  const PacketMask corrupt_packets = part.assembler.add_packet(*header, datagram.payload, datagram.origin, verifier_);
-  if (corrupt_packets != 0) record_corruption(now, part, corrupt_packets);
-  if (job != nullptr && path.is_last_resort()) job->received &= ~(corrupt_packets & packet);
-  if ((part.assembler.get_stored_mask() & packet) == 0) return;
-
-  const Manifest* manifest = part.assembler.get_manifest();
-  download->apply_header(*header, manifest != nullptr);
-  // An unverified packet is evidence for the next part only, so that a forged one cannot make honest senders look late.
-  if (manifest != nullptr || header->part_index == 0 || download->get_known_time(header->part_index - 1) != kNever) {
-    download->mark_known(now, header->part_index);
-  }
-  if (header->packet_index == 0 && manifest != nullptr) {
-    state_.newest_segment = std::max(state_.newest_segment, header->segment);
-    observer_.handle_manifest(now, *manifest);
-  }
-  if (const PartPointer& complete_part = part.assembler.get_part()) observer_.handle_part(now, complete_part);
-}
-
-void Fetcher::record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets) {
-  for (; corrupt_packets != 0; corrupt_packets &= corrupt_packets - 1) {
-    ++packet_counts_.corrupt;
-    for (const auto& path : state_.paths) {
-      if (path->get_id() == part.senders[std::countr_zero(corrupt_packets)]) path->add_corrupt_packet(now);
-    }
-  }
-  schedule_timeout(now);
+  const PacketReceiver::Result result = packet_receiver_.receive_packet(now, path, datagram);
+  schedule_timeout(result.timeout);
+  if (result.manifest != nullptr) observer_.handle_manifest(now, *result.manifest);
+  if (result.part != nullptr) observer_.handle_part(now, *result.part);
 }
 
 void Fetcher::receive_status(TimePoint now, Path& path) {
@@ -327,8 +265,9 @@ void Fetcher::process_timeouts(TimePoint now) {
 }
 
 void Fetcher::send_requests(TimePoint now) {
-  const bool needs_announcements = state_.is_replica || state_.is_paced || now - last_packet_time_ > kIdleDuration;
-  if (!needs_announcements) schedule_timeout(last_packet_time_ + kIdleDuration + 1ms);
+  const bool needs_announcements =
+      state_.is_replica || state_.is_paced || now - packet_receiver_.get_last_packet_time() > kIdleDuration;
+  if (!needs_announcements) schedule_timeout(packet_receiver_.get_last_packet_time() + kIdleDuration + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate =
       state_.rate_controller.has_shallow_queue() && !state_.is_paced ? state_.profile.get_rate() * 0.6 : DataRate{};

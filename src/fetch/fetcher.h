@@ -5,6 +5,7 @@
 #include "fetch/former_senders.h"
 #include "fetch/job_monitor.h"
 #include "fetch/link_pacer.h"
+#include "fetch/packet_receiver.h"
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
 #include "fetch/window_allocator.h"
@@ -30,12 +31,6 @@ class FetchObserver {
   virtual void handle_edge(TimePoint /*now*/, const std::optional<Endpoint>& /*source*/, const Edge& /*edge*/) {}
   virtual void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
-};
-
-struct PacketCounts {
-  std::uint64_t received = 0;
-  std::uint64_t duplicate = 0;
-  std::uint64_t corrupt = 0;
 };
 
 // The receiver-driven download logic. Its owner chooses the senders and the segments. With a seeder credential it
@@ -81,7 +76,7 @@ class Fetcher {
   // When the newest commit arrived. Requires one.
   [[nodiscard]] TimePoint get_newest_commit_time() const { return newest_commit_time_; }
   [[nodiscard]] const FetchState& get_state() const { return state_; }
-  [[nodiscard]] const PacketCounts& get_packet_counts() const { return packet_counts_; }
+  [[nodiscard]] const PacketCounts& get_packet_counts() const { return packet_receiver_.get_counts(); }
 
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
@@ -102,7 +97,6 @@ class Fetcher {
   void receive_welcome(TimePoint now, const Datagram& datagram);
   void receive_commit(TimePoint now, const Commit& commit);
   void open_connection(TimePoint now, Path& path, const Ticket& ticket);
-  void record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets);
   // Whether a sender whose newest part is of `held_segment` is over a segment behind the others.
   [[nodiscard]] bool is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const;
   void mark_announced_parts(TimePoint now, const Path& path, Download& download);
@@ -110,7 +104,6 @@ class Fetcher {
   void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
 
   TimePoint next_timeout_ = kNever;
-  PacketCounts packet_counts_;
   FetchState state_;
   Verifier verifier_;
   NodeOutput& output_;
@@ -119,6 +112,7 @@ class Fetcher {
   Handshaker handshaker_;
   FormerSenders former_senders_;
   ClockEstimator clock_;
+  PacketReceiver packet_receiver_{state_, verifier_};
   JobMonitor job_monitor_;
   LoadShedder load_shedder_{state_};
   RangeAllocator range_allocator_;
@@ -130,7 +124,6 @@ class Fetcher {
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};
   PathId last_path_id_ = 0;
-  TimePoint last_packet_time_ = kDistantPast;
   TimePoint last_call_time_ = kNever;
   TimePoint resume_time_ = kDistantPast;
   bool is_playing_ = false;

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+struct PacketCounts {
+  std::uint64_t received = 0;
+  std::uint64_t duplicate = 0;
+  std::uint64_t corrupt = 0;
+};
+
+// Credits each media packet to its job, verifies it and stores it in its download.
+class PacketReceiver {
+ public:
+  // The pointers are valid until the downloads change.
+  struct Result {
+    TimePoint timeout = kNever;          // When the jobs must next be looked at because of this packet.
+    const Manifest* manifest = nullptr;  // Set if the packet is a verified manifest.
+    const PartPointer* part = nullptr;   // Set if the packet completes a part.
+  };
+
+  PacketReceiver(FetchState& state, const Verifier& verifier) : state_(state), verifier_(verifier) {}
+
+  [[nodiscard]] Result receive_packet(TimePoint now, Path& path, const Datagram& datagram);
+  [[nodiscard]] const PacketCounts& get_counts() const { return counts_; }
+  [[nodiscard]] TimePoint get_last_packet_time() const { return last_packet_time_; }
+
+ private:
+  void record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets);
+
+  FetchState& state_;
+  const Verifier& verifier_;
+  PacketCounts counts_;
+  TimePoint last_packet_time_ = kDistantPast;
+};
+
+}  // namespace braidcast
