@@ -18,6 +18,8 @@ constexpr Duration kMaxUpdateInterval = 20ms;
 // A job passes those of the next lower priority unless they have waited this long. Repairs lead their priority.
 constexpr Duration kPriorityStep = 2s;
 constexpr Duration kRepairLead = 1s;
+// A segment that may expire follows the other jobs of its priority, those of other clients too.
+constexpr Duration kExpiringSegmentLag = 1s;
 // What is requested beyond one round trip, so that a sender stays busy while a request is delayed or lost.
 constexpr Duration kQueueDuration = 50ms;
 constexpr int kMinWindowPacketCount = 2 * kPacketsPerPart;
@@ -31,6 +33,8 @@ constexpr Duration kJobTimeout = 1500ms;
 // A part waits for its best source instead of going to one that is this much slower. The origin has twice this credit,
 // because the peers' capacity is for viewers and for the segments that the origin lacks.
 constexpr Duration kMaxExtraDuration = 200ms;
+// A saturated peer may have first copies to send, which this client cannot see. Its job then waits until it is overdue.
+constexpr Duration kSaturatedPeerDelay = 300ms;
 // Above this loss, the windows of urgent jobs shrink too, and the other jobs are delayed.
 constexpr double kCongestionLoss = 0.25;
 constexpr Duration kCongestedJobDelay = 200ms;
@@ -49,6 +53,10 @@ bool has_priority(const PendingJob& job, BackfillPriority min_priority) {
 
 bool is_overdue(TimePoint now, const Path& path, const PendingJob& job) {
   return job.backfill_priority && now - std::max(job.send_time + path.get_rtt(), job.last_arrival_time) > kOverdueDelay;
+}
+
+bool is_queued(TimePoint now, const Path& path, const PendingJob& job) {
+  return job.backfill_priority && job.received == 0 && now - job.send_time > path.get_rtt();
 }
 
 int count_pending_packets(const Path& path, BackfillPriority min_priority) {
@@ -91,6 +99,8 @@ bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
 // How long a new job would take. A lost share counts as that share of a second.
 Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority priority) {
   Duration delay = path.get_rtt();
+  if (path.is_saturated() && !path.is_origin() && priority != BackfillPriority::kFirstCopy)
+    delay += kSaturatedPeerDelay;
   for (const PendingJob& job : path.get_jobs()) {
     if (has_priority(job, priority)) delay = std::max(delay, now - job.send_time);
   }
@@ -110,16 +120,24 @@ Path* select_source(TimePoint now, const PathList& sources, BackfillPriority pri
     if (duration < best_duration && can_add_job(now, *path, priority))
       std::tie(best_path, best_duration) = std::pair{path, duration};
   }
-  return best_duration <= min_duration + kMaxExtraDuration ? best_path : nullptr;
+  if (best_duration <= min_duration + kMaxExtraDuration) return best_path;
+  if (priority > BackfillPriority::kRequiredCopy) return nullptr;
+  // An idle source adds capacity however lossy it is, and its loss is measured only while it sends.
+  const auto idle_source = std::ranges::find_if(sources, [&](const Path* path) {
+    return count_pending_packets(*path, priority) < kMinWindowPacketCount && can_add_job(now, *path, priority);
+  });
+  return idle_source == sources.end() ? nullptr : *idle_source;
 }
 
-// A server sends one client's jobs in the order of their deadlines, which stands in for a lost Status.
+// A server sends one client's due jobs in the order of their deadlines, which stands in for a lost Status.
 void infer_sent_jobs(Path& path) {
   std::vector<PendingJob>& jobs = path.get_jobs();
   for (auto job = jobs.begin(); job != jobs.end(); ++job) {
     if (!job->backfill_priority || job->received == 0) continue;
     for (PendingJob& earlier_job : std::span(jobs.begin(), job)) {
-      if (!earlier_job.backfill_priority || earlier_job.deadline > job->deadline) continue;
+      if (!earlier_job.backfill_priority || earlier_job.deadline > job->deadline ||
+          earlier_job.send_time > job->send_time)
+        continue;
       earlier_job.sent_report_time = std::min(earlier_job.sent_report_time, job->first_arrival_time);
     }
   }
@@ -173,13 +191,15 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   if (segments_.empty()) return kNever;
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
-  absl::flat_hash_set<std::pair<SegmentNumber, int>> overdue_parts;
+  absl::flat_hash_set<std::pair<SegmentNumber, int>> queued_parts;
   for (const auto& path : state_.paths) {
     infer_sent_jobs(*path);
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
     poll_silent_sender(now, *path);
     for (const PendingJob& job : path->get_jobs()) {
-      if (is_overdue(now, *path, job)) overdue_parts.emplace(job.segment, job.part_index);
+      if (is_overdue(now, *path, job) || is_queued(now, *path, job)) {
+        queued_parts.emplace(job.segment, job.part_index);
+      }
     }
   }
   const std::vector<Candidate> candidates = find_candidates(now);
@@ -190,9 +210,9 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   // Only a sender that has room after all new jobs takes over those of others.
   for (const bool may_change_source : {false, true}) {
     for (const Candidate& candidate : candidates) {
-      const bool has_overdue_job = overdue_parts.contains({candidate.segment, candidate.part_index});
-      if (has_overdue_job) cancel_overdue_jobs(now, candidate, may_change_source);
-      if (has_overdue_job || !may_change_source) request_part(now, candidate, missing_count);
+      const bool has_queued_job = queued_parts.contains({candidate.segment, candidate.part_index});
+      if (has_queued_job) cancel_obsolete_jobs(now, candidate, may_change_source);
+      if (has_queued_job || !may_change_source) request_part(now, candidate, missing_count);
     }
   }
   return now + kMaxUpdateInterval;
@@ -257,7 +277,9 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       for (const auto& [path, parts] : announcements) {
         if ((parts >> part_index & 1) != 0) candidate.sources.push_back(path);
       }
-      candidate.priority = candidate.sources.size() == 1 ? segment.sole_source_priority : segment.shared_priority;
+      const bool is_copied = std::ssize(candidate.sources) > segment.holder_count;
+      candidate.priority = is_copied ? segment.shared_priority : segment.holder_only_priority;
+      candidate.may_expire = segment.may_expire;
       const auto is_reserved = [&](const Path* path) {
         return is_reserved_for_origin(state_, *path, segment.segment, part_index);
       };
@@ -277,22 +299,24 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
   return candidates;
 }
 
-void BackfillScheduler::cancel_overdue_jobs(TimePoint now, const Candidate& candidate, bool may_change_source) {
+void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& candidate, bool may_change_source) {
   Download* download = find_download(state_.downloads, candidate.segment);
+  const auto is_obsolete = [&](Path& path, const PendingJob& job) {
+    // The group has changed, or another seeder has the part already.
+    if (is_queued(now, path, job) && job.backfill_priority != candidate.priority) return true;
+    if (!is_overdue(now, path, job)) return false;
+    const Path* source = may_change_source && candidate.sources != PathList{&path}
+                             ? select_source(now, candidate.sources, candidate.priority)
+                             : nullptr;
+    const bool is_slower = source != &path && source != nullptr &&
+                           estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
+    return is_slower || !has_priority(job, candidate.priority);
+  };
   for (const auto& path : state_.paths) {
     path->cancel_jobs([&](const PendingJob& job) {
-      if (job.segment != candidate.segment || job.part_index != candidate.part_index || !is_overdue(now, *path, job)) {
+      if (job.segment != candidate.segment || job.part_index != candidate.part_index || !is_obsolete(*path, job)) {
         return false;
       }
-      const Path* source = may_change_source && candidate.sources != PathList{path.get()}
-                               ? select_source(now, candidate.sources, candidate.priority)
-                               : nullptr;
-      const bool is_slower = source != path.get() && source != nullptr &&
-                             estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
-      // A job whose priority has fallen would delay the other seeders' jobs.
-      const bool has_other_priority =
-          job.received == 0 ? job.backfill_priority != candidate.priority : !has_priority(job, candidate.priority);
-      if (!is_slower && !has_other_priority) return false;
       download->get_part(job.part_index).pending &= ~job.packets;
       return true;
     });
@@ -314,12 +338,14 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
                         missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
   const bool is_delayed = !is_urgent(candidate.priority) && get_link_loss(now, *path) > kCongestionLoss;
+  const Duration deadline_delay = get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms) +
+                                  (candidate.may_expire ? kExpiringSegmentLag : 0ms);
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
     path->add_job({.segment = candidate.segment,
                    .part_index = static_cast<std::uint8_t>(candidate.part_index),
                    .packets = packets,
                    .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
-                   .deadline = now + get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms),
+                   .deadline = now + deadline_delay,
                    .backfill_priority = candidate.priority},
                   is_final ? 2 : 1);
   }

@@ -25,6 +25,7 @@ class BackfillScheduler {
     PacketMask packets = 0;  // Not yet stored.
     BackfillPriority priority = BackfillPriority::kSpareCopy;
     PathList sources;
+    bool may_expire = false;
   };
 
   Download& add_download(SegmentNumber segment);
@@ -32,8 +33,8 @@ class BackfillScheduler {
   bool try_finish_job(TimePoint now, Path& path, const PendingJob& job);
   // In the order in which they are requested.
   [[nodiscard]] std::vector<Candidate> find_candidates(TimePoint now) const;
-  // Cancels the overdue jobs for `candidate` if another job would deliver it sooner.
-  void cancel_overdue_jobs(TimePoint now, const Candidate& candidate, bool may_change_source);
+  // Cancels the jobs for `candidate` that another seeder now fetches, or that another job would deliver sooner.
+  void cancel_obsolete_jobs(TimePoint now, const Candidate& candidate, bool may_change_source);
   // `missing_count` is the number of packets that all but the spare copies still need.
   void request_part(TimePoint now, const Candidate& candidate, int missing_count);
 

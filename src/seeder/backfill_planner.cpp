@@ -8,6 +8,9 @@ namespace {
 
 // Parts and announcements arrive thousands of times a second, and a plan ranks every member for every segment.
 constexpr Duration kMinUpdateInterval = 20ms;
+// A holder knows neither when a deficit began nor exactly when a segment expires, so it also lists some that need no
+// copy.
+constexpr int kExpiringSegmentCount = 2;
 
 // Of the 2 s in which three holders must be restored.
 constexpr Duration kMaxOriginBusyDuration = 1s;
@@ -59,7 +62,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     BackfillSegment& segment =
         segments.emplace_back(BackfillSegment{number, store_.get_window().get_part_mask(number)});
     if (number + kJoinSegmentCount > scope.newest_published_segment) {
-      segment.sole_source_priority = segment.shared_priority = BackfillPriority::kJoin;
+      segment.holder_only_priority = segment.shared_priority = BackfillPriority::kJoin;
     }
     segment.is_first_at_origin = serves_newest_first && number + kJoinSegmentCount >= scope.end_segment;
     if (number < scope.first_pending_segment) {
@@ -124,10 +127,10 @@ void BackfillPlanner::assign_pending_copy(Invitations invitations, BackfillSegme
   };
   if (invitations.empty() || std::ranges::any_of(fetcher_.get_paths(), is_origin_source)) {
     if (compute_own_rank(segment.segment, *members_.get_members()) == kMaxCopyRank) return;
-    segment.sole_source_priority = segment.shared_priority = BackfillPriority::kFirstCopy;
+    segment.holder_only_priority = segment.shared_priority = BackfillPriority::kFirstCopy;
   } else {
     const bool is_first = compute_own_rank(segment.segment, invitations.front()->group) == 0;
-    segment.sole_source_priority = is_first ? BackfillPriority::kFirstCopy : BackfillPriority::kTakeover;
+    segment.holder_only_priority = is_first ? BackfillPriority::kFirstCopy : BackfillPriority::kTakeover;
     segment.shared_priority = BackfillPriority::kRequiredCopy;
   }
 }
@@ -146,19 +149,29 @@ void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, Backfi
       std::erase_if(candidates, [&](const MemberRecord& member) { return member.endpoint == path->get_endpoint(); });
     }
     holder_count = std::max(holder_count, 1);
-    segment.sole_source_priority = BackfillPriority::kSpareCopy;
+    const int copy_count = static_cast<int>((*invitation)->group.size() - candidates.size());
+    segment.holder_count = std::clamp(holder_count - copy_count, 1, kMinHolderCount - 1);
+    segment.holder_only_priority = BackfillPriority::kSpareCopy;
+    const auto is_older = [&](SegmentNumber other) { return other < segment.segment; };
+    segment.may_expire =
+        std::ranges::count_if((*invitation)->segments.list_segments(), is_older) < kExpiringSegmentCount;
   } else if (monitor_.is_missing_from_peers(now, segment.segment)) {
     // Only the origin may have it, which invites no one.
     candidates = *members_.get_members();
   }
   const int rank = compute_own_rank(segment.segment, candidates);
+  // With two holders the second seeder needs no copy, but still replaces a slow first one.
+  if (rank == 1 && segment.holder_count > 1) {
+    segment.holder_only_priority = BackfillPriority::kTakeover;
+    segment.shared_priority = std::min(segment.shared_priority, BackfillPriority::kTakeover);
+  }
   if (rank >= kMinHolderCount - holder_count) return;
   // A segment of which no sender has the commit was most likely discarded, so it goes last.
   const bool is_published = is_announced(fetcher_.get_paths(), segment.segment);
   segment.shared_priority = is_published ? BackfillPriority::kRequiredCopy : BackfillPriority::kTakeover;
   // A peer's part waits for the first seeder to pass it on. The origin's need not.
-  segment.sole_source_priority = holder_count == 0 ? segment.shared_priority : BackfillPriority::kTakeover;
-  if (rank == 0 && is_published) segment.sole_source_priority = BackfillPriority::kFirstCopy;
+  segment.holder_only_priority = holder_count == 0 ? segment.shared_priority : BackfillPriority::kTakeover;
+  if (rank == 0 && is_published) segment.holder_only_priority = BackfillPriority::kFirstCopy;
 }
 
 }  // namespace braidcast

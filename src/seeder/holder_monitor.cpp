@@ -1,6 +1,7 @@
 #include "seeder/holder_monitor.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace braidcast {
 namespace {
@@ -31,6 +32,8 @@ constexpr Duration kMaxRtt = 1s;
 constexpr std::size_t kMaxHelloSize = 64;
 // Each fetches a share of the scarce segments and passes it on, so a holder's cap may be this many times theirs.
 constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
+// Each change of the group makes the holder send some parts twice, so only a much larger seeder replaces a member.
+constexpr double kGroupReplacementRatio = 2;
 // The 2 s of the promise, less the time that it takes to notice a deficit.
 constexpr Duration kRestoreDuration = 1600ms;
 
@@ -112,8 +115,10 @@ std::vector<const Invitation*> HolderMonitor::find_invitations(TimePoint now) co
       invitations.push_back(&contact.invitation);
     }
   }
-  std::ranges::stable_sort(invitations, std::greater{},
-                           [](const Invitation* each) { return each->segments.count_segments(); });
+  // Two holders of about the same segments name different groups, and all seeders must follow the same one.
+  std::ranges::sort(invitations, std::greater{}, [](const Invitation* each) {
+    return std::pair(std::bit_width(static_cast<unsigned>(each->segments.count_segments())), each->holder);
+  });
   return invitations;
 }
 
@@ -163,7 +168,9 @@ bool HolderMonitor::assess_holders(TimePoint now) {
     const auto is_held = [&](SegmentNumber segment) { return contact.segments.has_segment(segment); };
     if (is_responsive(now, contact) && !std::ranges::all_of(scarce_segments, is_held)) group.push_back(contact.record);
   }
-  std::ranges::stable_sort(group, std::greater{}, &MemberRecord::upload_cap);
+  std::ranges::stable_sort(group, std::greater{}, [&](const MemberRecord& member) {
+    return member.upload_cap * (std::ranges::find(group_, member) == group_.end() ? 1 : kGroupReplacementRatio);
+  });
   if (group.size() > kMaxGroupSize) group.resize(kMaxGroupSize);
   return std::exchange(group_, group) != group;
 }

@@ -37,6 +37,8 @@ class HolderMonitor {
     own_endpoint_ = endpoint;
     is_registered_ = true;
   }
+  // The measured rate of its link, if that is below the configured cap.
+  void set_upload_cap(DataRate upload_cap) { upload_cap_ = upload_cap; }
   [[nodiscard]] std::optional<Endpoint> get_own_endpoint() const { return own_endpoint_; }
 
   // `inventory` has a valid MAC, and had `size` bytes.

@@ -161,6 +161,7 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
     prober_.receive_probe(now, datagram.source, *probe);
     publisher_client_.set_upload_cap(prober_.get_rate());
+    monitor_.set_upload_cap(prober_.get_rate());
     update_content(now);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);

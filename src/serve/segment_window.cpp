@@ -87,11 +87,11 @@ Holdings SegmentWindow::get_holdings() const {
   for (const auto& [segment, entry] : slots_) {
     if (entry->commit && entry->has_all_parts()) {
       holdings.published.append_segment(segment);
-    } else if (entry->part_mask != 0 && holdings.partial.size() < Holdings::kMaxPartialCount) {
-      holdings.partial.push_back({segment, entry->part_mask});
-    } else if (entry->has_all_parts() && has_all_parts(holdings.partial[kNewestPartialCount].segment)) {
-      // A backlog is published from its oldest segment on, so its middle is left out.
-      holdings.partial.erase(holdings.partial.begin() + kNewestPartialCount);
+    } else if (entry->part_mask != 0) {
+      // Others also wait for the oldest: a backlog is published from there, and a restoration has got that far.
+      if (holdings.partial.size() == Holdings::kMaxPartialCount) {
+        holdings.partial.erase(holdings.partial.begin() + kNewestPartialCount);
+      }
       holdings.partial.push_back({segment, entry->part_mask});
     }
   }

@@ -8,8 +8,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kDefaultSeedCount = 40;
-// As docs/guarantees.md states it.
-constexpr RestorationMargin kMargin{.rate_share = 0.75, .round_trip_count = 6, .delay = 150ms};
+// One probe interval; three round trips until the first packet, and two to repair and pass on the last part.
+constexpr RestorationMargin kMargin{.rate_share = 0.9, .round_trip_count = 5, .delay = 100ms};
 
 template <typename Value>
 Value draw_element(Random& random, std::initializer_list<Value> values) {

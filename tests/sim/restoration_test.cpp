@@ -31,6 +31,31 @@ TEST(RestorationTest, EachByteLeavesASoleHolderOnce) {
   }
 }
 
+// The holders answer the restarted seeders in different orders, and can send the window only once between them.
+TEST(RestorationTest, TwoHoldersFeedOneGroup) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario = make_sole_holder_scenario(41, 25, 0);
+    scenario.seed = seed;
+    scenario.seeders[0].count = 2;
+    scenario.seeders[1].upload_cap_mbps = {300, 400};
+    scenario.seeders[1].rtt_ms = {0, 40};
+    expect_restoration(scenario);
+  }
+}
+
+TEST(RestorationTest, RestoresFromAHolderWhoseLossyLinkCarriesATenthOfItsCap) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario = make_sole_holder_scenario(780, 11, 0);
+    scenario.seed = seed;
+    scenario.seeders[0].uplink_mbps = {78};
+    scenario.seeders[1].upload_cap_mbps = {75, 100};
+    for (SeederGroup& group : scenario.seeders) group.loss_percent = {0, 5};
+    expect_restoration(scenario);
+  }
+}
+
 TEST(RestorationTest, SmallSeedersShareTheForwarding) { expect_restoration(make_sole_holder_scenario(90, 5, 25)); }
 
 TEST(RestorationTest, LargeSeederFetchesForASmallOne) {
