@@ -150,9 +150,61 @@ publisher whose link had shrunk to 23 Mbit/s, so that every seeder also took the
 `small_caps` failed in 2 of 600 fresh seeds before these changes and in 3 of 300 after. All five were skips by one viewer
 with too few senders, and none violated a promise.
 
-## Four refinements that were not kept
+## Four refinements that were at first not kept
 
 Using an idle lossy relay, priority for first copies with two holders, needed segments before expiring ones, and no
 second fetch of jobs queued while the group forms shortened the mean deficit from 1.70 to 1.47 s when 18 of 20 seeders
 restart. On 600 fresh hard schedules they changed nothing: 13 runs with a violation before, and 14 after. With holders
 whose uplinks are a tenth of their caps, 20 of 24 seeds miss the limit without them and 14 with them.
+
+## A publisher that fetches the window
+
+Six of 1,000 search scenarios (seeds 900,001 to 901,000) broke the promise. By the bound above, five had loads of 1.01 to
+2.03 with no margin at all, and were first written off as infeasible. That was wrong: the bound starts from the copies that
+this protocol happened to hold. In all five a restarted or standby publisher was up, with an idle link of 1,000 Mbit/s.
+
+Such a publisher now fetches the window with spare jobs. That cleared four of the five. The fifth failed after the end of
+the stream, so a publisher that holds copies now stays while fewer than three seeders are live. The sixth scenario was a
+defect of source selection; see catch-up.md.
+
+The first version also ran in large pools. With 500 seeders and a publisher that takes 320 us per datagram, the first
+commit after a restart moved from 2.7 to 5.9 s, so it is limited to pools of up to 128.
+
+## Closer to the bound
+
+Random schedules fail too rarely to compare versions, which is why the four refinements showed no gain. A denser set has
+200 scenarios without a publisher, in which one or two holders need 60 to 95% of their links for 2 s: 2 to 25 restarted
+seeders, round trips up to 120 ms, loss up to 5% at each end, and in a quarter a cap of ten times the link's rate. Each row
+adds to the kept ones above it.
+
+| change | failures of 200 | mean deficit, s |
+| --- | --- | --- |
+| none | 60 | 1.872 |
+| a group keeps its members | 62 | 1.879 |
+| all seeders follow the same one of two holders | 58 | 1.865 |
+| the four refinements | 55 | 1.852 |
+| not kept: the last whole parts are requested twice | 55 | 1.854 |
+| not kept: repairs are duplicated earlier | 55 | 1.856 |
+| Holdings list the oldest partial segments too | 52 | 1.850 |
+| a saturated peer counts as 300 ms slower | 49 | 1.842 |
+| a queued job changes its priority at once | 50 | 1.834 |
+
+On fresh seeds, against the version before this and the previous section, which also lacks the measurement of uplinks:
+
+| set | version | failures | feasible with no margin | with 95%, 100 ms, 2 round trips | with 90%, 100 ms, 5 round trips |
+| --- | --- | --- | --- | --- | --- |
+| dense, 200 | before | 100 | 98 | 69 | not computed |
+| dense, 200 | after | 47 | 45 | 20 | 4 |
+| random, 400,001 to 401,000 | after | 11 | 5 | 2 | 0 |
+
+Two round trips were the goal, and are not reached. The probe, its answer, the handshake, the Holdings and the first
+request take three before the holder sends. The last part then needs a repair, an announcement, a request and its own
+repair at the second seeder. A holder with 25 clients sends parts at about 93% of its cap.
+
+## Who sent an Inventory
+
+The control key is shared, and the echo was a clock reading that any peer of the recipient could guess. Carrying
+Inventories on connections would have validated addresses too, but a search probes up to 32 members at a time, most of
+them dead, and each would have needed a handshake first. The echo is now a stateless cookie. Ignoring the first probe's
+invitation would cost a round trip, so the challenge is followed by one Hello, whose Welcome arrives with the valid
+invitation. A node that sees the traffic to a holder and has the seeder key can still answer in its name.

@@ -138,7 +138,7 @@ struct HeartbeatReply {
   ClockReading clock;        // Its epoch is 0 unless this publisher is active.
   PublisherActivity activity = PublisherActivity::kNone;
   // Segments from `first_pending_segment` to before `next_segment` have begun, and may still be published. A publisher
-  // that has stepped down gives the successor of the newest segment that it still holds, or 0, as `next_segment`.
+  // that is not active gives the successor of the newest segment that it holds, or 0, as `next_segment`.
   SegmentNumber first_pending_segment = 0;
   SegmentNumber next_segment = 0;
   std::optional<EpochRecord> epoch_record;  // These two only if the seeder lacks them.

@@ -45,7 +45,7 @@ class PublisherClient {
 
   // The owner's address, while it feeds this seeder or did so before an outage.
   [[nodiscard]] std::optional<Endpoint> get_origin(TimePoint now) const;
-  // A publisher that is no longer active, still holds published segments, and would feed this seeder.
+  // A publisher that is not active, holds published segments, and would feed this seeder.
   [[nodiscard]] std::optional<Endpoint> find_former_owner(TimePoint now) const;
   [[nodiscard]] bool is_origin_responsive(TimePoint now) const;
   // The owner's latest reply, if it is responsive by either route.
