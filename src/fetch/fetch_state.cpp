@@ -182,6 +182,7 @@ void FetchState::request_packets(Path& path, Download& download, int part_index,
                request_copy_count);
   PartDownload& part = download.get_part(part_index);
   download.repeated_count += std::popcount(part.requested & packets);
+  requested_count += std::popcount(packets);
   part.pending |= packets;
   part.requested |= packets;
 }

@@ -52,12 +52,14 @@ struct FetchState {
   RateController rate_controller;
 
   Random random;
+  std::int64_t requested_count = 0;        // Packets, in all jobs so far.
   double request_ratio = 1;                // Packets requested per packet needed, over the latest complete segments.
   TimePoint overload_time = kDistantPast;  // When a fetched segment last failed in a saturated pool.
   SegmentNumber newest_epoch = 0;
   SegmentNumber newest_segment = 0;  // The newest that is known to exist.
 
   bool is_paced = false;               // The LinkPacer requests all media.
+  bool has_small_senders = false;      // Their caps are near or below the stream's rate.
   bool is_windowed = false;            // The WindowAllocator plans the first transmissions.
   bool has_lost_all_jobs = false;      // The last sender failed with jobs that no other could take over.
   PathList senders;                    // The paths that may get new jobs.

@@ -251,6 +251,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
   if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
+  update_sender_size(state_);
   link_pacer_.update_mode(now);
   window_allocator_.update_mode();
   next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);

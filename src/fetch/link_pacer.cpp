@@ -79,7 +79,9 @@ void LinkPacer::update_mode(TimePoint now) {
   if (state_.is_replica || !state_.policy.link_pacing || state_.senders.empty() || state_.downloads.empty()) return;
   const RateController& controller = state_.rate_controller;
   const DataRate stream_rate = state_.profile.get_rate();
-  if (is_link_constrained(state_)) constraint_time_ = now;
+  // The windows of small senders pace the link too, and only a shallow queue needs exact timing.
+  const bool has_shallow_queue = controller.get_max_burst_size() < BurstSizer::kInitialBurstSize;
+  if (state_.has_small_senders ? has_shallow_queue : is_link_constrained(state_)) constraint_time_ = now;
   const auto is_sufficient = [&] {
     const Download& newest = state_.downloads.back();
     const Duration rtt = get_base_rtt();

@@ -20,22 +20,37 @@ constexpr int kMinBurstSize = 3;
 constexpr double kBudgetShare = 0.95;  // Of a path's request limit. The rest is kept for repairs.
 constexpr double kRequestFailureProbability = 0.012;
 
-constexpr double kMaxRateFactor = 2;  // Of the stream's rate, while there is a backlog.
 constexpr Duration kHorizon = 50ms;
 // A sender takes a small job without a send delay for a repair.
 constexpr Duration kMinSendDelay = 2ms;
-constexpr Duration kReplicationDelay = 100ms;
+constexpr Duration kReplicationDelay = 300ms;  // From the ingest of a packet until the senders hold its part.
+constexpr int kUrgentRoundCount = 3;           // The rate rises as far as needed to leave this many repair rounds.
 // The rate of saturated senders is underestimated, so a segment that has begun is given up only if it lacks much more.
 constexpr double kStartedDurationFactor = 0.7;
 
 }  // namespace
 
-void WindowAllocator::update_mode() {
-  if (state_.is_replica || !state_.policy.sender_windows || state_.senders.empty()) return;
+void update_sender_size(FetchState& state) {
+  if (state.is_replica || !state.policy.sender_windows || state.senders.empty()) return;
   DataRate total_cap;
-  for (const Path* path : state_.senders) total_cap += path->get_upload_cap();
-  const double cap_ratio = total_cap / state_.profile.get_rate() / static_cast<double>(state_.senders.size());
-  state_.is_windowed = !state_.is_paced && cap_ratio < (state_.is_windowed ? kExitCapRatio : kEntryCapRatio);
+  for (const Path* path : state.senders) total_cap += path->get_upload_cap();
+  const double cap_ratio = total_cap / state.profile.get_rate() / static_cast<double>(state.senders.size());
+  state.has_small_senders = cap_ratio < (state.has_small_senders ? kExitCapRatio : kEntryCapRatio);
+}
+
+void WindowAllocator::update_mode() {
+  const bool was_windowed = std::exchange(state_.is_windowed, state_.has_small_senders && !state_.is_paced);
+  if (was_windowed || !state_.is_windowed) return;
+  link_.ignore_requests();
+  // The link pacer marks a whole segment as planned when it begins.
+  for (Download& download : state_.downloads) {
+    int position = 0;
+    for (int index = 0; index < std::ssize(download.get_parts()); ++index) {
+      if (const PacketMask requested = download.get_part(index).requested)
+        position = index * kPacketsPerPart + std::bit_width(requested);
+    }
+    download.planned_count = std::min(download.planned_count, position);
+  }
 }
 
 WindowAllocator::Windows WindowAllocator::compute_windows() const {
@@ -56,19 +71,23 @@ WindowAllocator::Windows WindowAllocator::compute_windows() const {
 }
 
 bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const {
-  if (!download.has_end() || !state_.policy.whole_skips) return true;
-  const DataSize size = kMaxIpPacketSize * (download.get_packet_count() - download.planned_count);
+  if (!state_.policy.whole_skips || (!download.has_end() && download.planned_count > 0)) return true;
+  const DataSize size = download.has_end() ? kMaxIpPacketSize * (download.get_packet_count() - download.planned_count)
+                                           : state_.profile.get_rate() * state_.profile.get_segment_duration();
   const DataRate min_rate = load_shedder_.is_reconnecting(now) ? state_.profile.get_rate() : DataRate{};
   const Duration duration = size / std::max(compute_max_fetch_rate(state_), min_rate);
   const Duration time_left = download.deadline - now - state_.rtt;
   if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
   if (load_shedder_.is_shed(download, size, now)) return false;
-  const int repair_round_count = state_.rate_controller.get_link_loss() > 0.005 ? 2 : 1;
+  // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
+  const double loss = state_.rate_controller.get_link_loss();
+  const bool is_link_limited = compute_max_link_rate(state_) < state_.profile.get_rate();
+  const int repair_round_count = loss > 0.05 && is_link_limited ? 3 : loss > 0.005 ? 2 : 1;
   return duration + state_.round_duration * repair_round_count <= time_left;
 }
 
 TimePoint WindowAllocator::compute_send_time(TimePoint now, const Download& download) const {
-  const TimePoint send_time = std::max(now + kMinSendDelay, idle_time_);
+  const TimePoint send_time = std::max(now + kMinSendDelay, link_.get_idle_time());
   if (download.has_end()) return send_time;
   // Jobs wait at the sender for their part, but no longer than necessary, because they would leave together.
   const StreamProfile& profile = state_.profile;
@@ -79,12 +98,14 @@ TimePoint WindowAllocator::compute_send_time(TimePoint now, const Download& down
 
 TimePoint WindowAllocator::allocate_downloads(TimePoint now) {
   if (state_.senders.empty()) return kNever;
+  link_.update_rate(now);
   Windows windows = compute_windows();
   for (Download& download : state_.downloads) {
     if (download.is_abandoned || now >= download.deadline || download.planned_count >= download.get_packet_count())
       continue;
     if (!is_feasible(now, download)) {
-      state_.abandon_download(now, download);
+      // A segment of unknown size may be smaller than the mean.
+      if (download.has_end()) state_.abandon_download(now, download);
       continue;
     }
     while (download.planned_count < download.get_packet_count()) {
@@ -118,8 +139,10 @@ bool WindowAllocator::request_range(Download& download, TimePoint send_time, Win
   state_.request_packets(*window->path, download, part_index, packets, send_time,
                          state_.compute_request_copy_count(kRequestFailureProbability));
   window->outstanding_count += packet_count;
-  const DataRate link_rate = std::min(compute_max_link_rate(state_), state_.profile.get_rate() * kMaxRateFactor);
-  idle_time_ = send_time + kMaxIpPacketSize * packet_count / link_rate;
+  const int segment_packet_count =
+      download.has_end() ? download.get_packet_count() : state_.profile.get_high_packet_count();
+  const Duration time_left = std::max(state_.get_remaining_time(download, send_time, kUrgentRoundCount), kHorizon);
+  link_.add_requests(send_time, kMaxIpPacketSize * (segment_packet_count - download.planned_count) / time_left);
   return true;
 }
 

@@ -1,9 +1,13 @@
 #pragma once
 
+#include "fetch/link_rate_limiter.h"
 #include "fetch/load_shedder.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
+
+// Sets `state.has_small_senders`.
+void update_sender_size(FetchState& state);
 
 // Replaces the range allocator when the senders' caps are near or below the stream's rate.
 //
@@ -42,7 +46,7 @@ class WindowAllocator {
 
   FetchState& state_;
   const LoadShedder& load_shedder_;
-  TimePoint idle_time_ = kDistantPast;  // When the home link can take the next burst.
+  LinkRateLimiter link_{state_};
 };
 
 }  // namespace braidcast

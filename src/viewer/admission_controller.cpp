@@ -20,7 +20,8 @@ bool AdmissionController::check_admission(TimePoint now) {
     return false;
   }
   shortage_time_ = std::min(shortage_time_, now);
-  if (!is_pool_overloaded()) return true;
+  // A viewer that holds a whole segment is about to play it, and would skip the next ones without its grants.
+  if (!is_pool_overloaded() || std::ranges::any_of(state.downloads, &Download::has_all_parts)) return true;
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s) {
     return !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
   }

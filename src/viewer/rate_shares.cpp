@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kLossMargin = 1.2;
 constexpr double kMaxReservedLoss = 0.2;
+// Of a cap: what is free at the highest utilization to which `recovery` applies. A large sender always has headroom.
+constexpr double kMinHeadroomFraction = 0.1;
 
 // Water-filling: every sender is asked for the same share, raised until the limited ones are made up for.
 DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
@@ -32,6 +34,13 @@ DataRate compute_demand(const FetchState& state) {
   return std::max(stream_rate * factor, kTokenRate * kMaxSenderCount);
 }
 
+DataRate compute_headroom(const Path& path) {
+  const double free_fraction = std::max(kMaxGrantedUtilization - path.get_status().load.utilization, 0.0);
+  // The utilization in a Welcome does not include this viewer's grant.
+  const DataRate granted_rate = path.is_open() ? path.get_committed_rate() : DataRate{};
+  return std::max(granted_rate + path.get_upload_cap() * free_fraction, path.get_upload_cap() * kMinHeadroomFraction);
+}
+
 SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) {
   SenderCapacity capacity;
   DataRate largest_rate;
@@ -41,6 +50,7 @@ SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) 
     capacity.granted_rate += is_limited ? path->get_committed_rate() : usable_rate;
     capacity.failover_rate += usable_rate;
     capacity.burst_rate += path->get_burst_rate();
+    capacity.headroom += compute_headroom(*path);
     largest_rate = std::max(largest_rate, usable_rate);
   }
   capacity.failover_rate -= largest_rate;

@@ -8,6 +8,8 @@ namespace {
 constexpr double kFailoverMargin = 1.15;  // What the remaining senders must be able to carry, over the demand.
 // A seeder with a small cap offers all of it as a burst limit to each of its viewers, who share it.
 constexpr double kBurstMargin = 2;
+// Of the smallest sender's headroom: the offer that is worth a change of sender.
+constexpr double kMinOfferRatio = 1.5;
 
 constexpr Duration kUpdateInterval = 250ms;
 constexpr Duration kUrgentUpdateInterval = 50ms;
@@ -62,7 +64,9 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   if (state_.policy.hysteresis && (has_doubtful_sender || !has_enough_senders || state_.is_pool_saturated())) {
     change_time_ = std::max(change_time_, now + kSettlingDuration);
   }
-  if (is_playing) improve_senders(now, ranking, has_enough_senders);
+  const bool lacks_headroom = senders_.lacks_headroom();
+  if (lacks_headroom) replace_smallest_sender(now, ranking);
+  if (is_playing && !lacks_headroom) improve_senders(now, ranking, has_enough_senders);
   has_new_ticket_ = false;
   share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
 
@@ -73,8 +77,9 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   // The senders may all be cut off from the publisher, which only a newer commit in a Welcome can show.
   const bool is_commit_overdue = is_playing && now - senders_.get_fetcher().get_newest_commit_time() >
                                                    state_.profile.get_segment_duration() * 3 / 2;
-  const bool is_urgent = !admission_.is_backing_off(now) && (!has_enough_senders || has_doubtful_sender ||
-                                                             is_commit_overdue || evictor_.has_pending_eviction());
+  const bool is_urgent =
+      !admission_.is_backing_off(now) && (!has_enough_senders || lacks_headroom || has_doubtful_sender ||
+                                          is_commit_overdue || evictor_.has_pending_eviction());
   probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
@@ -98,7 +103,7 @@ bool SenderSelector::add_senders(TimePoint now, const SenderRanking& ranking) {
     const SenderCapacity capacity = senders_.compute_capacity();
     const bool has_rate = capacity.granted_rate >= demand * kSufficientGrantRatio &&
                           capacity.failover_rate >= demand * kFailoverMargin &&
-                          capacity.burst_rate >= demand * kBurstMargin;
+                          capacity.burst_rate >= demand * kBurstMargin && !senders_.lacks_headroom();
     if (paths.size() >= compute_min_sender_count(state_) && has_rate) return true;
     // A sender that is still opening may grant more than its Welcome suggested.
     const bool is_opening = !std::ranges::all_of(paths, &Path::is_open);
@@ -108,6 +113,21 @@ bool SenderSelector::add_senders(TimePoint now, const SenderRanking& ranking) {
     if (candidate == nullptr) return false;
     senders_.add_sender(now, *candidate, share_rate_);
   }
+}
+
+// Viewers otherwise stay on the seeders that they found first, and fill those while others are idle.
+void SenderSelector::replace_smallest_sender(TimePoint now, const SenderRanking& ranking) {
+  const PathList paths = senders_.list_active_paths();
+  const bool is_settled = state_.paths.size() == paths.size() && std::ranges::all_of(paths, &Path::is_open);
+  if (!has_new_ticket_ || paths.size() < kMaxSenderCount || !is_settled) return;
+  Path& smallest_path = *std::ranges::min(paths, {}, [](const Path* path) { return compute_headroom(*path); });
+  Candidate* candidate = senders_.find_best_candidate(now, ranking);
+  if (candidate == nullptr || !has_fresh_offer(now, *candidate) ||
+      candidate->ticket.available_rate < compute_headroom(smallest_path) * kMinOfferRatio) {
+    return;
+  }
+  senders_.retire_sender(smallest_path, ranking);
+  senders_.add_sender(now, *candidate, share_rate_);
 }
 
 void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders) {

@@ -25,6 +25,7 @@ class SenderSelector {
   void add_emergency_sender(TimePoint now, const SenderRanking& ranking);
   // Returns whether the senders suffice.
   bool add_senders(TimePoint now, const SenderRanking& ranking);
+  void replace_smallest_sender(TimePoint now, const SenderRanking& ranking);
   void improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders);
   [[nodiscard]] double compute_score(const Path& path, const SenderRanking& ranking);
 

@@ -7,6 +7,8 @@ namespace {
 
 // Of the demand. First transmissions fill only part of a sender's burst limit, and the rest is kept for repairs.
 constexpr double kRequiredBurstFactor = 1.3;
+// Of the demand. More would spread the viewers so evenly that no eight seeders have room for a new one.
+constexpr double kRequiredHeadroomFactor = 1.2;
 constexpr double kMaxSoleSenderLoss = 0.05;
 // A trial lasts under a second, so a seeder that is still faulty gets under a tenth of its former traffic.
 constexpr Duration kRetrialDelay = 15s;
@@ -24,6 +26,10 @@ bool has_recent_corruption(TimePoint now, const Path& path) {
 bool is_doubtful(TimePoint now, const Path& path) {
   return path.is_suspected() || path.is_lagging() || has_recent_corruption(now, path) ||
          now - path.get_unanswered_time() > path.get_rtt() + ContactMonitor::kPollTimeout;
+}
+
+bool has_fresh_offer(TimePoint now, const Candidate& candidate) {
+  return now - candidate.ticket.hello_time <= candidate.ticket.rtt + kOfferLifetime;
 }
 
 SenderSet::SenderSet(CandidatePool pool, Fetcher& fetcher, NodeOutput& output)
@@ -72,6 +78,11 @@ bool SenderSet::lacks_grants() const {
          (std::ranges::any_of(get_state().paths, &Path::is_grant_partial) || get_state().paths.empty());
 }
 
+bool SenderSet::lacks_headroom() const {
+  return get_state().has_small_senders &&
+         compute_capacity().headroom < compute_demand(get_state()) * kRequiredHeadroomFactor;
+}
+
 TimePoint SenderSet::find_failure_time(TimePoint now) const {
   TimePoint failure_time = kDistantPast;
   for (const auto& path : get_state().paths) {
@@ -89,7 +100,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   const Shortage shortage = get_shortage(now);
   // Seeders often fail together, so a ticket from before a sender fell silent may be that of a dead one.
   const TimePoint failure_time = find_failure_time(now);
-  const bool is_pool_full = lacks_grants();
+  const bool is_pool_full = lacks_grants() || lacks_headroom();
   Candidate* best_candidate = nullptr;
   std::tuple<bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
@@ -99,7 +110,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
       continue;
     }
     const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||
-                          (is_pool_full && now - candidate.ticket.hello_time > candidate.ticket.rtt + kOfferLifetime);
+                          (is_pool_full && !has_fresh_offer(now, candidate));
     const std::tuple score{is_stale, now < candidate.avoided_until, ranking.compute_score(candidate)};
     if (best_candidate == nullptr || score < best_score) {
       best_candidate = &candidate;

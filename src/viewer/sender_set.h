@@ -10,6 +10,9 @@ namespace braidcast {
 // Whether `path` may have failed, unless the home link has.
 [[nodiscard]] bool is_doubtful(TimePoint now, const Path& path);
 
+// Whether the rate that the candidate offered is still likely to be available in a full pool.
+[[nodiscard]] bool has_fresh_offer(TimePoint now, const Candidate& candidate);
+
 // The viewer's senders and candidates. It keeps the fetcher, the candidates' tickets and the events consistent, and
 // leaves the decisions to its users.
 class SenderSet {
@@ -31,6 +34,8 @@ class SenderSet {
   [[nodiscard]] bool is_starved(TimePoint now, const Path* excluded_path = nullptr) const;
   // Whether there is no sender, or some are full and the others cannot make up for them.
   [[nodiscard]] bool lacks_grants() const;
+  // Whether the senders are small, and could commit little more than the demand.
+  [[nodiscard]] bool lacks_headroom() const;
   // When a sender that is now doubtful was last heard, or kDistantPast.
   [[nodiscard]] TimePoint find_failure_time(TimePoint now) const;
   [[nodiscard]] Shortage get_shortage(TimePoint now) const;

@@ -38,5 +38,45 @@ TEST(SmallSeederTest, LargeSegmentsSurviveFailuresOfAQuarterOfThePool) {
       downlink_mbps = [15, 100])")))));
 }
 
+// Utilization is under 60%, but the viewers join together and find the same seeders first.
+TEST(SmallSeederTest, ViewersMoveFromFullSeedersToIdleOnes) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 281
+      duration_s = 40
+      seeders = [{name = "e", count = 25, upload_cap_mbps = [1.36, 2.05], rtt_ms = [11.81, 41.07]}]
+      [[viewers]]
+      name = "h"
+      count = 5
+      join_s = 0
+      loss_percent = [1.33, 7.34]
+      rtt_ms = [255.82, 283.76]
+      downlink_mbps = [15, 100]
+      [[faults]]
+      action = "partition"
+      target = "e"
+      count = 2
+      select = "busiest"
+      at_s = 12.81
+      duration_s = 1.33
+      repeat_every_s = 4.18)")))));
+}
+
+// The links carry 1.27 to 1.35 times the demand, and each seeder less than that, so no burst measures a link.
+TEST(SmallSeederTest, BacklogDoesNotOverflowANarrowLink) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 5032
+      duration_s = 40
+      stream = {bitrate_kbps = 3428, size_variation = 0.2}
+      seeders = [{name = "e", count = 14, upload_cap_mbps = 5.32, rtt_ms = [49.34, 53.59]}]
+      faults = [{action = "pause", target = "e", count = 3, at_s = 17.03, duration_s = 1.91, repeat_every_s = 8.42}]
+      [[viewers]]
+      name = "h"
+      count = 11
+      join_s = [0, 10]
+      loss_percent = [9.69, 9.95]
+      loss_burst_packets = [1.15, 2.46]
+      rtt_ms = 300
+      queue_ms = [20, 500]
+      downlink_mbps = [5.08, 5.4])")))));
+}
+
 }  // namespace
 }  // namespace braidcast
