@@ -138,7 +138,14 @@ bool HolderMonitor::assess_holders(TimePoint now) {
       std::ranges::count_if(contacts_, [&](const Contact& each) { return is_responsive(now, each); });
   if (scarce_segments_.is_empty() || responsive_count < kWitnessCount) deficit_time_ = now;
   const TimePoint due_time = std::max(deficit_time_ + kRestoreDuration, now);
-  const std::vector<ReplicaStore::PromisedSegment> segments = store_.find_promised_segments(now, due_time);
+  // A small cap lengthens the probe interval, and a witness cannot have listed what it stored after its last report.
+  Duration report_delay{};
+  for (const Contact& contact : contacts_) {
+    if (contact.is_witness)
+      report_delay = std::max(report_delay, get_probe_interval(contact.record) - get_probe_interval());
+  }
+  const std::vector<ReplicaStore::PromisedSegment> segments =
+      store_.find_promised_segments(now, due_time, report_delay);
   std::vector<int> witness_counts(segments.size());
   int witness_count = 0;
   for (Contact& contact : contacts_) {

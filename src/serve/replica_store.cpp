@@ -108,7 +108,8 @@ SegmentSet ReplicaStore::get_stored_segments() const {
   return segments;
 }
 
-std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(TimePoint now, TimePoint time) const {
+std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(TimePoint now, TimePoint time,
+                                                                                Duration report_delay) const {
   std::vector<PromisedSegment> segments;
   int commit_count = 0;
   int uncommitted_count = 0;
@@ -118,7 +119,8 @@ std::vector<ReplicaStore::PromisedSegment> ReplicaStore::find_promised_segments(
     commit_count += has_commit;
     if (!state.is_stored() || state.eviction_time - kRetentionMargin < time) continue;
     if (!has_commit && !state.is_announced && ++uncommitted_count > kMaxMissedCommitCount) continue;
-    segments.push_back({segment, commit_count <= 2 && now - state.store_time < kSpreadDuration});
+    segments.push_back({segment, commit_count <= 2 + std::chrono::ceil<std::chrono::seconds>(report_delay).count() &&
+                                     now - state.store_time < kSpreadDuration + report_delay});
   }
   return segments;
 }

@@ -40,7 +40,9 @@ class ReplicaStore {
   // Includes the few that expired last.
   [[nodiscard]] SegmentSet get_stored_segments() const;
   // The stored segments that are or may be published, and are still in their window at `time`. Newest first.
-  [[nodiscard]] std::vector<PromisedSegment> find_promised_segments(TimePoint now, TimePoint time) const;
+  // A new segment counts as spreading for `report_delay` longer.
+  [[nodiscard]] std::vector<PromisedSegment> find_promised_segments(TimePoint now, TimePoint time,
+                                                                    Duration report_delay = {}) const;
   [[nodiscard]] int get_stored_count() const { return stored_count_; }
 
  private:

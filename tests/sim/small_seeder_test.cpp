@@ -1,4 +1,5 @@
 // Pools in which a viewer needs eight senders, each of which serves two or three viewers.
+#include "protocol/control_messages.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -76,6 +77,35 @@ TEST(SmallSeederTest, BacklogDoesNotOverflowANarrowLink) {
       rtt_ms = 300
       queue_ms = [20, 500]
       downlink_mbps = [5.08, 5.4])")))));
+}
+
+class InventoryCounter : public WrappedNode {
+ public:
+  InventoryCounter(const NodeContext& context, NodeOutput& output, DataSize* total_size)
+      : WrappedNode(context, output), total_size_(*total_size) {}
+
+  void send_burst(const Burst& burst) override {
+    if (!burst.message.empty() && static_cast<ControlType>(burst.message[0]) == ControlType::kInventory)
+      total_size_ += DataSize{std::ssize(burst.message)};
+    WrappedNode::send_burst(burst);
+  }
+
+ private:
+  DataSize& total_size_;
+};
+
+// At this cap a witness reports every 2.5 s, so its last report always lacks the newest segments.
+TEST(SmallSeederTest, InventoriesTakeUnderOnePercentOfASmallCap) {
+  DataSize total_size;
+  const SimulationResult result = simulate_scenario(R"(seed = 1
+      duration_s = 30
+      stream = {bitrate_kbps = 900}
+      seeders = [{name = "e", count = 15, upload_cap_mbps = 0.8, rtt_ms = 50}]
+      viewers = [{name = "h", count = 4}])",
+                                                    {.wrap_node = wrap_group<InventoryCounter>("e", &total_size)});
+  EXPECT_TRUE(check_report(result.report));
+  EXPECT_GT(total_size.bytes, 0);
+  EXPECT_LT(total_size / Duration{30s} / (DataRate::from_mbps(0.8) * 15), 0.01);
 }
 
 }  // namespace
