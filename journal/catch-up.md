@@ -47,3 +47,22 @@ The limit was 3 s, whatever the viewers' live delay. Keeping every segment for t
 useless segments ahead of the first useful one for default viewers, because commits are in order. Viewers could report
 their delay, but then one of them could cause that for all. It is therefore an option of the publisher. A seeder dated a
 late commit by the fixed 3 s, so the commit now states its delay.
+
+## Small seeders that the publisher does not feed
+
+The guess was that parts spread slowly in pools of small seeders. Up to about 190 they are all fed, and do not. Viewers
+skipped when some were cut off from the publisher: each then took a whole stream from its peers, ahead of their viewers,
+to offer less than that. The 60 scenarios have 12 to 45 seeders of 0.35 to 2 times the stream's rate, of which 10 to 80%
+are isolated for 8 s just after one fails. In 20 of them the connected seeders cannot carry the audience at all.
+
+| rule for an isolated seeder while six others are fed | runs that break `recovery` | skips |
+| --- | --- | --- |
+| it fetches like any other | 31 | 1,073 |
+| spare capacity only, below the stream's rate | 26 | 869 |
+| below 1.5 times that rate | 24 | 836 |
+| it also cancels the live fetches that it has begun | 25 | 805 |
+
+With fewer than six fed seeders, all isolated ones still fetch every segment, although the quorum needs only a few.
+
+The rule also applies to the seeders of a large pool that are never fed. With 400 seeders of 2 to 8 Mbit/s and no fault,
+130 viewers skipped 120 segments before and 2 after, and 200 viewers 738 and 22 (one seed each).

@@ -61,7 +61,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (number >= scope.end_segment || (download != nullptr && !download->is_backfill)) continue;
     BackfillSegment& segment =
         segments.emplace_back(BackfillSegment{number, store_.get_window().get_part_mask(number)});
-    if (number + kJoinSegmentCount > scope.newest_published_segment) {
+    if (scope.serves_viewers && number + kJoinSegmentCount > scope.newest_published_segment) {
       segment.holder_only_priority = segment.shared_priority = BackfillPriority::kJoin;
     }
     segment.is_first_at_origin = serves_newest_first && number + kJoinSegmentCount >= scope.end_segment;

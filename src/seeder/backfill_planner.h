@@ -32,7 +32,8 @@ struct BackfillScope {
   SegmentNumber newest_published_segment = 0;
   // Those from here to `end_segment` await their quorum.
   SegmentNumber first_pending_segment = UINT64_MAX;
-  int fed_count = 0;  // The seeders that the origin feeds, or 0 if that is unknown.
+  int fed_count = 0;           // The seeders that the origin feeds, or 0 if that is unknown.
+  bool serves_viewers = true;  // Otherwise the newest segments have no priority.
 };
 
 class BackfillPlanner {

@@ -43,6 +43,14 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owne
   return first_live;
 }
 
+void LivePlanner::cancel_fetches(TimePoint now) {
+  for (const auto& path : fetcher_.get_paths()) {
+    path->cancel_jobs([&](const PendingJob& job) { return fetches_.contains(job.segment); });
+  }
+  for (const auto& [segment, fetch] : fetches_) fetcher_.remove_segment(now, segment);
+  fetches_.clear();
+}
+
 void LivePlanner::record_progress(TimePoint now, SegmentNumber segment) {
   if (const auto entry = fetches_.find(segment); entry != fetches_.end()) entry->second.progress_time = now;
 }

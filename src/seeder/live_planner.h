@@ -17,6 +17,8 @@ class LivePlanner {
 
   // `owner_reply` is the active publisher's latest reply, or null. Returns the first live segment.
   SegmentNumber update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches);
+  // Also withdraws the jobs that wait at its senders.
+  void cancel_fetches(TimePoint now);
   void record_progress(TimePoint now, SegmentNumber segment);
 
  private:

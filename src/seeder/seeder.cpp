@@ -20,6 +20,10 @@ constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
+// Below this multiple of the stream's rate, a seeder that fetches from peers takes about as much from their viewers as
+// it could give them. It gets only spare capacity, provided that the fed seeders are the largest quorum and one spare.
+constexpr double kMinUsefulCapRatio = 1.5;
+constexpr int kMinSufficientFedCount = 6;
 // Two holders and one group. It bounds the connections that false invitations can cause.
 constexpr std::size_t kMaxInvitedPeerCount = 12;
 
@@ -223,7 +227,11 @@ void Seeder::update_plans(TimePoint now) {
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
   // Live fetches would take each segment from a scarce holder once for every seeder.
   const bool has_origin = publisher_client_.is_origin_responsive(now) && !awaits_origin;
-  const bool fetches_live = has_origin || monitor_.find_invitations(now).empty();
+  const bool is_dispensable = !publisher_client_.is_origin_responsive(now) && owner_reply != nullptr &&
+                              owner_reply->fed_count >= kMinSufficientFedCount &&
+                              prober_.get_rate() < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
+  if (is_dispensable) live_planner_.cancel_fetches(now);
+  const bool fetches_live = has_origin || (!is_dispensable && monitor_.find_invitations(now).empty());
   BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
                       position_.get_newest_published_segment()};
   if (owner_reply != nullptr) {
@@ -231,6 +239,10 @@ void Seeder::update_plans(TimePoint now) {
     scope.fed_count = owner_reply->fed_count;
   }
   if (!fetches_live) scope.end_segment = UINT64_MAX;
+  if (is_dispensable) {
+    scope.end_segment = scope.first_pending_segment;
+    scope.serves_viewers = false;
+  }
   if (awaits_origin) scope.end_segment = position_.epoch;
   backfill_planner_.update_plan(now, scope);
 }

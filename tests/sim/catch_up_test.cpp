@@ -64,6 +64,17 @@ TEST(CatchUpTest, ViewersWithALongLiveDelayPlayThroughAnOutage) {
   expect_continued_playback(result, 0);
 }
 
+// The isolated seeders would need 97 Mbit/s, and the others have 69, of which the viewers need 46.
+TEST(CatchUpTest, IsolatedSeedersBelowTheStreamRateLeaveTheirPeersToViewers) {
+  Scenario scenario = make_pool_scenario(45, 22);
+  scenario.seeders[0].upload_cap_mbps = {3};
+  scenario.viewers[0].count = 10;
+  scenario.faults = {make_fault(8.4, FaultAction::kIsolateFromPublisher, "edge", 8, 22)};
+  const SimulationResult result = simulate_scenario(scenario);
+  EXPECT_TRUE(check_report(result.report));
+  expect_continued_playback(result, 2);
+}
+
 TEST(CatchUpTest, RestartedPoolFetchesTheNewestSegmentsFirst) {
   expect_prompt_spread(30, make_fault(20.4, FaultAction::kKill, "edge", 3, 29), 20);
 }
