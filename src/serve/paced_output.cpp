@@ -91,11 +91,11 @@ void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& dest
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
 }
 
-void PacedOutput::queue_train(TimePoint now, std::vector<QueuedMessage> messages) {
+void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> messages) {
+  train_send_time_ = send_time;
   train_ = std::move(messages);
   train_size_ = {};
   for (const auto& [destination, message] : train_) train_size_ += compute_queued_size(message);
-  flush_owner_messages(now);
 }
 
 void PacedOutput::flush_owner_messages(TimePoint now) {
@@ -120,7 +120,9 @@ TimePoint PacedOutput::get_queue_timeout() const {
                    handshake_queue_.messages.empty() ? kNever : get_control_time()});
 }
 
-TimePoint PacedOutput::get_train_time() const { return train_.empty() ? kNever : bucket_.get_refill_time(train_size_); }
+TimePoint PacedOutput::get_train_time() const {
+  return train_.empty() ? kNever : std::max(train_send_time_, bucket_.get_refill_time(train_size_));
+}
 
 // A message of any size then overdraws the bucket by no more than a Status does.
 TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpPacketSize - kMaxStatusSize); }

@@ -43,9 +43,9 @@ class PacedOutput {
   // Sends `message` now or drops it: anyone can cause such replies, so they have a small budget of their own.
   void send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message);
 
-  // Sends `messages` back to back and before any further media, in place of a train that is still queued. They are
-  // dropped if they exceed the size of a burst.
-  void queue_train(TimePoint now, std::vector<QueuedMessage> messages);
+  // Sends `messages` back to back, no earlier than `send_time` and before any further media. They replace a train that
+  // is still queued, and are not sent while they exceed the size of a burst.
+  void queue_train(TimePoint send_time, std::vector<QueuedMessage> messages);
 
   // Each sends as many queued messages as the rate allows.
   void flush_owner_messages(TimePoint now);
@@ -80,6 +80,7 @@ class PacedOutput {
   MessageQueue handshake_queue_;
   std::vector<QueuedMessage> train_;
   DataSize train_size_;
+  TimePoint train_send_time_;
 };
 
 }  // namespace braidcast

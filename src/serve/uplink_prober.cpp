@@ -7,14 +7,20 @@
 namespace braidcast {
 namespace {
 
-// While the samples confirm the estimate, trains take this share of it. That is two a second from 4 Mbit/s up.
+// While the samples confirm the estimate, trains and their answers take about this share of it.
 constexpr double kTrainShare = 0.005;
-constexpr Duration kMinInterval = 500ms;
-// Otherwise they follow at once, but beyond this many at no more than twice the usual rate.
-constexpr int kMaxConsecutiveTrainCount = 16;
+constexpr Duration kMinInterval = 250ms;
+// Otherwise they follow at once, but beyond about this many at no more than twice that share.
+constexpr int kBudgetTrainCount = 8;
+constexpr DataSize kMinProbeSize{UplinkProbe::kMinSize + (kMaxIpPacketSize.bytes - kPacketSize)};
 // Above the round trip between most seeders. A later answer still counts while its train is remembered.
 constexpr Duration kAnswerTimeout = 150ms;
 constexpr std::size_t kRememberedTrainCount = 4;
+// An overloaded link drops nearly every train, unless a pause first makes room in its queue: here for a packet and a
+// probe at 0.5 Mbit/s. One lost train is more likely random loss, and if pauses do not help, the peers have failed.
+constexpr Duration kMediaPause = 30ms;
+constexpr int kMinPausedLossCount = 2;
+constexpr int kMaxPausedLossCount = 4;
 
 }  // namespace
 
@@ -29,27 +35,32 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
   std::erase(peers, peer);
   const Endpoint padding_peer = peers[random_.draw_index(peers.size())];
 
-  if (!trains_.empty() && !trains_.back().is_complete()) estimator_.record_lost_train();
+  // A lost train may have overflowed the link's queue.
+  const bool was_lost = !trains_.empty() && !trains_.back().is_complete();
+  lost_count_ = was_lost ? lost_count_ + 1 : 0;
+  pauses_media_ = was_lost ? lost_count_ >= kMinPausedLossCount && lost_count_ <= kMaxPausedLossCount
+                           : pauses_media_ && !estimator_.is_confirmed();
   if (trains_.size() == kRememberedTrainCount) trains_.erase(trains_.begin());
   Train& train = trains_.emplace_back(Train{peer, random_.draw_bits()});
-  const DataSize size = std::min(estimator_.get_train_size(), kMaxIpPacketSize * output_.get_max_burst_packet_count());
+  const DataSize size = std::clamp(estimator_.get_train_size(), kMinProbeSize * 2,
+                                   kMaxIpPacketSize * (was_lost ? 1 : output_.get_max_burst_packet_count()));
   const int probe_count = std::max(2, static_cast<int>(std::ceil(size / kMaxIpPacketSize)));
   // Equal sizes: a queue that drops one probe then drops the last too, and other links delay all of them alike.
-  const std::size_t payload_size = size.bytes / probe_count - (kMaxIpPacketSize.bytes - kPacketSize);
+  const std::size_t padding_size = size.bytes / probe_count - kMinProbeSize.bytes;
   std::vector<QueuedMessage> messages;
   for (int index = 0; index < probe_count; ++index) {
     const bool is_padding = index > 0 && index < probe_count - 1;
     const Endpoint& destination = is_padding ? padding_peer : peer;
     const UplinkProbe probe{.kind = is_padding ? UplinkProbe::Kind::kPadding : UplinkProbe::Kind::kRequest,
                             .id = is_padding ? 0 : train.id + (index > 0 ? 1 : 0),
-                            .padding_size = payload_size - UplinkProbe::kMinSize};
+                            .padding_size = padding_size};
     MessageBuffer buffer;
     const ByteView message = encode_message(probe, control_key_, buffer);
     messages.emplace_back(destination, Bytes(message.begin(), message.end()));
     if (index > 0) train.size += DataSize{std::ssize(message)} + destination.get_header_size();
   }
-  output_.queue_train(now, std::move(messages));
-  budget_time_ = std::max(budget_time_, now) + compute_interval() / 2;
+  output_.queue_train(pauses_media_ ? now + kMediaPause : now, std::move(messages));
+  charge_budget(now, size + kMinProbeSize * 2);
   schedule_train(now + kAnswerTimeout);
 }
 
@@ -64,16 +75,17 @@ void UplinkProber::receive_probe(TimePoint now, const Endpoint& source, const Up
   auto& [first_time, last_time] = train->arrival_times;
   (probe.id == train->id ? first_time : last_time) = probe.arrival_time;
   if (!first_time || !last_time || std::exchange(sampled_peer_, train->peer) == train->peer) return;
-  const bool is_confirmed = estimator_.add_sample(train->size, *last_time - *first_time);
-  schedule_train(is_confirmed ? now + compute_interval() : now);
+  estimator_.add_sample(train->size, *last_time - *first_time);
+  const Duration interval = std::max(kMinInterval, kMinProbeSize * 4 / (get_rate() * kTrainShare));
+  schedule_train(estimator_.is_confirmed() ? now + interval : now);
 }
 
-Duration UplinkProber::compute_interval() const {
-  return std::max(kMinInterval, kMinTrainSize / (get_rate() * kTrainShare));
+void UplinkProber::charge_budget(TimePoint now, DataSize size) {
+  const DataRate rate = get_rate() * (2 * kTrainShare);
+  budget_.set_rate(now, rate, std::max(rate * kMinInterval, kMaxIpPacketSize) * kBudgetTrainCount);
+  budget_.consume_tokens(now, size);
 }
 
-void UplinkProber::schedule_train(TimePoint time) {
-  next_train_time_ = std::max(time, budget_time_ - compute_interval() / 2 * kMaxConsecutiveTrainCount);
-}
+void UplinkProber::schedule_train(TimePoint time) { next_train_time_ = std::max(time, budget_.get_refill_time({0})); }
 
 }  // namespace braidcast

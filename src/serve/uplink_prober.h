@@ -40,7 +40,7 @@ class UplinkProber {
     [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
   };
 
-  [[nodiscard]] Duration compute_interval() const;
+  void charge_budget(TimePoint now, DataSize size);
   void schedule_train(TimePoint time);
 
   MacKey control_key_;
@@ -50,7 +50,9 @@ class UplinkProber {
   std::vector<Train> trains_;  // The latest few, oldest first.
   Endpoint sampled_peer_;      // Successive samples come from different peers, so that none decides the estimate.
   TimePoint next_train_time_ = kDistantPast;
-  TimePoint budget_time_ = kDistantPast;  // Until when the trains so far have used the budget.
+  TokenBucket budget_;
+  int lost_count_ = 0;  // Of successive trains.
+  bool pauses_media_ = false;
 };
 
 }  // namespace braidcast

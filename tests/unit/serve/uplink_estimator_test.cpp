@@ -18,19 +18,23 @@ TEST(UplinkEstimatorTest, FallsOnlyWhenThreeSamplesAgree) {
   EXPECT_NEAR(add_samples(estimator, {20.2}), 20.5, 0.01);
 }
 
-TEST(UplinkEstimatorTest, RisesToTheLowestOfThreeSamplesAndAtMostToTheCap) {
+TEST(UplinkEstimatorTest, RisesToTheLowerOfTwoSamplesAndAtMostToTheCap) {
   UplinkEstimator estimator(DataRate::from_mbps(100));
-  EXPECT_NEAR(add_samples(estimator, {20, 20, 20, 200, 200, 20, 50, 40}), 20, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {20, 20, 20, 200, 20, 40}), 20, 0.01);
   EXPECT_NEAR(add_samples(estimator, {90}), 40, 0.01);
-  EXPECT_NEAR(add_samples(estimator, {99, 99, 99}), 99, 0.1);
-  EXPECT_EQ(add_samples(estimator, {110, 110, 110}), 100);
+  EXPECT_NEAR(add_samples(estimator, {99, 99}), 99, 0.1);
+  EXPECT_EQ(add_samples(estimator, {110, 110}), 100);
 }
 
-TEST(UplinkEstimatorTest, GapsThatProcessingTimeExplainsLowerNothing) {
+TEST(UplinkEstimatorTest, ShortGapsAndSmallProbesLowerNothing) {
   UplinkEstimator estimator(DataRate::from_mbps(20'000));
-  for (int index = 0; index < 3; ++index) EXPECT_FALSE(estimator.add_sample({640}, 900us));
+  for (int index = 0; index < 3; ++index) estimator.add_sample({640}, 900us);
+  for (int index = 0; index < 3; ++index) estimator.add_sample({200}, 2ms);
   EXPECT_EQ(estimator.get_rate_fraction(), 1);
+  EXPECT_FALSE(estimator.is_confirmed());
+  EXPECT_EQ(estimator.get_train_size(), kMaxIpPacketSize);
   EXPECT_EQ(add_samples(estimator, {300, 300, 300}), 20'000);
+  EXPECT_TRUE(estimator.is_confirmed());
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace {
 constexpr MacKey kKey{3};
 constexpr Endpoint kOwnEndpoint = Endpoint::from_ipv4(0xC0000201, 1);
 
-// An idle seeder behind a drop-tail link, and two peers 40 ms away that each have a downlink.
+// A seeder behind a drop-tail link, and two peers 40 ms away that each have a downlink.
 class ProbedLink : public NodeOutput {
  public:
   explicit ProbedLink(double cap_mbps) : prober_(kKey, DataRate::from_mbps(cap_mbps), 1, output_) {
@@ -25,6 +25,7 @@ class ProbedLink : public NodeOutput {
     sent.push_back({.time = now_, .destination = burst.destination, .size = size});
     if (uplink_time_ - now_ > queue_duration) return;
     uplink_time_ = std::max(uplink_time_, now_) + size / DataRate::from_mbps(uplink_mbps);
+    if (!is_control_message(burst.message)) return;
     TimePoint& arrival_time = downlink_times_[burst.destination.port];
     arrival_time = std::max(arrival_time, uplink_time_) + size / DataRate::from_mbps(downlink_mbps);
     const UplinkProbe probe = authenticate_control_message<UplinkProbe>(burst.message, kKey).value();
@@ -43,6 +44,8 @@ class ProbedLink : public NodeOutput {
       output_.set_limit(now_, prober_.get_rate());
       if (now_ >= prober_.get_next_timeout()) prober_.send_train(now_, members_, kOwnEndpoint);
       output_.flush_owner_messages(now_);
+      while (is_saturated && output_.get_burst_time(1) <= now_)
+        output_.send_burst(now_, {.message = Bytes(kPacketSize)}, 0);
     }
     return prober_.get_rate().to_mbps();
   }
@@ -51,6 +54,7 @@ class ProbedLink : public NodeOutput {
   double downlink_mbps = 1000;
   Duration queue_duration = 20ms;
   std::uint16_t lying_port = 0;
+  bool is_saturated = false;  // The seeder sends all that its limit allows.
   std::vector<SentBurst> sent;
 
  private:
@@ -73,6 +77,17 @@ TEST(UplinkProberTest, FindsTheLinksRateWithinASecondAndFollowsItsReturn) {
     EXPECT_NEAR(link.advance_time(1s), uplink_mbps, uplink_mbps * 0.01);
     link.uplink_mbps *= 11;
     EXPECT_EQ(link.advance_time(3s), uplink_mbps * 10);
+  }
+}
+
+TEST(UplinkProberTest, FindsAFallOfTheRateThatKeepsTheQueueFull) {
+  for (const double cap_mbps : {2, 26}) {
+    ProbedLink link(cap_mbps);
+    link.is_saturated = true;
+    link.uplink_mbps = cap_mbps;
+    EXPECT_EQ(link.advance_time(2s), cap_mbps);
+    link.uplink_mbps /= 4;
+    EXPECT_NEAR(link.advance_time(1s), link.uplink_mbps, link.uplink_mbps * 0.01);
   }
 }
 
