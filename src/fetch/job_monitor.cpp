@@ -58,11 +58,13 @@ TimePoint JobMonitor::get_queue_timeout(const Path& path, const PendingJob& job,
                                                     kNoticeMargin
                                               : expected_time + kFirstNoticeTimeout;
   const Duration round_duration = state_.rtt + kRepairMargin;
-  // Elsewhere the job would only wait again, and could be sent twice. Windows keep the senders' queues about equal.
+  // Elsewhere the job would only wait again, and could be sent twice. Windows keep the senders' queues about equal,
+  // unless a sender's capacity falls.
   const auto is_no_faster = [&](const Path* other) {
-    return other->is_saturated() && other->get_backlog() + kMaxBacklogDifference > path.get_backlog();
+    return (state_.is_windowed || other->is_saturated()) &&
+           other->get_backlog() + kMaxBacklogDifference > path.get_backlog();
   };
-  if (state_.is_windowed || std::ranges::all_of(state_.senders, is_no_faster))
+  if (std::ranges::all_of(state_.senders, is_no_faster))
     return is_queued ? silence_timeout : std::min(silence_timeout, job.deadline - round_duration);
   // The jobs at the head of the queue would be sent before a cancellation arrives, so those at its tail move.
   const TimePoint arrival_time = expected_time + path.get_backlog();
