@@ -305,7 +305,8 @@ void Seeder::update_content(TimePoint now) {
   if (now < clock_expiry_time_ && content_->clock_epoch == clock_epoch &&
       content_->window.shares_all_entries(store_.get_window()) && content_->members == members_.get_members() &&
       content_->is_accepting == is_accepting_ && content_->is_draining == is_draining &&
-      content_->uplink_fraction == prober_.get_rate_fraction()) {
+      content_->uplink_fraction == prober_.get_rate_fraction() &&
+      content_->may_drop_packets == prober_.has_recent_loss(now)) {
     return;
   }
   clock_expiry_time_ = now + kClockLifetime;
@@ -316,7 +317,8 @@ void Seeder::update_content(TimePoint now) {
                                                                  .clock_offset = offset.value_or(Duration{}) + drift,
                                                                  .is_accepting = is_accepting_,
                                                                  .is_draining = is_draining,
-                                                                 .uplink_fraction = prober_.get_rate_fraction()});
+                                                                 .uplink_fraction = prober_.get_rate_fraction(),
+                                                                 .may_drop_packets = prober_.has_recent_loss(now)});
   server_.set_content(now, content_);
 }
 

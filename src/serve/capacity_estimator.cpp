@@ -32,6 +32,8 @@ constexpr int kInitialMeasurementCount = 3;
 constexpr double kMinTrialSendRate = 0.1;
 constexpr double kMaxIdleLoss = 0.05;
 constexpr double kMinCapacity = 0.1;
+// A link that needs a lower capacity also drops probes to peers, which lying clients cannot cause.
+constexpr double kMinUnverifiedCapacity = 0.5;
 // Reports lag a rising send rate, so the estimate of the link's rate errs high.
 constexpr double kLinkUtilization = 0.97;
 
@@ -163,7 +165,8 @@ void CapacityEstimator::finish_trial(TimePoint now, const Measurement& measureme
 }
 
 void CapacityEstimator::reduce_capacity(double link_rate, double previous_capacity) {
-  const double min_capacity = std::max(kMinCapacity, previous_capacity * kMinTrialCapacityFactor);
+  const double min_capacity =
+      std::max(is_loss_verified_ ? kMinCapacity : kMinUnverifiedCapacity, previous_capacity * kMinTrialCapacityFactor);
   capacity_ = std::min(capacity_, std::max(link_rate * kLinkUtilization, min_capacity));
 }
 

@@ -18,6 +18,8 @@ class CapacityEstimator {
   // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
   bool update_estimate(TimePoint now, DataSize sent_size, DataRate upload_cap);
 
+  // Whether the server has lately lost packets of its own. If not, reports alone can at most halve the capacity.
+  void set_loss_verified(bool is_verified) { is_loss_verified_ = is_verified; }
   // For a change of `upload_cap` that makes the measurements so far obsolete.
   void restart_estimate(TimePoint now);
 
@@ -61,6 +63,7 @@ class CapacityEstimator {
   double capacity_ = 1;
   double link_rate_ = 0;  // From the last trial that found significant congestion, or 0.
   bool is_link_rate_confirmed_ = false;
+  bool is_loss_verified_ = true;
   double smoothed_loss_ = 0;
   double baseline_loss_ = 0;
   std::optional<Trial> trial_;

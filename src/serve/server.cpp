@@ -42,6 +42,7 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
 void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
   if (content->uplink_fraction < scheduler_.get_content().uplink_fraction * kSignificantRateRatio)
     estimator_.restart_estimate(now);
+  estimator_.set_loss_verified(content->may_drop_packets);
   scheduler_.set_content(now, std::move(content));
   update_limits(now);
 }

@@ -12,7 +12,8 @@ struct ServerContent {
   Duration clock_offset{};   // Stream time minus the node's time.
   bool is_accepting = true;  // False while catching up or stale: new connections get no committed rate.
   bool is_draining = false;
-  double uplink_fraction = 1;  // Of the upload cap: what the link has been measured to carry.
+  double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
+  bool may_drop_packets = true;  // False while all probes over the link arrive.
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

@@ -30,6 +30,8 @@ class UplinkProber {
   [[nodiscard]] DataRate get_rate() const { return estimator_.get_rate(); }
   [[nodiscard]] double get_rate_fraction() const { return estimator_.get_rate_fraction(); }
 
+  [[nodiscard]] bool has_recent_loss(TimePoint now) const { return now < loss_expiry_time_; }
+
  private:
   struct Train {
     Endpoint peer;
@@ -50,6 +52,7 @@ class UplinkProber {
   std::vector<Train> trains_;  // The latest few, oldest first.
   Endpoint sampled_peer_;      // Successive samples come from different peers, so that none decides the estimate.
   TimePoint next_train_time_ = kDistantPast;
+  TimePoint loss_expiry_time_ = kDistantPast;
   TokenBucket budget_;
   int lost_count_ = 0;  // Of successive trains.
   bool pauses_media_ = false;

@@ -103,5 +103,14 @@ TEST(CapacityEstimatorTest, IgnoresAFewLyingClients) {
   EXPECT_LT(estimator.get_excess_loss(), 0.01);
 }
 
+TEST(CapacityEstimatorTest, LyingClientsAtMostHalveTheCapacityOfALinkThatLosesNoProbe) {
+  const LinkModel link{.lying_count = 75};
+  CapacityEstimator estimator;
+  estimator.set_loss_verified(false);
+  EXPECT_EQ(run_estimator(estimator, link).min_capacity, 0.5);
+  estimator.set_loss_verified(true);
+  EXPECT_LT(run_estimator(estimator, link, TimePoint{121s}).min_capacity, 0.4);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -50,6 +50,8 @@ class ProbedLink : public NodeOutput {
     return prober_.get_rate().to_mbps();
   }
 
+  [[nodiscard]] bool has_recent_loss() const { return prober_.has_recent_loss(now_); }
+
   double uplink_mbps = 0;
   double downlink_mbps = 1000;
   Duration queue_duration = 20ms;
@@ -86,8 +88,12 @@ TEST(UplinkProberTest, FindsAFallOfTheRateThatKeepsTheQueueFull) {
     link.is_saturated = true;
     link.uplink_mbps = cap_mbps;
     EXPECT_EQ(link.advance_time(2s), cap_mbps);
+    EXPECT_FALSE(link.has_recent_loss());
     link.uplink_mbps /= 4;
     EXPECT_NEAR(link.advance_time(1s), link.uplink_mbps, link.uplink_mbps * 0.01);
+    EXPECT_TRUE(link.has_recent_loss());
+    link.advance_time(15s);
+    EXPECT_FALSE(link.has_recent_loss());
   }
 }
 
