@@ -20,6 +20,8 @@ constexpr Duration kShareBucketDuration = 250ms;
 // requested again.
 constexpr Duration kOwnerQueueDuration = 500ms;
 constexpr Duration kHandshakeQueueDuration = 50ms;
+// On a small cap, even the smallest queue of handshake replies takes seconds to drain.
+constexpr Duration kMaxHandshakeDelay = 500ms;
 constexpr DataSize kMinQueueSize = kMaxIpPacketSize * 16;
 
 DataSize compute_queued_size(ByteView message) { return {static_cast<std::int64_t>(message.size()) + 48}; }
@@ -74,7 +76,7 @@ void PacedOutput::send_owner_message(TimePoint now, const Endpoint& destination,
   if (owner_queue_.messages.empty() && get_message_time() <= now) {
     send_burst(now, {destination, {}, message}, 0);
   } else {
-    owner_queue_.push_message(destination, message);
+    owner_queue_.push_message(now, destination, message);
   }
 }
 
@@ -82,7 +84,7 @@ void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destinatio
   if (owner_queue_.messages.empty() && handshake_queue_.messages.empty() && get_control_time() <= now) {
     send_control(now, destination, message);
   } else {
-    handshake_queue_.push_message(destination, message);
+    handshake_queue_.push_message(now, destination, message);
   }
 }
 
@@ -95,23 +97,24 @@ void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> me
   train_send_time_ = send_time;
   train_ = std::move(messages);
   train_size_ = {};
-  for (const auto& [destination, message] : train_) train_size_ += compute_queued_size(message);
+  for (const QueuedMessage& message : train_) train_size_ += compute_queued_size(message.payload);
 }
 
 void PacedOutput::flush_owner_messages(TimePoint now) {
   if (get_train_time() <= now) {
-    for (const auto& [destination, message] : std::exchange(train_, {})) send_burst(now, {destination, {}, message}, 0);
+    for (const QueuedMessage& message : std::exchange(train_, {}))
+      send_burst(now, {message.destination, {}, message.payload}, 0);
   }
   for (; !owner_queue_.messages.empty() && get_message_time() <= now; owner_queue_.pop_message()) {
-    const auto& [destination, message] = owner_queue_.messages.front();
-    send_burst(now, {destination, {}, message}, 0);
+    const QueuedMessage& message = owner_queue_.messages.front();
+    send_burst(now, {message.destination, {}, message.payload}, 0);
   }
 }
 
 void PacedOutput::flush_handshake_replies(TimePoint now) {
   for (; !handshake_queue_.messages.empty() && get_control_time() <= now; handshake_queue_.pop_message()) {
-    const auto& [destination, message] = handshake_queue_.messages.front();
-    send_control(now, destination, message);
+    const QueuedMessage& message = handshake_queue_.messages.front();
+    if (now - message.queue_time <= kMaxHandshakeDelay) send_control(now, message.destination, message.payload);
   }
 }
 
@@ -127,14 +130,14 @@ TimePoint PacedOutput::get_train_time() const {
 // A message of any size then overdraws the bucket by no more than a Status does.
 TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpPacketSize - kMaxStatusSize); }
 
-void PacedOutput::MessageQueue::push_message(const Endpoint& destination, ByteView message) {
+void PacedOutput::MessageQueue::push_message(TimePoint now, const Endpoint& destination, ByteView message) {
   if (!has_space()) return;
-  messages.emplace_back(destination, Bytes(message.begin(), message.end()));
+  messages.push_back({destination, Bytes(message.begin(), message.end()), now});
   size += compute_queued_size(message);
 }
 
 void PacedOutput::MessageQueue::pop_message() {
-  size -= compute_queued_size(messages.front().second);
+  size -= compute_queued_size(messages.front().payload);
   messages.pop_front();
 }
 

@@ -15,7 +15,11 @@ inline constexpr DataSize kMaxStatusSize{660};
 // Below this rate, the margin for the bucket's depth would take most of the cap.
 inline constexpr DataRate kMinUploadRate = DataRate::from_kbps(100);
 
-using QueuedMessage = std::pair<Endpoint, Bytes>;
+struct QueuedMessage {
+  Endpoint destination;
+  Bytes payload;
+  TimePoint queue_time{};
+};
 
 class PacedOutput {
  public:
@@ -36,7 +40,7 @@ class PacedOutput {
   // Requires get_control_time <= `now`. Returns the size in IP bytes.
   DataSize send_control(TimePoint now, const Endpoint& destination, ByteView message);
 
-  // These two send `message` now or queue it. They drop it if their queue is full.
+  // These two send `message` now or queue it. They drop it if their queue is full, and a reply once it is stale.
   void send_owner_message(TimePoint now, const Endpoint& destination, ByteView message);
   void send_handshake_reply(TimePoint now, const Endpoint& destination, ByteView message);
   [[nodiscard]] bool can_queue_handshake_reply() const { return handshake_queue_.has_space(); }
@@ -62,7 +66,7 @@ class PacedOutput {
     DataSize max_size;
 
     [[nodiscard]] bool has_space() const { return size < max_size; }
-    void push_message(const Endpoint& destination, ByteView message);
+    void push_message(TimePoint now, const Endpoint& destination, ByteView message);
     void pop_message();
   };
 

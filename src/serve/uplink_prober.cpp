@@ -60,7 +60,7 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
                             .padding_size = padding_size};
     MessageBuffer buffer;
     const ByteView message = encode_message(probe, control_key_, buffer);
-    messages.emplace_back(destination, Bytes(message.begin(), message.end()));
+    messages.push_back({destination, Bytes(message.begin(), message.end())});
     if (index > 0) train.size += DataSize{std::ssize(message)} + destination.get_header_size();
   }
   output_.queue_train(pauses_media_ ? now + kMediaPause : now, std::move(messages));

@@ -227,6 +227,20 @@ TEST(GrantTest, SeedersLeavePartOfASmallCapToViewers) {
   EXPECT_LE(harness.opening_status.burst_rate, DataRate::from_mbps(2));
 }
 
+TEST(HandshakeQueueTest, StaleRepliesDoNotDelayANewOneOnASmallCap) {
+  ServerHarness harness(0.1);
+  for (int index = 0; index < 200; ++index) {
+    const TestClient client = harness.make_client();
+    harness.deliver_datagram(client.endpoint, ServerHarness::encode_hello(client));
+  }
+  harness.advance_time(500ms);
+  const TimePoint start_time = harness.now;
+  TestClient client = harness.make_client();
+  harness.advance_time(50ms);
+  harness.perform_handshake(client);
+  EXPECT_LT(harness.now - start_time, 100ms);
+}
+
 TEST(GrantTest, ShrinksGrantsGraduallyWhenCapacityFalls) {
   GrantLedger ledger(true);
   ledger.set_capacity(DataRate::from_mbps(300));
