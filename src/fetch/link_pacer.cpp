@@ -82,6 +82,8 @@ void LinkPacer::update_mode(TimePoint now) {
   // The windows of small senders pace the link too, and only a shallow queue needs exact timing.
   const bool has_shallow_queue = controller.get_max_burst_size() < BurstSizer::kInitialBurstSize;
   if (state_.has_small_senders ? has_shallow_queue : is_link_constrained(state_)) constraint_time_ = now;
+  // Without a measurement, nothing shows that the link is wider than when pacing began.
+  if (state_.is_paced && !state_.has_small_senders && !controller.has_capacity()) constraint_time_ = now;
   const auto is_sufficient = [&] {
     const Download& newest = state_.downloads.back();
     const Duration rtt = get_base_rtt();
