@@ -12,9 +12,10 @@ namespace {
 // and the range allocator selects them.
 constexpr double kNarrowLinkFactor = 2;
 constexpr double kMinRateFactor = 0.95;
-constexpr double kExitRateFactor = 0.8;      // Each change of mode disturbs the schedule.
-constexpr Duration kExitDelay = 1s;          // A failed sender is replaced sooner.
-constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for it.
+constexpr double kExitRateFactor = 0.8;             // Each change of mode disturbs the schedule.
+constexpr Duration kExitDelay = 1s;                 // A failed sender is replaced sooner.
+constexpr Duration kModeHoldDuration = 30s;         // Pacing removes the evidence for it.
+constexpr Duration kUnmeasuredHoldDuration = 300s;  // Only another overload would show that the link is still narrow.
 // A paced fetch starts a round trip after a part exists, so the live delay must leave this many repair rounds beyond.
 constexpr int kMinRoundCount = 3;
 constexpr double kLastPartDelayFactor = 1.3;  // Of a segment's duration: until its last part is replicated and sent.
@@ -22,6 +23,9 @@ constexpr double kLastPartDelayFactor = 1.3;  // Of a segment's duration: until 
 // Multiples of the loss-adjusted demand. A policer or jitter hides the link's rate, which may then be the lowest to
 // which `recovery` applies. A long queue drains only below that.
 constexpr double kMeasuredLinkFactor = 2;
+constexpr double kUrgentFactor = 4;
+constexpr Duration kUrgentDuration = 2s;  // Until the deadline of a segment that is mostly missing, as after an outage.
+constexpr double kProvenRateGain = 1.1;   // A backlog raises an unmeasured link's rate in such steps.
 constexpr double kUnmeasuredLinkFactor = 1.25;
 constexpr double kQueuedLinkFactor = 1.1;
 constexpr Duration kLongQueueDelay = 50ms;
@@ -93,7 +97,8 @@ void LinkPacer::update_mode(TimePoint now) {
            std::min(controller.get_link_rate(), compute_max_sender_rate(state_)) >
                stream_rate * (state_.is_paced ? kExitRateFactor : kMinRateFactor);
   };
-  const bool is_constrained = now - constraint_time_ < kModeHoldDuration;
+  const bool is_unmeasured = state_.is_paced && !controller.has_capacity();
+  const bool is_constrained = now - constraint_time_ < (is_unmeasured ? kUnmeasuredHoldDuration : kModeHoldDuration);
   if (is_constrained && is_sufficient()) sufficiency_time_ = now;
   const bool is_paced = is_constrained && now - sufficiency_time_ <= (state_.is_paced ? kExitDelay : 0ms);
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
@@ -137,7 +142,15 @@ Duration LinkPacer::get_base_rtt() const {
 
 DataRate LinkPacer::compute_rate() const {
   const RateController& controller = state_.rate_controller;
-  double factor = controller.has_exact_capacity() ? kMeasuredLinkFactor : kUnmeasuredLinkFactor;
+  const bool is_urgent = std::ranges::any_of(state_.downloads, [&](const Download& download) {
+    return !download.is_abandoned && download.deadline - idle_time_ < kUrgentDuration &&
+           (download.planned_count == 0 || download.get_missing_count() > kPacketsPerPart);
+  });
+  double factor = is_urgent ? kUrgentFactor : kMeasuredLinkFactor;
+  if (!controller.has_exact_capacity()) {
+    const double proven_factor = controller.get_proven_rate() / state_.profile.get_rate();
+    factor = std::clamp(proven_factor * kProvenRateGain, kUnmeasuredLinkFactor, factor);
+  }
   if (controller.get_queue_delay() > kLongQueueDelay) factor = kQueuedLinkFactor;
   const DataRate delivery_rate = std::min(state_.profile.get_rate() * factor, compute_max_sender_rate(state_));
   return std::min(controller.get_link_rate() * (1 + kStatusShare), delivery_rate / estimate_delivery_ratio(state_));
@@ -161,8 +174,13 @@ bool LinkPacer::is_feasible(const Download& download) const {
   if (size < kMaxIpPacketSize * kPacketsPerPart) return true;
   const double loss = state_.rate_controller.get_link_loss();
   const int repair_round_count = loss > 0.05 ? 2 : loss > 0.005 ? 1 : 0;
-  const TimePoint end_time = idle_time_ + size / (rate_ * estimate_delivery_ratio(state_)) + state_.rtt;
-  return end_time + (state_.rtt + kRepairMargin) * repair_round_count <= download.deadline;
+  const DataRate delivery_rate = rate_ * estimate_delivery_ratio(state_);
+  // Too few repair rounds are worth an attempt if the next segment will have them all.
+  const Duration catch_up_time =
+      scale_duration(state_.profile.get_segment_duration(), 1 - state_.profile.get_rate() / delivery_rate);
+  const Duration repair_time =
+      (state_.rtt + kRepairMargin) * repair_round_count - std::max<Duration>(catch_up_time, 0ms);
+  return idle_time_ + size / delivery_rate + state_.rtt + std::max<Duration>(repair_time, 0ms) <= download.deadline;
 }
 
 TimePoint LinkPacer::request_packets(TimePoint now) {

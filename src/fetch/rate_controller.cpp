@@ -60,7 +60,7 @@ bool RateController::needs_trains(TimePoint now) const {
 // The loss of unpaced bursts says nothing about paced ones, and would call for copies that the link has no room for.
 void RateController::set_paced(TimePoint now, bool is_paced) {
   if (std::exchange(is_paced_, is_paced) || !is_paced || detector_.is_contended()) return;
-  if (has_heavy_loss() || !has_exact_capacity_) burst_risk_time_ = now;
+  if (has_heavy_loss() || !has_capacity_) burst_risk_time_ = now;
   pacing_time_ = now + kUnpacedJobDuration;
   link_loss_.clear_packets();
   run_loss_.clear_packets();
@@ -114,6 +114,10 @@ void RateController::finish_interval(TimePoint now) {
   }
   const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
   peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
+  const bool has_headroom = !detector_.has_unexplained_loss() && excess_loss < kMinOverflowLoss / 2 &&
+                            get_max_burst_size() > BurstSizer::kMinBurstSize &&
+                            detector_.get_queue_delay() < kSaturationQueueDelay && !detector_.is_contended();
+  proven_rate_ = has_headroom ? std::max(proven_rate_, mean_rate) : DataRate{};
   const bool is_overloaded =
       (burst_sizer_.is_overflowing() && was_lossy && is_lossy_) || severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;

@@ -32,6 +32,8 @@ class RateController {
   [[nodiscard]] bool is_contended() const { return detector_.is_contended(); }
   // What the home link carries when no other flow uses it, as far as that is known.
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
+  // What has been delivered since the link last showed any sign of an overload.
+  [[nodiscard]] DataRate get_proven_rate() const { return proven_rate_; }
   // Whether enough has arrived for a narrow link to show in `get_link_rate`.
   [[nodiscard]] bool has_measured_link() const { return has_measured_link_; }
   [[nodiscard]] Duration get_queue_delay() const { return detector_.get_queue_delay(); }
@@ -77,6 +79,7 @@ class RateController {
   TimePoint failure_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
+  DataRate proven_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
   bool has_capacity_ = false;

@@ -58,11 +58,20 @@ TEST(NarrowLinkTest, UplinkJitterDoesNotMakeSendersCollide) {
 
 TEST(NarrowLinkTest, DelaysAtBusySeedersDoNotOverflowAShortQueue) {
   EXPECT_TRUE(
-      check_report(simulate_narrow_link(0, "downlink_mbps = 6.1, loss_percent = 3, rtt_ms = 300, queue_ms = 9", 12)));
+      check_report(simulate_narrow_link(0, "downlink_mbps = 5.8, loss_percent = 3, rtt_ms = 300, queue_ms = 6", 11)));
 }
 
 TEST(NarrowLinkTest, UnknownLengthOfTheLastPartDoesNotCountAsAFullPart) {
   EXPECT_TRUE(check_report(simulate_narrow_link(0, "downlink_mbps = 1.02, loss_percent = 6, rtt_ms = 300", 3, 650)));
+}
+
+TEST(NarrowLinkTest, PacedViewersFetchTheBacklogOfAPausedPublisher) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 25
+      seeders = [{name = "edge", count = 12, upload_cap_mbps = 200}]
+      viewers = [{name = "home", count = 20, downlink_mbps = 25, queue_ms = 3, loss_percent = 6, rtt_ms = 150}]
+      faults = [{action = "pause", target = "publisher", at_s = 15.2, duration_s = 2.6}])")));
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
 TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {
