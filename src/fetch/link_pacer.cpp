@@ -12,10 +12,9 @@ namespace {
 // and the range allocator selects them.
 constexpr double kNarrowLinkFactor = 2;
 constexpr double kMinRateFactor = 0.95;
-constexpr double kExitRateFactor = 0.8;             // Each change of mode disturbs the schedule.
-constexpr Duration kExitDelay = 1s;                 // A failed sender is replaced sooner.
-constexpr Duration kModeHoldDuration = 30s;         // Pacing removes the evidence for it.
-constexpr Duration kUnmeasuredHoldDuration = 300s;  // Only another overload would show that the link is still narrow.
+constexpr double kExitRateFactor = 0.8;      // Each change of mode disturbs the schedule.
+constexpr Duration kExitDelay = 1s;          // A failed sender is replaced sooner.
+constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for it.
 // A paced fetch starts a round trip after a part exists, so the live delay must leave this many repair rounds beyond.
 constexpr int kMinRoundCount = 3;
 constexpr double kLastPartDelayFactor = 1.3;  // Of a segment's duration: until its last part is replicated and sent.
@@ -65,12 +64,14 @@ double estimate_delivery_ratio(const FetchState& state) {
   return 1 - std::min(state.rate_controller.get_link_loss(), kMaxCompensatedLoss);
 }
 
+bool is_queue_overflowing(const RateController& controller) {
+  return controller.get_max_burst_size() < BurstSizer::kInitialBurstSize || controller.has_heavy_loss();
+}
+
 bool is_link_constrained(const FetchState& state) {
   const RateController& controller = state.rate_controller;
-  if (controller.get_link_rate() < state.profile.get_rate() * kNarrowLinkFactor ||
-      controller.get_max_burst_size() < BurstSizer::kInitialBurstSize || controller.has_heavy_loss()) {
+  if (controller.get_link_rate() < state.profile.get_rate() * kNarrowLinkFactor || is_queue_overflowing(controller))
     return true;
-  }
   // Senders with low caps split their bursts, which then measure neither the link nor its queue.
   return !controller.has_capacity() && std::ranges::all_of(state.senders, [](const Path* path) {
     return path->get_rtt() - path->get_estimates().get_base_rtt() > 2 * kMaxJitter;
@@ -83,9 +84,8 @@ void LinkPacer::update_mode(TimePoint now) {
   if (state_.is_replica || !state_.policy.link_pacing || state_.senders.empty() || state_.downloads.empty()) return;
   const RateController& controller = state_.rate_controller;
   const DataRate stream_rate = state_.profile.get_rate();
-  // The windows of small senders pace the link too, and only a shallow queue needs exact timing.
-  const bool has_shallow_queue = controller.get_max_burst_size() < BurstSizer::kInitialBurstSize;
-  if (state_.has_small_senders ? has_shallow_queue : is_link_constrained(state_)) constraint_time_ = now;
+  // The windows of small senders pace the link too, and only an overflowing queue needs exact timing.
+  if (state_.has_small_senders ? is_queue_overflowing(controller) : is_link_constrained(state_)) constraint_time_ = now;
   // Without a measurement, nothing shows that the link is wider than when pacing began.
   if (state_.is_paced && !state_.has_small_senders && !controller.has_capacity()) constraint_time_ = now;
   const auto is_sufficient = [&] {
@@ -97,8 +97,7 @@ void LinkPacer::update_mode(TimePoint now) {
            std::min(controller.get_link_rate(), compute_max_sender_rate(state_)) >
                stream_rate * (state_.is_paced ? kExitRateFactor : kMinRateFactor);
   };
-  const bool is_unmeasured = state_.is_paced && !controller.has_capacity();
-  const bool is_constrained = now - constraint_time_ < (is_unmeasured ? kUnmeasuredHoldDuration : kModeHoldDuration);
+  const bool is_constrained = now - constraint_time_ < kModeHoldDuration;
   if (is_constrained && is_sufficient()) sufficiency_time_ = now;
   const bool is_paced = is_constrained && now - sufficiency_time_ <= (state_.is_paced ? kExitDelay : 0ms);
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
