@@ -13,6 +13,10 @@ void expect_promises_hold(const Report& report) {
   EXPECT_GT(report.total.recovery_checked_count, 100);
 }
 
+Report simulate_seed(std::uint64_t seed, std::string_view toml_text) {
+  return simulate_scenario(fmt::format("seed = {}\n{}", seed, toml_text)).report;
+}
+
 TEST(OverloadTest, RecoversFromRepeatedShortOverloads) {
   for (const std::uint64_t seed : {20, 21}) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
@@ -52,13 +56,10 @@ TEST(OverloadTest, DoesNotCollapseAfterTheWholePoolRestarts) {
 TEST(OverloadTest, FindsTheFewSeedersThatRemain) {
   std::int64_t skip_count = 0;
   for (int seed = 1; seed <= 4; ++seed) {
-    const Report report = simulate_scenario(fmt::format(R"(seed = {}
-        duration_s = 20
-        seeders = [{{name = "edge", count = 30, upload_cap_mbps = 110}}]
-        viewers = [{{name = "home", count = 60, join_s = [0, 3], loss_percent = [0, 10], rtt_ms = [20, 300]}}]
-        faults = [{{at_s = 12.3, action = "kill", target = "edge", count = 26}}])",
-                                                        seed))
-                              .report;
+    const Report report = simulate_seed(seed, R"(duration_s = 20
+        seeders = [{name = "edge", count = 30, upload_cap_mbps = 110}]
+        viewers = [{name = "home", count = 60, join_s = [0, 3], loss_percent = [0, 10], rtt_ms = [20, 300]}]
+        faults = [{at_s = 12.3, action = "kill", target = "edge", count = 26}])");
     expect_promises_hold(report);
     skip_count += report.total.skipped_segments;
   }
@@ -69,13 +70,10 @@ TEST(OverloadTest, FindsTheFewSeedersThatRemain) {
 TEST(OverloadTest, GivesUpTheBacklogWhenMostOfThePoolReturns) {
   for (const std::uint64_t seed : {32, 33, 38}) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    expect_promises_hold(simulate_scenario(fmt::format(R"(seed = {}
-        duration_s = 18
-        seeders = [{{name = "edge", count = 20, upload_cap_mbps = [8, 23], rtt_ms = [0, 20]}}]
-        viewers = [{{name = "home", count = 46, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [20, 300]}}]
-        faults = [{{at_s = 9.5, action = "kill", target = "edge", count = 16, duration_s = 4.4}}])",
-                                                       seed))
-                             .report);
+    expect_promises_hold(simulate_seed(seed, R"(duration_s = 18
+        seeders = [{name = "edge", count = 20, upload_cap_mbps = [8, 23], rtt_ms = [0, 20]}]
+        viewers = [{name = "home", count = 46, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [20, 300]}]
+        faults = [{at_s = 9.5, action = "kill", target = "edge", count = 16, duration_s = 4.4}])"));
   }
 }
 
@@ -83,13 +81,10 @@ TEST(OverloadTest, GivesUpTheBacklogWhenMostOfThePoolReturns) {
 TEST(OverloadTest, ResumesAtTheFullRateAfterAPauseOfAllSeeders) {
   for (const std::uint64_t seed : {1, 2, 3}) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    const Report report = simulate_scenario(fmt::format(R"(seed = {}
-        duration_s = 18
-        seeders = [{{name = "edge", count = 5, upload_cap_mbps = 80}}]
-        viewers = [{{name = "home", count = 30, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [200, 300]}}]
-        faults = [{{at_s = 9.5, action = "pause", target = "edge", count = "all", duration_s = 1.5}}])",
-                                                        seed))
-                              .report;
+    const Report report = simulate_seed(seed, R"(duration_s = 18
+        seeders = [{name = "edge", count = 5, upload_cap_mbps = 80}]
+        viewers = [{name = "home", count = 30, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [200, 300]}]
+        faults = [{at_s = 9.5, action = "pause", target = "edge", count = "all", duration_s = 1.5}])");
     expect_promises_hold(report);
     EXPECT_LT(report.total.skipped_segments, 30);
   }
@@ -99,13 +94,10 @@ TEST(OverloadTest, ResumesAtTheFullRateAfterAPauseOfAllSeeders) {
 TEST(OverloadTest, KeepsUsingDrainingSeedersWhileTheOthersAreFull) {
   std::int64_t skip_count = 0;
   for (int seed = 1; seed <= 8; ++seed) {
-    const Report report = simulate_scenario(fmt::format(R"(seed = {}
-        duration_s = 16
-        seeders = [{{name = "edge", count = 8, upload_cap_mbps = 24.5}}]
-        viewers = [{{name = "home", count = 38, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [100, 300]}}]
-        faults = [{{at_s = 9.5, action = "stop", target = "edge", count = 4, duration_s = 2.2}}])",
-                                                        seed))
-                              .report;
+    const Report report = simulate_seed(seed, R"(duration_s = 16
+        seeders = [{name = "edge", count = 8, upload_cap_mbps = 24.5}]
+        viewers = [{name = "home", count = 38, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [100, 300]}]
+        faults = [{at_s = 9.5, action = "stop", target = "edge", count = 4, duration_s = 2.2}])");
     skip_count += report.total.skipped_segments;
   }
   EXPECT_LT(skip_count, 5);
