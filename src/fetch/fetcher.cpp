@@ -171,13 +171,13 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
   }
   if (status.commit) receive_commit(now, *status.commit);
-  observer_.handle_edge(now, path.get_endpoint(), status.edge);
+  if (!receive_edge(now, status)) path.add_corrupt_packet(now);
   for (Download& download : state_.downloads) mark_announced_parts(now, path, download);
   if (state_.is_replica) return schedule_timeout(now);
   // A sender that was cut off within a segment holds only its first parts.
   const bool lacks_end = !status.edge.is_last_part && now - newest_commit_time_ > path.get_rtt() + kMaxReplicationDelay;
   const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
-  path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
+  if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
   // One pass after the burst's reordered packets then handles all of it.
   schedule_timeout(std::min(now + JobMonitor::kReorderingWindow, path.get_next_send_time()));
 }
@@ -187,7 +187,14 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
   const std::optional<Status> status = former_senders_.accept_status(datagram);
   if (!status) return;
   if (status->commit) receive_commit(now, *status->commit);
-  observer_.handle_edge(now, datagram.source, status->edge);
+  receive_edge(now, *status);
+}
+
+bool Fetcher::receive_edge(TimePoint now, const Status& status) {
+  if (state_.is_replica || status.edge.segment == 0) return true;
+  const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, verifier_);
+  if (descriptor) observer_.handle_edge(now, *descriptor);
+  return descriptor.has_value();
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
@@ -225,10 +232,8 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
   const bool is_newest = recent_commits_.empty() || segment > recent_commits_.back().descriptor.segment;
   const bool is_needed = download != nullptr && !download->has_commit();
   // In a split network, seeders on the other side keep naming segments of the earlier epoch.
-  if (const SegmentDescriptor& descriptor = commit.descriptor;
-      descriptor.epoch < state_.newest_epoch && verify_record(commit, verifier_)) {
-    observer_.handle_edge(now, std::nullopt,
-                          {.segment = segment, .epoch = descriptor.epoch, .ingest_time = descriptor.ingest_time});
+  if (commit.descriptor.epoch < state_.newest_epoch && verify_record(commit, verifier_)) {
+    observer_.handle_edge(now, commit.descriptor);
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
   if (is_newest) {
@@ -280,7 +285,8 @@ void Fetcher::send_requests(TimePoint now) {
                                    .needs_announcements = needs_announcements,
                                    .is_playing = is_playing_,
                                    .has_exact_timing = state_.is_paced,
-                                   .report = make_client_report(*path, state_.senders, unsent_report_)};
+                                   .report = make_client_report(*path, state_.senders, unsent_report_),
+                                   .known_segment = edge_verifier_.get_known_segment()};
     if (path->has_connection()) unsent_report_ = {};
     path->send_message(now, client_state, handshaker_, output_);
   }

@@ -2,6 +2,7 @@
 
 #include "fetch/backfill_scheduler.h"
 #include "fetch/clock_estimator.h"
+#include "fetch/edge_verifier.h"
 #include "fetch/former_senders.h"
 #include "fetch/job_monitor.h"
 #include "fetch/link_pacer.h"
@@ -19,7 +20,7 @@ struct FetcherConfig {
   FetchPolicy policy;
 };
 
-// Parts, manifests and commits are verified. No method may modify the fetcher.
+// Parts, manifests, commits and edges are verified. No method may modify the fetcher.
 class FetchObserver {
  public:
   virtual ~FetchObserver() = default;
@@ -27,8 +28,8 @@ class FetchObserver {
   // Called for commits of added segments, and for any commit newer than all before it.
   virtual void handle_commit(TimePoint now, const Commit& commit) = 0;
   virtual void handle_manifest(TimePoint /*now*/, const Manifest& /*manifest*/) {}
-  // Called for each segment that a seeder names as its newest. `source` is unset if a signature confirms it.
-  virtual void handle_edge(TimePoint /*now*/, const std::optional<Endpoint>& /*source*/, const Edge& /*edge*/) {}
+  // Called for a segment that a seeder names as its newest to a viewer. It may never be published.
+  virtual void handle_edge(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) {}
   virtual void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
 };
@@ -94,6 +95,8 @@ class Fetcher {
   void receive_packet(TimePoint now, Path& path, const Datagram& datagram);
   void receive_status(TimePoint now, Path& path);
   void receive_former_status(TimePoint now, const Datagram& datagram);
+  // Returns false if the edge of `status` is a lie.
+  bool receive_edge(TimePoint now, const Status& status);
   void receive_welcome(TimePoint now, const Datagram& datagram);
   void receive_commit(TimePoint now, const Commit& commit);
   void open_connection(TimePoint now, Path& path, const Ticket& ticket);
@@ -112,6 +115,7 @@ class Fetcher {
   Handshaker handshaker_;
   FormerSenders former_senders_;
   ClockEstimator clock_;
+  EdgeVerifier edge_verifier_;
   PacketReceiver packet_receiver_{state_, verifier_};
   JobMonitor job_monitor_;
   LoadShedder load_shedder_{state_};

@@ -128,6 +128,7 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   std::optional<Status> status = connection_ ? connection_->accept_status(payload) : std::nullopt;
   if (!status) return false;
   if (!status->holdings) status->holdings = std::move(status_.holdings);
+  if (status->omits_edge) status->edge = status_.edge;
   status_ = std::move(*status);
   record_receipt(now);
   committed_rate_ = std::min(status_.committed_rate, upload_cap_);
@@ -265,7 +266,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .needs_announcements = state.needs_announcements,
                   .is_playing = state.is_playing,
                   .report = state.report,
-                  .canceled_jobs = canceled_jobs_};
+                  .canceled_jobs = canceled_jobs_,
+                  .known_segment = state.known_segment};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   if (state.has_exact_timing) request.timing = {.origin_time_us = estimates_.predict_request_arrival_us(now)};

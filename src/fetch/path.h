@@ -46,6 +46,7 @@ struct ClientState {
   bool is_playing = false;
   bool has_exact_timing = false;  // Requests carry a RequestTiming, and their copies are sent one per call.
   ClientReport report;
+  SegmentNumber known_segment = 0;
 };
 
 // One sender: its connection, its pending jobs, its measurements and the limits on what it may be asked.
@@ -61,7 +62,7 @@ class Path {
   [[nodiscard]] bool has_connection() const { return connection_.has_value(); }
   [[nodiscard]] const std::optional<ClientConnection>& get_connection() const { return connection_; }
   [[nodiscard]] bool is_open() const { return connection_ && connection_->is_open(); }
-  // The newest Status, with the newest holdings.
+  // The newest Status, with the newest holdings and edge.
   [[nodiscard]] const Status& get_status() const { return status_; }
   // As published, with all parts.
   [[nodiscard]] bool announces_segment(SegmentNumber segment) const {

@@ -88,6 +88,19 @@ void read_holdings(WireReader& reader, Holdings& holdings, SegmentNumber base) {
   for (Holdings::Partial& partial : holdings.partial) partial = {reader.read_delta(base), reader.read_varint()};
 }
 
+void write_ingest_record(WireWriter& writer, const IngestRecord& record, SegmentNumber base) {
+  writer.write_delta(record.descriptor.segment, base);
+  writer.write_delta(record.descriptor.epoch, base);
+  writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
+  writer.write_time(record.descriptor.ingest_time);
+  writer.write_bytes(record.signature);
+}
+
+IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
+  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time()},
+          reader.read_array<sizeof(Signature)>()};
+}
+
 // Each ID after the first is its distance back from the previous one, which is usually one byte.
 void write_sent_jobs(WireWriter& writer, std::span<const JobId> ids) {
   write_count(writer, "sent job count", ids.size(), kStatusJobCount);
@@ -169,13 +182,14 @@ void read_message(WireReader& reader, Request& request) {
   bool has_opening = false;
   bool has_address_token = false;
   bool has_timing = false;
+  bool has_corrupt_packet = false;
   reader.read_flags(has_opening, has_address_token, request.needs_status, request.needs_announcements,
-                    request.is_playing, request.is_closing, has_timing);
+                    request.is_playing, request.is_closing, has_timing, has_corrupt_packet);
   if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), reader.read_claims()};
   if (has_address_token) request.address_token = reader.read_u64();
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();
-  request.report = {read_loss(reader), read_loss(reader), reader.read_u8(), reader.read_u8()};
+  request.report = {read_loss(reader), read_loss(reader), reader.read_u8(), reader.read_u8(), has_corrupt_packet};
   request.jobs.resize(reader.read_bounded(kMaxRequestJobCount));
   SegmentNumber previous_segment = 0;
   for (Job& job : request.jobs) {
@@ -187,7 +201,7 @@ void read_message(WireReader& reader, Request& request) {
   request.canceled_jobs.resize(reader.read_bounded(kMaxPendingJobCount));
   for (JobId& id : request.canceled_jobs) id = reader.read_u16();
   if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
-  if (request.is_closing) reader.read_flags(request.report.has_corrupt_packet);
+  request.known_segment = reader.read_delta(previous_segment);
   reader.skip_mac();
 }
 
@@ -203,20 +217,20 @@ void read_message(WireReader& reader, Status& status) {
   status.burst_job_count = reader.read_u8();
   bool has_commit = false;
   bool has_holdings = false;
+  bool has_ingest_record = false;
   reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_saturated,
-                    status.edge.is_last_part, status.load.is_corrupting);
+                    status.edge.is_last_part, status.load.is_corrupting, has_ingest_record, status.omits_edge);
   status.committed_rate = reader.read_varint_rate();
   status.burst_rate = reader.read_varint_rate();
   status.request_age = Duration{reader.read_varint(UINT32_MAX)};
   status.edge.segment = reader.read_delta(status.clock.epoch);
   status.edge.part_index = reader.read_bounded<std::uint8_t>(kMaxPartCount - 1);
-  status.edge.epoch = reader.read_delta(status.clock.epoch);
-  status.edge.ingest_time = reader.read_time();
   status.backlog = std::chrono::milliseconds{reader.read_varint(kMaxBacklogMs)};
   read_sent_jobs(reader, status.sent_jobs);
   reader.require_condition(status.burst_job_count <= status.sent_jobs.size());
   if (has_commit) status.commit = reader.read_commit();
   if (has_holdings) read_holdings(reader, status.holdings.emplace(), status.edge.segment);
+  if (has_ingest_record) status.ingest_record = read_ingest_record(reader, status.edge.segment);
   reader.skip_mac();
 }
 
@@ -282,7 +296,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u32(request.sequence);
   writer.write_u8(pack_flags(request.opening.has_value(), request.address_token.has_value(), request.needs_status,
                              request.needs_announcements, request.is_playing, request.is_closing,
-                             request.timing.has_value()));
+                             request.timing.has_value(), request.report.has_corrupt_packet));
   if (request.opening) {
     writer.write_u64(request.opening->nonce);
     writer.write_claims(request.opening->claims);
@@ -310,7 +324,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxPendingJobCount);
   for (const JobId id : request.canceled_jobs) writer.write_u16(id);
   if (request.timing) write_timing(writer, *request.timing, request.jobs);
-  if (request.is_closing) writer.write_u8(pack_flags(request.report.has_corrupt_packet));
+  writer.write_delta(request.known_segment, previous_segment);
   return writer.append_mac(key);
 }
 
@@ -326,18 +340,18 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   // A burst may complete more jobs than `sent_jobs` lists.
   writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size())));
   writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
-                             status.load.is_saturated, status.edge.is_last_part, status.load.is_corrupting));
+                             status.load.is_saturated, status.edge.is_last_part, status.load.is_corrupting,
+                             status.ingest_record.has_value(), status.omits_edge));
   writer.write_varint_rate(status.committed_rate);
   writer.write_varint_rate(status.burst_rate);
   writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));
   writer.write_delta(status.edge.segment, status.clock.epoch);
   writer.write_u8(status.edge.part_index);
-  writer.write_delta(status.edge.epoch, status.clock.epoch);
-  writer.write_time(status.edge.ingest_time);
   writer.write_varint(std::clamp<std::int64_t>(status.backlog / 1ms, 0, kMaxBacklogMs));
   write_sent_jobs(writer, status.sent_jobs);
   if (status.commit) writer.write_commit(*status.commit);
   if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);
+  if (status.ingest_record) write_ingest_record(writer, *status.ingest_record, status.edge.segment);
   return writer.append_mac(key);
 }
 

@@ -159,6 +159,7 @@ struct Request {
   absl::InlinedVector<Job, 16> jobs;
   absl::InlinedVector<JobId, 8> canceled_jobs;  // Up to kMaxPendingJobCount.
   std::optional<RequestTiming> timing;
+  SegmentNumber known_segment = 0;  // The newest of which the client has an ingest record.
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.
@@ -178,8 +179,6 @@ struct Edge {
   SegmentNumber segment = 0;
   std::uint8_t part_index = 0;
   bool is_last_part = false;
-  SegmentNumber epoch = 0;  // This and the next are those of `segment`.
-  StreamTime ingest_time{};
 };
 
 inline constexpr int kStatusJobCount = 8;
@@ -216,6 +215,10 @@ struct Status {
   absl::InlinedVector<JobId, kStatusJobCount> sent_jobs;  // The latest jobs that were sent in full, newest first.
   std::optional<Commit> commit;  // That of a commit job; otherwise the newest, once per connection.
   std::optional<Holdings> holdings;
+  // A viewer is told of an edge beyond its `known_segment` only together with the proof, which is too large for every
+  // Status. The others omit `edge`.
+  std::optional<IngestRecord> ingest_record;
+  bool omits_edge = false;
 };
 
 // Answers an authentic Request from a new address, with the connection key. The connection moves to that address when

@@ -10,7 +10,8 @@ constexpr std::uint8_t kLastPartBit = 0x80;
 constexpr std::size_t kHashSize = 16;
 constexpr std::size_t kHashesOffset = 64;
 constexpr std::size_t kSignatureOffset = kPacketSize - sizeof(Signature);
-static_assert(kHashesOffset + (kPacketsPerPart - 1) * kHashSize <= kSignatureOffset);
+constexpr std::size_t kIngestSignatureOffset = kSignatureOffset - sizeof(Signature);
+static_assert(kHashesOffset + (kPacketsPerPart - 1) * kHashSize <= kIngestSignatureOffset);
 
 constexpr std::string_view kManifestLabel = "braidcast manifest:";
 using ManifestStatement = ByteArray<kManifestLabel.size() + sizeof(Sha256Digest)>;
@@ -62,7 +63,8 @@ void write_manifest(const Manifest& manifest, const Signer& signer, MutableByteV
     const Sha256Digest digest = compute_sha256(packets.subspan(index * kPacketSize, kPacketSize));
     writer.write_bytes(ByteView(digest).first(kHashSize));
   }
-  writer.write_zeros(kSignatureOffset - kPacketHeaderSize - writer.get_written().size());
+  writer.write_zeros(kIngestSignatureOffset - kPacketHeaderSize - writer.get_written().size());
+  writer.write_bytes(manifest.ingest_signature);
   writer.write_bytes(signer.sign_message(encode_statement(packets)));
 }
 
@@ -70,15 +72,17 @@ std::optional<Manifest> verify_manifest(ByteView packet, const Verifier& verifie
   const std::optional<PacketHeader> header = parse_packet_header(packet);
   if (!header || header->packet_index != 0) return std::nullopt;
   WireReader reader(packet.subspan(kPacketHeaderSize, kHashesOffset - kPacketHeaderSize));
+  WireReader signature_reader(packet.subspan(kIngestSignatureOffset));
   const Manifest manifest{.descriptor = {header->segment, reader.read_u64(), reader.read_u64(), reader.read_time()},
                           .header = *header,
                           .media_size = reader.read_u32(),
                           .salt = reader.read_array<sizeof(Salt)>(),
-                          .key_check = reader.read_u64()};
+                          .key_check = reader.read_u64(),
+                          .ingest_signature = signature_reader.read_array<sizeof(Signature)>()};
   reader.require_condition(header->is_last_part ? manifest.media_size <= kPartMediaSize
                                                 : manifest.media_size == kPartMediaSize);
   if (!reader.is_complete() || compute_packet_count(manifest.media_size) != header->packet_count) return std::nullopt;
-  const Signature signature = WireReader(packet.subspan(kSignatureOffset)).read_array<sizeof(Signature)>();
+  const Signature signature = signature_reader.read_array<sizeof(Signature)>();
   if (!verifier.verify_signature(encode_statement(packet), signature)) return std::nullopt;
   return manifest;
 }

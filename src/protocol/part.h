@@ -67,6 +67,7 @@ struct Manifest {
   std::uint32_t media_size = 0;  // Of this part.
   Salt salt{};                   // The same in all parts of a segment.
   std::uint64_t key_check = 0;   // Detects a wrong content secret.
+  Signature ingest_signature{};  // That of the IngestRecord of `descriptor`.
 };
 
 // An immutable, complete and verified part.

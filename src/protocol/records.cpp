@@ -10,6 +10,13 @@ using StatementBuffer = ByteArray<160>;
 // The signed statement is a domain label and the record's wire form without its trailing signature.
 ByteView remove_signature(ByteView encoded) { return encoded.first(encoded.size() - sizeof(Signature)); }
 
+ByteView encode_statement(const IngestRecord& record, StatementBuffer& buffer) {
+  WireWriter writer(buffer);
+  writer.write_bytes(view_bytes("braidcast ingest:"));
+  writer.write_descriptor(record.descriptor);
+  return writer.get_written();
+}
+
 ByteView encode_statement(const Commit& commit, StatementBuffer& buffer) {
   WireWriter writer(buffer);
   writer.write_bytes(view_bytes("braidcast commit:"));
@@ -38,8 +45,10 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
 
 }  // namespace
 
+void sign_record(IngestRecord& record, const Signer& signer) { sign_statement(record, signer); }
 void sign_record(Commit& commit, const Signer& signer) { sign_statement(commit, signer); }
 void sign_record(MemberRecord& member, const Signer& signer) { sign_statement(member, signer); }
+bool verify_record(const IngestRecord& record, const Verifier& verifier) { return verify_statement(record, verifier); }
 bool verify_record(const Commit& commit, const Verifier& verifier) { return verify_statement(commit, verifier); }
 bool verify_record(const MemberRecord& member, const Verifier& verifier) { return verify_statement(member, verifier); }
 

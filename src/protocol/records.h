@@ -16,6 +16,14 @@ struct SegmentFlags {
 
 inline constexpr Duration kMaxCommitDuration{UINT32_MAX};
 
+// States that the ingest of a segment has begun. It may never be published.
+struct IngestRecord {
+  SegmentDescriptor descriptor;
+  Signature signature{};
+
+  bool operator==(const IngestRecord&) const = default;
+};
+
 // States that a segment is published.
 struct Commit {
   SegmentDescriptor descriptor;
@@ -39,8 +47,10 @@ struct MemberRecord {
   bool operator==(const MemberRecord&) const = default;
 };
 
+void sign_record(IngestRecord& record, const Signer& signer);
 void sign_record(Commit& commit, const Signer& signer);
 void sign_record(MemberRecord& member, const Signer& signer);
+[[nodiscard]] bool verify_record(const IngestRecord& record, const Verifier& verifier);
 [[nodiscard]] bool verify_record(const Commit& commit, const Verifier& verifier);
 [[nodiscard]] bool verify_record(const MemberRecord& member, const Verifier& verifier);
 

@@ -37,6 +37,9 @@ SegmentSealer::SegmentSealer(const SegmentDescriptor& descriptor, const Salt& sa
   const SegmentKey key = derive_segment_key(content_secret, manifest_);
   cipher_key_ = key.cipher_key;
   manifest_.key_check = key.key_check;
+  IngestRecord record{descriptor};
+  sign_record(record, signer);
+  manifest_.ingest_signature = record.signature;
   pending_media_.reserve(kPartMediaSize);
 }
 

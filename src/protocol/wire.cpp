@@ -27,11 +27,15 @@ Claims WireReader::read_claims() {
   return {.role = read_bounded(Claims::Role::kSeeder), .token_id = read_u64(), .expiry_unix_s = read_u64()};
 }
 
+void WireWriter::write_descriptor(const SegmentDescriptor& descriptor) {
+  write_u64(descriptor.segment);
+  write_u64(descriptor.epoch);
+  write_u64(descriptor.previous_epoch_last_segment);
+  write_time(descriptor.ingest_time);
+}
+
 void WireWriter::write_commit(const Commit& commit) {
-  write_u64(commit.descriptor.segment);
-  write_u64(commit.descriptor.epoch);
-  write_u64(commit.descriptor.previous_epoch_last_segment);
-  write_time(commit.descriptor.ingest_time);
+  write_descriptor(commit.descriptor);
   write_u32(static_cast<std::uint32_t>(commit.ingest_duration.count()));
   write_u32(static_cast<std::uint32_t>(commit.commit_delay.count()));
   write_u32(commit.media_size);

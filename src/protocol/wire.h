@@ -75,6 +75,7 @@ class WireWriter {
 
   void write_endpoint(const Endpoint& endpoint);
   void write_claims(const Claims& claims);
+  void write_descriptor(const SegmentDescriptor& descriptor);
   void write_commit(const Commit& commit);
   void write_member_record(const MemberRecord& member);
   // Segment numbers are deltas from `base`.

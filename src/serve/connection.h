@@ -25,6 +25,9 @@ struct Connection {
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint token_expiry_time;
   SegmentNumber newest_sent_commit = 0;
+  SegmentNumber known_segment = 0;   // As in the newest request.
+  SegmentNumber proven_segment = 0;  // Of the latest ingest record sent.
+  TimePoint proof_time = kDistantPast;
   Grant grant;
   TokenBucket committed_bucket;  // While it has tokens, the client is within its committed rate.
   SlidingWindowCounter sent_counter;

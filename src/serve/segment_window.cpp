@@ -76,8 +76,7 @@ Edge SegmentWindow::get_edge() const {
   for (const auto& [segment, entry] : slots_) {
     if (entry->parts.empty()) continue;
     const Manifest& manifest = entry->parts.back()->get_manifest();
-    return {segment, manifest.header.part_index, manifest.header.is_last_part, manifest.descriptor.epoch,
-            manifest.descriptor.ingest_time};
+    return {segment, manifest.header.part_index, manifest.header.is_last_part};
   }
   return {};
 }

@@ -14,6 +14,10 @@ constexpr double kReplicationShare = 0.15;
 constexpr Duration kReplicationBurstDuration = 1700ms;
 // Limits the Statuses of a client that has no grant.
 constexpr DataRate kMinConnectionRate = DataRate::from_kbps(50);
+// A segment proves the earlier ones of its epoch. Those this close to it, more than a window, are of that epoch.
+constexpr SegmentNumber kMaxImpliedSegmentCount = 1000;
+// An ingest record that the viewer has not confirmed is repeated this rarely, because its other senders have it too.
+constexpr Duration kProofInterval = 1s;
 
 // What may still be sent to the client in the current second, apart from one Status.
 DataSize get_allowance(TimePoint now, Connection& connection) {
@@ -56,6 +60,7 @@ void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connectio
     Connection& connection = connections_[entry.index];
     if (connection.role == Claims::Role::kViewer && !includes_viewers) continue;
     connection.needs_status = true;
+    connection.proof_time = kDistantPast;  // An announcement must not omit the edge.
     schedule_connection(now, entry.index);
   }
 }
@@ -200,6 +205,19 @@ void SendScheduler::send_control_messages(TimePoint now) {
   output_.flush_handshake_replies(now);
 }
 
+void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& status) const {
+  if (edge_.segment == 0 || connection.known_segment - edge_.segment <= kMaxImpliedSegmentCount) return;
+  if (edge_.segment == connection.proven_segment && now - connection.proof_time < kProofInterval) {
+    status.edge = {};
+    status.omits_edge = true;
+    return;
+  }
+  const Manifest& manifest = content_->window.find_part(edge_.segment, edge_.part_index)->get_manifest();
+  status.ingest_record = {manifest.descriptor, manifest.ingest_signature};
+  connection.proven_segment = edge_.segment;
+  connection.proof_time = now;
+}
+
 ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, const BurstPlan& plan,
                                       MessageBuffer& buffer) const {
   Status status{.sequence = ++connection.status_sequence,
@@ -221,7 +239,11 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;
   connection.newest_sent_commit = std::max(connection.newest_sent_commit, get_segment(commit));
-  if (connection.role == Claims::Role::kSeeder) status.holdings = holdings_;
+  if (connection.role == Claims::Role::kSeeder) {
+    status.holdings = holdings_;
+  } else {
+    prove_edge(now, connection, status);
+  }
   connection.needs_status = false;
   connection.status_time = now;
   return encode_message(status, connection.key, buffer);

@@ -45,6 +45,8 @@ class SendScheduler {
   // From when the connection is within a rate that has priority.
   [[nodiscard]] TimePoint get_refill_time(const Connection& connection) const;
   void send_control_messages(TimePoint now);
+  // Adds the ingest record of the edge to a viewer's `status`, or removes the edge, unless the viewer knows it.
+  void prove_edge(TimePoint now, Connection& connection, Status& status) const;
   ByteView encode_status(TimePoint now, Connection& connection, const BurstPlan& plan, MessageBuffer& buffer) const;
 
   std::vector<Connection>& connections_;

@@ -205,6 +205,7 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
 void Server::apply_newest_request(TimePoint now, const Request& request, std::uint32_t index) {
   Connection& connection = connections_[index];
   connection.request_time = now;
+  connection.known_segment = request.known_segment;
   connection.needs_status |= request.needs_status || request.opening.has_value();
   connection.jobs.set_pacing_rate(request.pacing_rate);
   scheduler_.set_announcements(index, request.needs_announcements);

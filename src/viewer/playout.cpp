@@ -32,7 +32,6 @@ Playout::Entry* Playout::find_entry(SegmentNumber segment) {
 void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
   if (descriptor.segment > newest_.segment) {
     newest_ = descriptor;
-    edge_filter_.add_signed_segment(descriptor.segment, descriptor.epoch);
     next_timeout_ = now;
   }
   for (Entry& entry : entries_) {
@@ -59,11 +58,8 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
   if (now >= entry->local_ingest_time + live_delay_ - kReleaseGuard) next_timeout_ = now;
 }
 
-void Playout::add_edge(TimePoint now, const std::optional<Endpoint>& source, const Edge& edge) {
-  if (!source) edge_filter_.add_signed_segment(edge.segment, edge.epoch);
-  const auto verdict = source ? edge_filter_.judge_edge(now, *source, edge, count_elapsed_segments(now))
-                              : EdgeFilter::Verdict::kSupported;
-  if (next_entry_segment_ == 0 || verdict == EdgeFilter::Verdict::kContradicted) return;
+void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+  if (next_entry_segment_ == 0) return;
   reporter_.report_passed_segments(edge);
   // The timeline holds all of the newest epoch's segments up to `newest_`, but not all of an earlier epoch's.
   const SegmentNumber known_segment = edge.epoch < newest_.epoch ? reporter_.get_settled_segment() : newest_.segment;
@@ -79,7 +75,7 @@ void Playout::add_edge(TimePoint now, const std::optional<Endpoint>& source, con
     const SegmentNumber segment = first_segment + index;
     if (const Entry* entry = find_entry(segment); entry != nullptr && entry->learn_time != kNever) continue;
     const TimePoint time = std::min({segment == edge.segment ? now : ingest_time, edge_time, now});
-    reporter_.add_announcement({segment, time, now, verdict == EdgeFilter::Verdict::kSupported});
+    reporter_.add_announcement({segment, time, now});
   }
 }
 
@@ -212,12 +208,7 @@ void Playout::confirm_entries(TimePoint now) {
   for (Entry& entry : entries_) {
     if (entry.segment > newest_.segment || entry.learn_time != kNever) continue;
     entry.learn_time = now;
-    const Announcement announcement = get_announcement(entry);
-    // A seeder that announced a segment before its ingest has lied. If it was the only one heard, it may have caused
-    // kMaxAnnouncementCount reports, which must not stop the playout for minutes.
-    const bool is_false =
-        !announcement.is_supported && entry.is_timed && entry.local_ingest_time > announcement.learn_time;
-    entry.is_reported = announcement.is_reported && !is_false;
+    entry.is_reported = get_announcement(entry).is_reported;
   }
 }
 
@@ -227,12 +218,6 @@ std::optional<TimePoint> Playout::predict_next_ingest_time(TimePoint now, Durati
   const bool has_duration = newest_commit_ && newest_commit_->descriptor == newest_;
   const Duration duration = has_duration ? newest_commit_->ingest_duration : default_duration;
   return TimePoint{newest_.ingest_time.time_since_epoch() + duration - *offset};
-}
-
-SegmentNumber Playout::count_elapsed_segments(TimePoint now) const {
-  const Duration min_duration = get_min_segment_duration();
-  const TimePoint start_time = predict_next_ingest_time(now, min_duration).value_or(reporter_.get_settled_end_time());
-  return start_time < now && min_duration > 0s ? (now - start_time) / min_duration : 0;
 }
 
 Duration Playout::get_min_segment_duration() const { return fetcher_.get_state().profile.get_segment_duration() / 2; }

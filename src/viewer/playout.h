@@ -1,7 +1,6 @@
 #pragma once
 
 #include "fetch/fetcher.h"
-#include "viewer/edge_filter.h"
 #include "viewer/skip_reporter.h"
 
 namespace braidcast {
@@ -15,8 +14,8 @@ class Playout {
   void add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
   void add_commit(TimePoint now, const Commit& commit);
   void add_part(TimePoint now, const PartPointer& part);
-  // Records a sender's newest part, of which no signed record may ever arrive. `source` is unset if `edge` is signed.
-  void add_edge(TimePoint now, const std::optional<Endpoint>& source, const Edge& edge);
+  // Records a sender's newest segment. That does not move the timeline, because its epoch may never publish one.
+  void add_edge(TimePoint now, const SegmentDescriptor& edge);
   // Records that a seeder had no published segment, so that the viewer plays the stream from its first.
   void mark_stream_unstarted() { was_stream_unstarted_ = was_stream_unstarted_ || newest_.segment == 0; }
 
@@ -45,8 +44,6 @@ class Playout {
   // When the ingest of the segment after `newest_` began, unless the encoder has stalled. `default_duration` stands
   // for the duration of `newest_` until its commit arrives.
   [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now, Duration default_duration) const;
-  // An upper bound on how many segments after `newest_` can have been ingested.
-  [[nodiscard]] SegmentNumber count_elapsed_segments(TimePoint now) const;
   // For bounds that must err early.
   [[nodiscard]] Duration get_min_segment_duration() const;
   [[nodiscard]] Entry* find_entry(SegmentNumber segment);
@@ -70,7 +67,6 @@ class Playout {
   Fetcher& fetcher_;
   NodeOutput& output_;
   SkipReporter reporter_;
-  EdgeFilter edge_filter_;
   TimePoint next_timeout_ = kNever;
   // From the next segment to play up to the one after `newest_`, which may not exist yet.
   std::vector<Entry> entries_;

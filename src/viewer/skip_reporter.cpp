@@ -32,7 +32,7 @@ const Announcement* SkipReporter::find_announcement(SegmentNumber segment) const
   return announcement == announcements_.end() ? nullptr : &*announcement;
 }
 
-void SkipReporter::report_passed_segments(const Edge& edge) {
+void SkipReporter::report_passed_segments(const SegmentDescriptor& edge) {
   for (Gap& gap : gaps_) {
     if (edge.segment >= gap.end_segment) continue;
     for (SegmentNumber segment = std::max(gap.first_segment, edge.epoch);
@@ -61,7 +61,6 @@ TimePoint SkipReporter::report_due_announcements(TimePoint now) {
   return kNever;
 }
 
-// While signed records keep arriving, `settled_end_time_` leaves a false announcement without effect.
 TimePoint SkipReporter::compute_report_time(const Announcement& announcement) const {
   const TimePoint earliest_deadline = std::max(settled_end_time_, announcement.ingest_time) + live_delay_;
   return std::max(earliest_deadline, announcement.learn_time) + kRecordTimeout;

@@ -6,20 +6,19 @@
 
 namespace braidcast {
 
-// What a viewer knows of a segment whose time the publisher's signature has not confirmed.
+// What a viewer knows of a segment that a signature proves to exist, and whose time is not on its timeline.
 struct Announcement {
   SegmentNumber segment = 0;
   TimePoint ingest_time = kDistantPast;  // On the viewer's clock, erring early.
   TimePoint learn_time{};
-  bool is_supported = true;  // As EdgeFilter judges it.
   bool is_reported = false;  // As skipped.
 };
 
 // Reports skipped segments, including those that senders have announced and that are not on the viewer's timeline. No
-// signed record may ever follow, as when the publisher or the senders fail.
+// commit may ever follow, as when the publisher or the senders fail.
 class SkipReporter {
  public:
-  // Four times the seeders' window. It bounds the memory and the reports that a false announcement can cause.
+  // Four times the seeders' window. It bounds the memory and the reports after a long separation.
   static constexpr std::size_t kMaxAnnouncementCount = 128;
 
   SkipReporter(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
@@ -35,7 +34,7 @@ class SkipReporter {
   void add_announcement(const Announcement& announcement);
   [[nodiscard]] const Announcement* find_announcement(SegmentNumber segment) const;
   // Reports the segments up to `edge` if the timeline has jumped over them to a later epoch.
-  void report_passed_segments(const Edge& edge);
+  void report_passed_segments(const SegmentDescriptor& edge);
   // Reports the announced segments below `segment`, which the timeline has reached.
   void report_earlier_announcements(SegmentNumber segment);
   // For a timeline without a signed segment. Returns when the next report is due.

@@ -98,9 +98,7 @@ void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
   playout_.add_descriptor(now, manifest.descriptor);
 }
 
-void Viewer::handle_edge(TimePoint now, const std::optional<Endpoint>& source, const Edge& edge) {
-  playout_.add_edge(now, source, edge);
-}
+void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) { playout_.add_edge(now, descriptor); }
 
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   if (!welcome.newest_commit) playout_.mark_stream_unstarted();

@@ -59,7 +59,7 @@ class Viewer : public Node, private FetchObserver {
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
   void handle_manifest(TimePoint now, const Manifest& manifest) override;
-  void handle_edge(TimePoint now, const std::optional<Endpoint>& source, const Edge& edge) override;
+  void handle_edge(TimePoint now, const SegmentDescriptor& descriptor) override;
   void handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) override;
   void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
   // Tells the user why no seeder serves the viewer.

@@ -115,7 +115,7 @@ def decode_request(payload):
     if flags & 0x40:  # The timing.
         read_fields("IH" if read_fields("B")[0] else "H")
         read_varint()
-    offset += 1 if flags & 0x20 else 0  # The flags of a closing request.
+    read_varint()  # The known segment.
     if offset + 8 != len(payload):
         raise ValueError(f"a Request has {len(payload)} bytes; docs/protocol.md implies {offset + 8}")
     return connection_id, jobs, canceled_ids

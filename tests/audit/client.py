@@ -68,7 +68,7 @@ class Client:
             self.job_id += 1
             message += (struct.pack("<H", self.job_id) + encode_varint(0 if index else 2 * segment)
                         + struct.pack("<BQHH", part_index, ALL_PACKETS, index * interval_ms, 2500))
-        message += bytes(1 + is_closing)
+        message += bytes(2)  # No canceled job, and a known segment with the delta 0.
         return self.socket.send(message + compute_mac(self.key, message))
 
     def request_from_new_address(self, segment):

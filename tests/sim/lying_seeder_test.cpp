@@ -141,10 +141,10 @@ class LyingSeeder : public WrappedNode {
         status->burst_packet_count = status->burst_job_count = 0;
         status->sent_jobs.clear();
       }
-      if (lie_.edge_lead > 0 &&
+      if (lie_.edge_lead > 0 && !status->omits_edge &&
           get_context().world.get_viewers().contains_node(find_simulated_node(burst.destination))) {
         status->edge.segment += lie_.edge_lead;
-        status->edge.ingest_time = {};
+        if (status->ingest_record) status->ingest_record->descriptor.segment += lie_.edge_lead;
       }
       if (lie_.announces_future_parts) {
         status->holdings.emplace().partial = {{status->edge.segment, ~PacketMask{0}},
@@ -183,9 +183,25 @@ TEST(FalseEdgeTest, CausesNoFalseReportAndNoSkipWhileThePublisherIsPaused) {
                {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.edge_lead = edge_lead}, &observations)})
         .report;
   };
-  const Report report = simulate_lead(100);
-  EXPECT_TRUE(check_report(report));
-  EXPECT_LE(report.total.skipped_segments, simulate_lead(0).total.skipped_segments);
+  const auto honest_skip_count = simulate_lead(0).total.skipped_segments;
+  for (const SegmentNumber edge_lead : {1, 5, 100}) {
+    const Report report = simulate_lead(edge_lead);
+    EXPECT_TRUE(check_report(report)) << "edge_lead " << edge_lead;
+    EXPECT_LE(report.total.skipped_segments, honest_skip_count) << "edge_lead " << edge_lead;
+  }
+}
+
+TEST(FalseEdgeTest, CausesNoFalseReportWhileOnlyTheLiarIsHeard) {
+  Observations observations;
+  const Report report = simulate_scenario(
+                            R"(duration_s = 35
+         seeders = [{name = "liar", count = 1, upload_cap_mbps = 100}, {name = "honest", count = 3, upload_cap_mbps = 100}]
+         viewers = [{name = "home", count = 10, join_s = [0, 5], rtt_ms = [20, 200]}]
+         faults = [{at_s = 11, target = "honest", count = 3, action = "pause", duration_s = 12},
+                   {at_s = 11, target = "publisher", action = "pause", duration_s = 12}])",
+                            {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.edge_lead = 100}, &observations)})
+                            .report;
+  EXPECT_EQ(report.violations.counts[static_cast<std::size_t>(Promise::kDeadline)], 0) << format_report_summary(report);
 }
 
 class LyingSeederTest : public testing::TestWithParam<Lie> {};
@@ -230,6 +246,7 @@ INSTANTIATE_TEST_SUITE_P(
         Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
         Lie{.name = "ReplaysOldSegments", .replays_old_segments = true},
         Lie{.name = "ClaimsALaterTime", .clock_error = 60s}, Lie{.name = "ClaimsAnEarlierTime", .clock_error = -3s},
+        Lie{.name = "AnnouncesAFalseEdge", .edge_lead = 1},
         Lie{.name = "AnnouncesFutureParts", .announces_future_parts = true, .live_delay = 2s},
         Lie{.name = "ResetsEveryConnection", .resets_connections = true, .live_delay = 2s},
         Lie{.name = "DelaysEveryMessage", .fault_keys = "action = 'set_link', rtt_ms = 1500", .live_delay = 2s},

@@ -82,6 +82,7 @@ std::optional<ObservedRequest> observe_request(ByteView payload) {
   for (int remaining_count = reader.read_integer<std::uint8_t>(); remaining_count > 0; --remaining_count) {
     request.canceled_job_ids.push_back(reader.read_integer<std::uint16_t>());
   }
+  reader.read_varint();  // The known segment, or the start of the timing.
   return reader.is_valid() ? std::optional(request) : std::nullopt;
 }
 

@@ -11,9 +11,7 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
  protected:
   void handle_part(TimePoint /*now*/, const PartPointer& /*part*/) override {}
   void handle_commit(TimePoint /*now*/, const Commit& /*commit*/) override { ++commit_count; }
-  void handle_edge(TimePoint /*now*/, const std::optional<Endpoint>& /*source*/, const Edge& edge) override {
-    edge_segment = edge.segment;
-  }
+  void handle_edge(TimePoint /*now*/, const SegmentDescriptor& edge) override { edge_segment = edge.segment; }
   void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) override {
     ADD_FAILURE() << "a Welcome for no recent Hello gave a ticket";
   }

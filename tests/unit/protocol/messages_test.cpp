@@ -75,14 +75,16 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
                         .is_playing = true,
                         .report = {0.1F, 0.002F, 6, 7},
                         .jobs = {{8, 100, 1, 0xF0, 9ms, 10ms}, {9, 99, kCommitPartIndex}},
-                        .canceled_jobs = {4}};
+                        .canceled_jobs = {4},
+                        .known_segment = 101};
   MessageBuffer buffer;
   const ByteView payload = encode_message(request, kKey, buffer);
   EXPECT_EQ(format_hex(payload.first(payload.size() - kMacSize)),
             "0502010000000000000300000014ac020064000200060702"
             "0800c80101f00000000000000009000a00"
             "090001ff000000000000000000000000"
-            "010400");
+            "010400"
+            "04");
 }
 
 TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
@@ -90,7 +92,7 @@ TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
   const ByteView payload =
       encode_message(Request{.jobs = {{}, {.is_train = true}}, .timing = RequestTiming{0x01020304, 5us}}, kKey, buffer);
   EXPECT_EQ(payload[13], 0x40);
-  EXPECT_EQ(format_hex(payload.last(8 + kMacSize).first(8)), "0104030201050002");
+  EXPECT_EQ(format_hex(payload.last(9 + kMacSize).first(9)), "010403020105000200");
 }
 
 TEST(MessageTest, LargestRequestRoundTrips) {
@@ -111,6 +113,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                             static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0});
   }
   request.canceled_jobs.assign(kMaxPendingJobCount, 65'535);
+  request.known_segment = std::uint64_t{1} << 63;
   request.timing = {UINT32_MAX, kMaxTrainInterval};
 
   const Request decoded = transcode_message(request);
@@ -119,8 +122,8 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
                     value.report.other_paths_loss, value.report.has_corrupt_packet, value.report.played_count,
-                    value.report.skipped_count, value.canceled_jobs, value.timing.value().origin_time_us,
-                    value.timing.value().train_interval);
+                    value.report.skipped_count, value.canceled_jobs, value.known_segment,
+                    value.timing.value().origin_time_us, value.timing.value().train_interval);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
@@ -153,23 +156,25 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 300ms,
                 120ms,
                 {sample::kEpoch, StreamTime{5s}},
-                {sample::kEpoch + 5000, 6, true, sample::kEpoch, StreamTime{4s}},
+                {sample::kEpoch + 5000, 6, true},
                 DataRate::from_kbps(900),
                 DataRate::from_mbps(8),
                 {0.2F, 0.001F, false, true, 0.4F, true},
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
-  EXPECT_LE(compute_size(status), 80);
+  EXPECT_LE(compute_size(status), 72);
 
   status.commit = sample::seal_segment({}).commit;
+  status.ingest_record = {sample::kDescriptor, {9}};
+  status.omits_edge = true;
   status.holdings = Holdings{{{{sample::kEpoch, 30}, {5, 1}}}, {{UINT64_MAX, UINT64_MAX}}};
   const Status decoded = transcode_message(status);
   const auto get_fields = [](const Status& value) {
     const Holdings& holdings = value.holdings.value();
     return std::tie(value.sequence, value.send_time_us, value.request_sequence, value.request_mask, value.request_age,
                     value.backlog, value.load.is_saturated, value.clock.epoch, value.clock.time, value.edge.segment,
-                    value.edge.part_index, value.edge.is_last_part, value.edge.epoch, value.edge.ingest_time,
+                    value.edge.part_index, value.edge.is_last_part, value.ingest_record, value.omits_edge,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
                     value.load.is_draining, value.load.capacity_fraction, value.load.is_corrupting,
                     value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit,

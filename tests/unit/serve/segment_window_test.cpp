@@ -22,7 +22,7 @@ TEST(SegmentWindowTest, TracksPartsThatArriveInAnyOrder) {
   EXPECT_FALSE(window.has_all_parts(7));
   window.add_part(segment.parts[0]);
   EXPECT_TRUE(window.has_all_parts(7));
-  EXPECT_THAT(window.get_edge(), testing::FieldsAre(7, 2, true, 1, StreamTime{7s}));
+  EXPECT_THAT(window.get_edge(), testing::FieldsAre(7, 2, true));
   EXPECT_EQ(window.get_newest_commit(), nullptr);
 }
 

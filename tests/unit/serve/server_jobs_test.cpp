@@ -174,7 +174,7 @@ TEST_F(ServerJobsTest, AnnouncesChangesToSubscribersAndHoldingsToSeedersOnly) {
   advance_time();
   EXPECT_THAT(get_bursts(silent), IsEmpty());
   ASSERT_THAT(get_messages<Status>(viewer), SizeIs(2));
-  EXPECT_THAT(get_messages<Status>(viewer)[0].edge, FieldsAre(kSegment, 1, false, 1, StreamTime{1s * kSegment}));
+  EXPECT_THAT(get_messages<Status>(viewer)[0].edge, FieldsAre(kSegment, 1, false));
   EXPECT_FALSE(get_messages<Status>(viewer)[0].holdings);
   ASSERT_THAT(get_messages<Status>(seeder), SizeIs(3));
   EXPECT_THAT(get_messages<Status>(seeder)[1].holdings.value().partial, ElementsAre(FieldsAre(kSegment, 0b11)));
@@ -231,6 +231,26 @@ TEST_F(ServerJobsTest, ServesARepairAheadOfQueuedJobsAndWithoutThem) {
   advance_time();
   const auto match_client = [](const TestClient& client) { return Field(&SentBurst::destination, client.endpoint); };
   EXPECT_THAT(sent, ElementsAre(match_client(second), match_client(first), match_client(second)));
+}
+
+TEST_F(ServerJobsTest, NamesItsEdgeToAViewerOnlyWithProofOrConfirmation) {
+  add_part(0);
+  TestClient viewer = connect_client();
+  const IngestRecord record = opening_status.ingest_record.value();
+  EXPECT_EQ(record.descriptor, segment.commit.descriptor);
+  EXPECT_TRUE(verify_record(record, Verifier(derive_signer(kPublisherKey).get_public_key())));
+
+  const auto describe_status = [&](SegmentNumber known_segment) {
+    const Status status = request_status(viewer, {.known_segment = known_segment});
+    return std::tuple(status.edge.segment, status.omits_edge, status.ingest_record.has_value());
+  };
+  EXPECT_THAT(describe_status(kSegment - 1), FieldsAre(0, true, false));
+  advance_time(1s);
+  EXPECT_THAT(describe_status(kSegment - 1), FieldsAre(kSegment, false, true));
+  EXPECT_THAT(describe_status(kSegment), FieldsAre(kSegment, false, false));
+  advance_time(1s);
+  // The viewer follows a later epoch.
+  EXPECT_THAT(describe_status(kSegment + 180'000), FieldsAre(kSegment, false, true));
 }
 
 TEST(StatusSizeTest, LargestStatusIsWithinTheReservedSize) {

@@ -80,11 +80,9 @@ class SkipReportTest : public PlayoutTest {
     playout.add_commit(now, segment.commit);
     playout.add_part(now, segment.parts.at(0));
   }
-  void add_edge(Duration time, int source_index, SegmentNumber segment, SegmentNumber epoch = kOldEpoch,
-                int seeder_index = 1) {
+  void add_edge(Duration time, int source_index, SegmentNumber segment, SegmentNumber epoch = kOldEpoch) {
     advance_time(time);
-    playout.add_edge(now, Endpoint::from_ipv4(seeder_index, 7000),
-                     {.segment = segment, .epoch = epoch, .ingest_time = get_ingest_time(source_index)});
+    playout.add_edge(now, {.segment = segment, .epoch = epoch, .ingest_time = get_ingest_time(source_index)});
   }
   std::vector<SegmentNumber> list_reports_until(Duration time) {
     advance_time(time);
@@ -155,50 +153,17 @@ TEST_F(SkipReportTest, ReportsEachSegmentOfAnEpochThatItHasPassedOnce) {
   EXPECT_THAT(list_reports_until(10s), ElementsAre(kNewEpoch, kOldEpoch + 1, kOldEpoch + 2));
 }
 
-TEST_F(SkipReportTest, IgnoresAFalseAnnouncementWhileSignedRecordsArrive) {
-  add_edge(1500ms, -100, kOldEpoch + 50);
-  for (int index = 1; index < 20; ++index) deliver_segment(index, kOldEpoch + index);
-  EXPECT_THAT(list_reports_until(23s), IsEmpty());
-  EXPECT_EQ(playout.get_played_count(), 20);
-}
-
-TEST_F(SkipReportTest, PlaysTheSegmentsThatWereFalselyAnnouncedDuringAStall) {
-  add_edge(5s, -100, UINT64_MAX);
-  EXPECT_EQ(list_reports_until(20s).size(), SkipReporter::kMaxAnnouncementCount);
-  for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
-  advance_time(26s);
-  EXPECT_EQ(playout.get_played_count(), 3);
-}
-
-TEST_F(SkipReportTest, IgnoresADistantEdgeThatAnotherSeederContradicts) {
-  add_edge(4500ms, 0, kOldEpoch, kOldEpoch, 2);
-  add_edge(5s, -100, kOldEpoch + 100);
-  for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
-  EXPECT_THAT(list_reports_until(26s), IsEmpty());
-  EXPECT_EQ(playout.get_played_count(), 3);
-}
-
-TEST_F(SkipReportTest, ReportsADistantEdgeThatASecondSeederConfirms) {
-  add_edge(20s, 0, kOldEpoch, kOldEpoch, 3);
-  for (const int seeder_index : {1, 2}) add_edge(20s, 10, kOldEpoch + 100, kOldEpoch, seeder_index);
+TEST_F(SkipReportTest, ReportsADistantEdgeOnTheWordOfOneSeeder) {
+  add_edge(20s, 10, kOldEpoch + 100);
   EXPECT_EQ(list_reports_until(25s).size(), 100);
 }
 
-TEST_F(SkipReportTest, NeverPlaysASegmentThatItReportedOnANearbyFalseEdge) {
-  add_edge(5s, -100, kOldEpoch + 1);
+TEST_F(SkipReportTest, NeverPlaysASegmentThatItReported) {
+  add_edge(5s, 1, kOldEpoch + 1);
+  // Only a wrong clock estimate makes a reported segment playable again.
   for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
   EXPECT_THAT(list_reports_until(26s), ElementsAre(kOldEpoch + 1));
   EXPECT_EQ(playout.get_played_count(), 2);
-}
-
-TEST_F(SkipReportTest, FalseEdgeBetweenEpochsNeitherCausesNorSuppressesReports) {
-  constexpr SegmentNumber kFalseEpoch = kOldEpoch + 1000;
-  announce_segment(5, kNewEpoch, kNewEpoch, kOldEpoch);
-  add_edge(10s, 5, kNewEpoch, kNewEpoch, 2);
-  add_edge(10s, 1, kFalseEpoch, kFalseEpoch);
-  add_edge(10s, 1, kOldEpoch + 500);
-  add_edge(10s, 1, kOldEpoch + 1, kOldEpoch, 3);
-  EXPECT_THAT(list_reports_until(10s), ElementsAre(kNewEpoch, kOldEpoch + 1));
 }
 
 TEST_F(SkipReportTest, FinishesWhenTheLastCommitArrivesAfterItsDeadline) {

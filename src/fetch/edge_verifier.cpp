@@ -1,0 +1,15 @@
+#include "fetch/edge_verifier.h"
+
+namespace braidcast {
+
+std::optional<SegmentDescriptor> EdgeVerifier::verify_edge(const Status& status, const Verifier& verifier) {
+  const SegmentNumber segment = status.edge.segment;
+  const std::optional<IngestRecord>& record = status.ingest_record;
+  // A segment proves the earlier ones of its epoch. Senders omit the records of those.
+  if (segment <= newest_.segment && (segment >= newest_.epoch || !record)) return newest_;
+  if (!record || record->descriptor.segment != segment || !verify_record(*record, verifier)) return std::nullopt;
+  if (segment > newest_.segment) newest_ = record->descriptor;
+  return record->descriptor;
+}
+
+}  // namespace braidcast
