@@ -3,7 +3,7 @@
 #include <csignal>
 #include <thread>
 
-#include "capi/event_queue.h"
+#include "capi/event_translator.h"
 #include "common/error.h"
 #include "runtime/live_delay.h"
 #include "runtime/node_host.h"
@@ -39,17 +39,13 @@ class EmbeddedViewer {
 
   const BraidcastEvent& read_event(Duration timeout) {
     if (event_.type == BRAIDCAST_EVENT_ERROR) return event_;
-    event_ = {.type = BRAIDCAST_EVENT_TIMEOUT};
-    message_.clear();
+    event_ = {.type = BRAIDCAST_EVENT_TIMEOUT, .message = ""};
     try {
-      if (const auto event = queue_.pop_event(timeout)) {
-        std::visit([this](const auto& alternative) { describe_event(alternative); }, *event);
-      }
+      if (const auto event = queue_.pop_event(timeout)) event_ = translator_.translate_event(*event, content_secret_);
     } catch (const std::exception& error) {
-      describe_event(FinishedEvent{error.what()});
+      event_ = translator_.translate_event(FinishedEvent{error.what()}, {});
       stop_viewer();
     }
-    event_.message = message_.c_str();
     return event_;
   }
 
@@ -75,37 +71,9 @@ class EmbeddedViewer {
     viewer_.reset();
   }
 
-  void describe_event(const PlayedEvent& played) {
-    decrypt_segment(played.segment, content_secret_, media_);
-    const Commit& commit = played.segment.commit;
-    event_ = {.type = BRAIDCAST_EVENT_PLAYED,
-              .segment = commit.descriptor.segment,
-              .segment_count = 1,
-              .media = media_.data(),
-              .media_size = media_.size()};
-    if (commit.flags.starts_with_keyframe) event_.flags |= BRAIDCAST_FLAG_KEYFRAME;
-    if (commit.flags.is_discontinuity || played.follows_gap) event_.flags |= BRAIDCAST_FLAG_DISCONTINUITY;
-  }
-
-  void describe_event(const SkippedRange& range) {
-    event_ = {.type = BRAIDCAST_EVENT_SKIPPED, .segment = range.first, .segment_count = range.count};
-    message_ = range.reason;
-  }
-
-  void describe_event(const LogEvent& log) {
-    event_ = {.type = BRAIDCAST_EVENT_LOG};
-    message_ = log.message;
-  }
-
-  void describe_event(const FinishedEvent& finished) {
-    event_ = {.type = finished.error.empty() ? BRAIDCAST_EVENT_END : BRAIDCAST_EVENT_ERROR};
-    message_ = finished.error;
-  }
-
   // The reading thread's.
   BraidcastEvent event_{};
-  Bytes media_;
-  std::string message_;
+  EventTranslator translator_;
 
   EventQueue queue_;
   Secret content_secret_{};  // Set before the first event is queued.

@@ -22,7 +22,7 @@ using ApplicationEvent = std::variant<PlayedEvent, SkippedRange, LogEvent, Finis
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.
 class EventQueue {
  public:
-  // About the default live delay. A reader that is further behind is better served by a jump forward.
+  // Segments that an encoder delivers at once share a deadline. Otherwise an unread one is soon late in any case.
   static constexpr std::size_t kMaxUnreadSegmentCount = 4;
   static constexpr std::size_t kMaxUnreadEventCount = 256;
   static constexpr std::string_view kStalledReason = "player_stalled";

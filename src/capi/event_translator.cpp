@@ -1,0 +1,42 @@
+#include "capi/event_translator.h"
+
+#include "runtime/clock.h"
+
+namespace braidcast {
+
+BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, const Secret& content_secret) {
+  if (const auto* played = std::get_if<PlayedEvent>(&event)) return translate_segment(*played, content_secret);
+  if (const auto* range = std::get_if<SkippedRange>(&event)) {
+    return attach_message({.type = BRAIDCAST_EVENT_SKIPPED, .segment = range->first, .segment_count = range->count},
+                          range->reason);
+  }
+  if (const auto* log = std::get_if<LogEvent>(&event))
+    return attach_message({.type = BRAIDCAST_EVENT_LOG}, log->message);
+  const std::string& error = std::get<FinishedEvent>(event).error;
+  return attach_message({.type = error.empty() ? BRAIDCAST_EVENT_END : BRAIDCAST_EVENT_ERROR}, error);
+}
+
+BraidcastEvent EventTranslator::translate_segment(const PlayedEvent& played, const Secret& content_secret) {
+  decrypt_segment(played.segment, content_secret, media_);
+  const Commit& commit = played.segment.commit;
+  BraidcastEvent event{.type = BRAIDCAST_EVENT_SKIPPED, .segment = commit.descriptor.segment, .segment_count = 1};
+  if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), played)) {
+    return attach_message(event, format_skip_reason(*reason));
+  }
+  event.type = BRAIDCAST_EVENT_PLAYED;
+  event.media = media_.data();
+  event.media_size = media_.size();
+  if (commit.flags.starts_with_keyframe) event.flags |= BRAIDCAST_FLAG_KEYFRAME;
+  if (commit.flags.is_discontinuity || played.follows_gap || release_gate_.follows_skip()) {
+    event.flags |= BRAIDCAST_FLAG_DISCONTINUITY;
+  }
+  return attach_message(event, "");
+}
+
+BraidcastEvent EventTranslator::attach_message(BraidcastEvent event, std::string_view message) {
+  message_ = message;
+  event.message = message_.c_str();
+  return event;
+}
+
+}  // namespace braidcast
