@@ -38,7 +38,7 @@ Home links use the product's own `--emulate-link`.
 | 2 | A viewer that joined with a 25 s live delay ignored the window and played nothing for over 15 s. | Fixed. |
 | 3 | After a split, seeders evicted the lower epoch's segments up to 5.5 s early. | Fixed. |
 | 4 | A viewer whose four senders failed at once never failed over: for 9 s it sent requests only to them, while four other seeders answered its Hellos. | Fixed: 2 skips in 366 segments. |
-| 5 | A corrupting seeder regained 13% of its traffic after 10 s. | **Open**: 11% at 3a9d5c7; see below. Each viewer that first tries it takes 0.8 Mbit. |
+| 5 | A corrupting seeder regained 13% of its traffic after 10 s. | Fixed: see dishonest-seeders.md. |
 | 6 | With two active publishers and viewers that reach both sides, viewers lose up to 5 s of media that four reachable seeders hold, report the other epoch's segments up to 2.9 s late, or never. `load` counts 4 to 215 `deadline` violations. | Fixed: see fault-handling.md. |
 
 Seen, and not counted as violations:

@@ -58,16 +58,28 @@ Simulated with 40 seeders, one of them lying, 80 viewers, and a publisher paused
 
 The second rule was a wrong guess: after an outage, one honest seeder can be far ahead of all others that the viewer hears.
 
-### What a liar still gains
+### What a liar still gained
 
-A plausible lie looks like that honest seeder. The viewer reports such a segment and then does not play it, so `deadline`
-holds at the cost of skips: 122 and 206, for 80, when the liar's edge is 1 and 5 segments ahead in the run above. Asking
-the seeder for the segment's signed manifest would remove those skips, and was not tried.
+A plausible lie looked like that honest seeder. The viewer reported such a segment and then did not play it: 122 and 206
+skips, for 80, when the liar's edge was 1 and 5 segments ahead in the run above. A viewer that had heard no other seeder for
+3 s accepted any edge, and made up to 128 reports of segments that it later played.
 
-A viewer that has heard no other seeder for 3 s accepts any edge, and may make up to 128 false reports. It still plays a
-segment whose signed time proves such an edge false, because the alternative is two minutes without media.
+## Signed edges
 
-A single seeder's edge in an earlier epoch counts only up to two segments beyond other evidence, while others are heard.
+The publisher now signs an ingest record for each segment, in spare bytes of its manifests, and `EdgeFilter` is gone.
+Fetching the manifest as proof was rejected without a trial: a viewer that is cut off right after an announcement could
+not report the segment, and the checker's rule for learning of a segment would have had to be weakened.
+
+Simulated with seeds 1 to 12: 100 viewers of 860 kbit/s at 10% loss and 91% utilization, whose pool restarts.
+
+| record in a Status | overhead without the fault | with it | skips after the restart |
+| --- | --- | --- | --- |
+| none | 24.3% | 37.5% | 813 |
+| in every one, until a request confirms it | 26.0% | 43.7% | 1,670 |
+| once a second, and the others omit the edge (chosen) | 24.6% | 38.4% | 928 |
+
+The second row was a wrong guess: a confirmation takes over half a second on such links, and a backlog multiplies the
+Statuses. The record was shortened by about 15 bytes after these runs.
 
 ## `live_edge` in a starved viewer
 
