@@ -25,8 +25,8 @@ struct Connection {
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint token_expiry_time;
   SegmentNumber newest_sent_commit = 0;
-  SegmentNumber known_segment = 0;   // As in the newest request.
-  SegmentNumber proven_segment = 0;  // Of the latest ingest record sent.
+  SegmentNumber known_segment = 0;  // As in the newest request.
+  Edge proven_edge;                 // The latest that was sent with its ingest record.
   TimePoint proof_time = kDistantPast;
   Grant grant;
   TokenBucket committed_bucket;  // While it has tokens, the client is within its committed rate.

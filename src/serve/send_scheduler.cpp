@@ -60,7 +60,6 @@ void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connectio
     Connection& connection = connections_[entry.index];
     if (connection.role == Claims::Role::kViewer && !includes_viewers) continue;
     connection.needs_status = true;
-    connection.proof_time = kDistantPast;  // An announcement must not omit the edge.
     schedule_connection(now, entry.index);
   }
 }
@@ -207,14 +206,17 @@ void SendScheduler::send_control_messages(TimePoint now) {
 
 void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& status) const {
   if (edge_.segment == 0 || connection.known_segment - edge_.segment <= kMaxImpliedSegmentCount) return;
-  if (edge_.segment == connection.proven_segment && now - connection.proof_time < kProofInterval) {
+  // A viewer that is paced by announcements needs each new part.
+  const bool is_new = edge_.segment != connection.proven_edge.segment ||
+                      (edge_.part_index != connection.proven_edge.part_index && connection.needs_status);
+  if (!is_new && now - connection.proof_time < kProofInterval) {
     status.edge = {};
     status.omits_edge = true;
     return;
   }
   const Manifest& manifest = content_->window.find_part(edge_.segment, edge_.part_index)->get_manifest();
   status.ingest_record = {manifest.descriptor, manifest.ingest_signature};
-  connection.proven_segment = edge_.segment;
+  connection.proven_edge = edge_;
   connection.proof_time = now;
 }
 
