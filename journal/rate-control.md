@@ -143,11 +143,82 @@ four TCP flows, where the viewer took 1.1 before the pacer and skipped 18%.
 | Pacing at a 2 s live delay and 300 ms | 122 skips in 35,256, against none. |
 | Pacing when the rate cannot carry the stream | Four times the requests in `shared_bottleneck`, and twice the overhead on 3 Mbit/s. |
 
-Three weaknesses remain. A token bucket of two or three packets forces bursts of one or two, whose Status messages take
-6 to 11% of a link that has 25% to spare; one Status for several bursts would fix that. Jitter on the uplink shifts a
-request's bursts against the previous sender's, which overflows a queue shorter than the jitter; send times on the
-sender's clock would fix that. And beside TCP flows at 200 ms in a 15 ms queue on 5 or 6 Mbit/s, the viewer takes up to
-3.5 shares per sender, against up to 3.3 before, because such a queue never stands.
+## Trains for short queues
+
+The pacer still failed behind queues of a few packets, often without any fault. The traces showed five mechanisms.
+
+| mechanism | change |
+| --- | --- |
+| Bursts of one to three packets were a job each. A request had 15 to 40 jobs and up to six copies, and the uplink's queue is as short as the downlink's. Lost and delayed requests made the bursts collide, and that loss raised the copy count. | A job can be a train with one Status. Its send time is on the sender's clock. Requests leave 2.5 ms apart. |
+| A busy seeder delayed a train by up to 25 ms, and then sent it as a burst. | Up to four trains interleave. They pass the seeder's queue, and never catch up by more than two packets. |
+| Seeders with caps under about 15 Mbit/s split bursts, which then measured nothing, so pacing began seconds late or never. | The last burst of a split job gives the samples. Heavy loss, or a queue on an unmeasured link, starts pacing. |
+| The loss of the unpaced first seconds stayed in every estimate. | Pacing discards it. |
+| At under 1 Mbit/s, a last part of unknown length counted as 64 packets, and probes and copies took a large share of the link. | Only requestable packets count. Fast probing lasts 2 s, and copies take at most 200 ms. |
+
+Set A has 400 scenarios of 6 viewers for 30 s, like those above but with more short queues and slow uplinks. Set B has
+100 of 10 to 30 viewers on such links, with seeders of at least 3.5 times the stream's rate at up to 75% utilization.
+Each cell gives failing scenarios, `recovery` violations and skips.
+
+| version | set A | set B |
+| --- | --- | --- |
+| before | 16, 96, 703 | 19, 124, 1,107 |
+| sequential trains, the sender's clock, spaced requests | 8, 24, 241 | |
+| and a baseline from bursts that met an empty queue | 7, 16, 215 | 15, 127, 1,048 |
+| interleaved trains, earlier pacing, discarded loss | 3, 11, 71 | 6, 40, 349 |
+| trains pass the seeder's queue | | 4, 21, 266 |
+
+Fresh seeds, before and at 939067b. The second column also has that period's changes to small seeders and to the checker.
+
+| set | before | after |
+| --- | --- | --- |
+| A, 400 scenarios | 18, 108, 712 | 3, 7, 67 |
+| B, 80 | 7, 58, 557 | 0, 0, 11 |
+| B with caps of 0.7 to 2.5 times the stream, 70 | 8, 43, 320 | 3, 8, 55 |
+| A's narrow links, widened for 1 to 4 TCP flows, 73 | 3, 16, 187 | 1, 1, 14 |
+
+Six of the seven that still fail have a size variation of 0.5, and the seventh a 744 kbit/s stream behind a policer of
+one or two packets. They were not traced.
+
+| rejected | result |
+| --- | --- |
+| A delayed train catches up with one burst | 40 skips in the 8 hardest scenarios of set B, against 10. |
+| Trains for every paced viewer | 472 skips against 553, for a send call per packet on every narrow link. |
+| An unmeasured link's rate from the delivery rate under excess loss | 49 to 44 violations in one set, and 32 to 42 in another. |
+| No reserve of repair rounds when the rate exceeds the stream's | 1,150 skips against 557: each late segment makes the next one late. |
+| No job for a sender that reports a backlog | 531 skips against 74 with small seeders. Only repairs avoid such a sender now. |
+
+After a publisher outage, the pacer attempts a segment with too few repair rounds if the next one will have them all,
+and raises an unmeasured link's rate in steps of 10%. The steps removed the violations of 2 among 190 random scenarios
+with such links, and added failing ones to set A: 4 of 298 against 2.
+
+## TCP flows in a short queue
+
+Such a queue never stands, so its loss was learned as the baseline, and the viewer stayed at four or five senders.
+Trains made that worse, because they lose less than bursts: up to 4.4 shares per sender.
+
+The first attempt took the baseline from bursts that met an empty queue. It failed, because the base delay of a viewer
+that joins behind a full queue includes that queue. The loss of the viewer's requests has no such bias, since a full
+downlink drops none of them. It stands in until a baseline is learned, which a paced viewer does only with an empty
+queue. On a link whose random loss is only downstream, a verdict without a baseline therefore counts all loss, as before.
+
+Delay and unexplained loss below a measured capacity are now a verdict too. With a threshold of 2 ms, busy seeders
+triggered it: 11 of set B failed, against 5 without the verdict. The threshold is 4 ms, for 2 s.
+
+| TCP shares per sender, three viewers for 60 s, seed 41 | before | after |
+| --- | --- | --- |
+| 5 Mbit/s, 15 ms queue, 200 ms, two flows | 3.33 | 1.77 |
+| 6 Mbit/s, CoDel, 200 ms, four flows | 2.16 | 1.08 |
+| the highest of 24 drop-tail and CoDel links | 3.33 | 1.77 |
+| 8 policed links with a 30 ms bucket | 1.0 to 7.3 | 1.1 to 6.7 |
+
+The first link gave 2.4 at 1.4 times the equation, 2.0 to 2.2 at 1.0, and 1.70 to 1.95 over 12 seeds at 0.9. A factor
+that depended on the pacing mode made that mode oscillate, so it depends on the queue.
+
+Policers remain unfair. There is no delay, and the viewer's trains lose 1 to 6% while the TCP flows' bursts lose enough
+to keep them far lower.
+
+The extra skips of `link_outage` are not the pacer's. At scale 0.3 its 5 s outages cost 1,011 skips at an earlier
+commit, 1,055 just before the pacer and 1,054 with it. All are in the segments at either end of an outage.
 
 ## Left as it is
 
