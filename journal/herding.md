@@ -118,6 +118,6 @@ On 160 pools in which the median left 13 failing runs, limiting a viewer's exces
 left 11, waiting for three quarters of the senders 17, and shifting load away from a backlog of 50 ms instead of 100 ms
 22. I kept none of them.
 
-**Not solved.** The remaining runs have caps under about 0.55 times the stream's rate, and most a utilization above 80%.
+**Left open then** (see [small-seeders.md](small-seeders.md)). The remaining runs have caps under about 0.55 times the stream's rate, and most a utilization above 80%.
 Viewers ask equal shares of their eight senders, so a seeder with two viewers is at 90% while one with a single viewer
 is at 50%. A newcomer may find no eight seeders whose spare capacities add up to the stream.

@@ -27,6 +27,7 @@ constexpr Duration kReplicationDelay = 300ms;  // From the ingest of a packet un
 constexpr int kUrgentRoundCount = 3;           // The rate rises as far as needed to leave this many repair rounds.
 // The rate of saturated senders is underestimated, so a segment that has begun is given up only if it lacks much more.
 constexpr double kStartedDurationFactor = 0.7;
+constexpr double kAmpleRateFactor = 1.3;  // Of the stream's rate.
 
 }  // namespace
 
@@ -53,6 +54,14 @@ void WindowAllocator::update_mode() {
   }
 }
 
+// A segment whose publisher has failed never ends, and must not hold up the later ones.
+int WindowAllocator::count_expected_parts(const Download& download) const {
+  if (download.has_end() || download.get_segment() >= state_.newest_segment) return kMaxPartCount;
+  int part_count = 0;
+  while (download.get_known_time(part_count) != kNever) ++part_count;
+  return part_count + 1;
+}
+
 WindowAllocator::Windows WindowAllocator::compute_windows() const {
   Windows windows;
   for (Path* path : state_.senders) {
@@ -64,8 +73,10 @@ WindowAllocator::Windows WindowAllocator::compute_windows() const {
     Window& window =
         windows.emplace_back(path, std::max(rate * (path->get_rtt() + kQueueDuration) / kMaxIpPacketSize, 1.0),
                              std::min(burst_size, state_.rate_controller.get_max_burst_size()));
-    for (const PendingJob& job : path->get_jobs())
-      window.outstanding_count += std::popcount(job.packets & ~job.received);
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.part_index < count_expected_parts(*find_download(state_.downloads, job.segment)))
+        window.outstanding_count += std::popcount(job.packets & ~job.received);
+    }
   }
   return windows;
 }
@@ -75,10 +86,13 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   const DataSize size = download.has_end() ? kMaxIpPacketSize * (download.get_packet_count() - download.planned_count)
                                            : state_.profile.get_rate() * state_.profile.get_segment_duration();
   const DataRate min_rate = load_shedder_.is_reconnecting(now) ? state_.profile.get_rate() : DataRate{};
-  const Duration duration = size / std::max(compute_max_fetch_rate(state_), min_rate);
+  const DataRate max_rate = compute_max_fetch_rate(state_);
+  const Duration duration = size / std::max(max_rate, min_rate);
   const Duration time_left = download.deadline - now - state_.rtt;
   if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
   if (load_shedder_.is_shed(download, size, now)) return false;
+  // With an ample rate, an attempt that fails delays no other segment.
+  if (max_rate > state_.profile.get_rate() * kAmpleRateFactor) return !download.has_end() || duration <= time_left;
   // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
   const double loss = state_.rate_controller.get_link_loss();
   const bool is_link_limited = compute_max_link_rate(state_) < state_.profile.get_rate();
@@ -108,7 +122,8 @@ TimePoint WindowAllocator::allocate_downloads(TimePoint now) {
       if (download.has_end()) state_.abandon_download(now, download);
       continue;
     }
-    while (download.planned_count < download.get_packet_count()) {
+    const int end_position = std::min(download.get_packet_count(), count_expected_parts(download) * kPacketsPerPart);
+    while (download.planned_count < end_position) {
       const TimePoint send_time = compute_send_time(now, download);
       if (send_time > now + kHorizon) return send_time - kHorizon / 2;
       // A request limit, unlike a full window, ends with time.

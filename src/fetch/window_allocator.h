@@ -38,6 +38,7 @@ class WindowAllocator {
   };
   using Windows = absl::InlinedVector<Window, 12>;
 
+  [[nodiscard]] int count_expected_parts(const Download& download) const;
   [[nodiscard]] Windows compute_windows() const;
   [[nodiscard]] bool is_feasible(TimePoint now, const Download& download) const;
   [[nodiscard]] TimePoint compute_send_time(TimePoint now, const Download& download) const;

@@ -79,6 +79,105 @@ TEST(SmallSeederTest, BacklogDoesNotOverflowANarrowLink) {
       downlink_mbps = [5.08, 5.4])")))));
 }
 
+// The publisher restarts within a segment, which therefore never ends.
+TEST(SmallSeederTest, UnfinishedSegmentDoesNotDelayTheNextEpoch) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 101176
+      duration_s = 30
+      stream = {bitrate_kbps = 4000, size_variation = 0.2}
+      [[seeders]]
+      name = "edge0"
+      count = 12
+      upload_cap_mbps = [2.11, 3.16]
+      rtt_ms = [26.68, 41.55]
+      [[seeders]]
+      name = "edge1"
+      count = 10
+      upload_cap_mbps = [3.15, 9.44]
+      rtt_ms = [11.52, 49.92]
+      [[faults]]
+      action = "partition"
+      target = "edge1"
+      count = 1
+      select = "busiest"
+      at_s = 11.95
+      [[faults]]
+      action = "stop"
+      target = "publisher"
+      at_s = 13.53
+      duration_s = 0.7
+      [[faults]]
+      action = "partition"
+      target = "edge1"
+      count = 2
+      select = "busiest"
+      at_s = 18.58
+      duration_s = 14.49
+      [[viewers]]
+      name = "home0"
+      count = 8
+      join_s = [0, 5]
+      loss_percent = [8.79, 9.06]
+      rtt_ms = [300, 300]
+      loss_burst_packets = [1.87, 2.45]
+      jitter_ms = [10.29, 24.16]
+      clock_offset_ms = [-10000000.0, 10000000.0]
+      queue_ms = [20, 20]
+      downlink_mbps = [57.55, 64.06])")))));
+}
+
+// At a live delay of 2 s, no segment leaves two repair rounds on a round trip of 260 ms.
+TEST(SmallSeederTest, AmpleRateFetchesSegmentsWithFewRepairRounds) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 101102
+      duration_s = 30
+      stream = {bitrate_kbps = 4000, size_variation = 0.3, live_delay_ms = 2000}
+      [[seeders]]
+      name = "edge0"
+      count = 2
+      upload_cap_mbps = [1.26, 3.78]
+      [[seeders]]
+      name = "edge1"
+      count = 4
+      upload_cap_mbps = [1.26, 3.78]
+      queue_ms = [26.83, 98.21]
+      loss_percent = [0.9, 2.14]
+      [[seeders]]
+      name = "edge2"
+      count = 43
+      upload_cap_mbps = [1.26, 1.26]
+      [[faults]]
+      action = "kill"
+      target = "edge2"
+      count = 1
+      at_s = 16.72
+      [[faults]]
+      action = "pause"
+      target = "edge0"
+      count = "all"
+      at_s = 2.14
+      duration_s = 10.85
+      [[faults]]
+      action = "pause"
+      target = "home0"
+      count = 1
+      at_s = 14.68
+      [[faults]]
+      action = "set_link"
+      target = "edge1"
+      count = 2
+      uplink_mbps = 17.95
+      at_s = 4.57
+      duration_s = 1.55
+      [[viewers]]
+      name = "home0"
+      count = 9
+      join_s = [0, 5]
+      loss_percent = [2.1, 2.42]
+      rtt_ms = [24.57, 281.59]
+      loss_burst_packets = [1.89, 2.06]
+      path_loss_percent = [0.04, 1.43]
+      downlink_mbps = [109.17, 109.17])")))));
+}
+
 class InventoryCounter : public WrappedNode {
  public:
   InventoryCounter(const NodeContext& context, NodeOutput& output, DataSize* total_size)
