@@ -59,6 +59,10 @@ Viewers then alternated between the link pacer and the windows, and each change 
 for repairs. On 120 pools, resuming at the last requested packet and pacing only shallow queues lowered the failing runs
 from 17 to 9. Discarding the rate samples of small senders changed nothing.
 
+On 33 seeds of one pool with links of 1.27 to 1.35 times the demand, 12 still failed. A viewer that joined sent its
+backlog at up to four times the stream's rate, and then judged segments by the senders' rate instead of its own limit, so
+it stayed late. Holding the first 800 packets to the limit left 9 failing runs, judging by the limit 6, and both 3.
+
 ## Which segments to give up
 
 - A viewer whose circuit breaker had tripped began every segment, failed it, and so kept the breaker low for over 10 s.

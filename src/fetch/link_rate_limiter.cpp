@@ -9,6 +9,9 @@ namespace {
 constexpr double kMinRateFactor = 1.22;
 constexpr double kMaxRateFactor = 4;
 
+// A viewer joins with a backlog, and no evidence yet that its link can take it faster.
+constexpr int kMinProbedPacketCount = 800;
+
 constexpr Duration kIntervalDuration = 500ms;
 constexpr double kRateGrowth = 1.2;
 constexpr double kRateDecrease = 0.8;
@@ -38,10 +41,14 @@ void LinkRateLimiter::update_rate(TimePoint now) {
 void LinkRateLimiter::add_requests(TimePoint send_time, DataRate needed_rate) {
   const DataSize size =
       kMaxIpPacketSize * (state_.requested_count - std::exchange(charged_count_, state_.requested_count));
-  const bool was_congested = send_time - congestion_time_ < kCongestionMemory;
-  idle_time_ =
-      std::max(idle_time_, send_time) + size / (was_congested ? rate_ : clamp_rate(std::max(rate_, needed_rate)));
+
+  idle_time_ = std::max(idle_time_, send_time) + size / std::clamp(needed_rate, rate_, get_max_rate(send_time));
   interval_size_ += size;
+}
+
+DataRate LinkRateLimiter::get_max_rate(TimePoint now) const {
+  const bool is_trusted = now - congestion_time_ > kCongestionMemory && state_.requested_count > kMinProbedPacketCount;
+  return is_trusted ? std::max(rate_, clamp_rate(kUnlimitedRate)) : rate_;
 }
 
 DataRate LinkRateLimiter::clamp_rate(DataRate rate) const {

@@ -19,6 +19,8 @@ class LinkRateLimiter {
   void add_requests(TimePoint send_time, DataRate needed_rate);
   // Charges none of the packets requested so far.
   void ignore_requests() { charged_count_ = state_.requested_count; }
+  // The highest rate that add_requests grants.
+  [[nodiscard]] DataRate get_max_rate(TimePoint now) const;
   // When the link can take the next burst.
   [[nodiscard]] TimePoint get_idle_time() const { return idle_time_; }
 

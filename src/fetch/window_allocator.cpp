@@ -86,7 +86,9 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   const DataSize size = download.has_end() ? kMaxIpPacketSize * (download.get_packet_count() - download.planned_count)
                                            : state_.profile.get_rate() * state_.profile.get_segment_duration();
   const DataRate min_rate = load_shedder_.is_reconnecting(now) ? state_.profile.get_rate() : DataRate{};
-  const DataRate max_rate = compute_max_fetch_rate(state_);
+  const double loss = state_.rate_controller.get_link_loss();
+  const DataRate max_rate =
+      std::min(compute_max_fetch_rate(state_), link_.get_max_rate(now) * (1 - std::min(loss, kMaxRandomLoss)));
   const Duration duration = size / std::max(max_rate, min_rate);
   const Duration time_left = download.deadline - now - state_.rtt;
   if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
@@ -94,7 +96,6 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   // With an ample rate, an attempt that fails delays no other segment.
   if (max_rate > state_.profile.get_rate() * kAmpleRateFactor) return !download.has_end() || duration <= time_left;
   // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
-  const double loss = state_.rate_controller.get_link_loss();
   const bool is_link_limited = compute_max_link_rate(state_) < state_.profile.get_rate();
   const int repair_round_count = loss > 0.05 && is_link_limited ? 3 : loss > 0.005 ? 2 : 1;
   return duration + state_.round_duration * repair_round_count <= time_left;
