@@ -201,6 +201,11 @@ Two round trips were the goal, and are not reached. The probe, its answer, the h
 request take three before the holder sends. The last part then needs a repair, an announcement, a request and its own
 repair at the second seeder. A holder with 25 clients sends parts at about 93% of its cap.
 
+Two holders of 45 Mbit/s with 25 restarted seeders and round trips up to 120 ms, a load of 0.65, still missed the limit in
+1 of 8 seeds, by 0.13 s. The holders sent copied segments again before the first copy of the oldest; why was not found.
+
+In 600 fresh search scenarios (seeds 930,001 to 930,600) `replication` broke in two, which the checker labels impossible.
+
 ## Who sent an Inventory
 
 The control key is shared, and the echo was a clock reading that any peer of the recipient could guess. Carrying

@@ -84,6 +84,29 @@ TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
   EXPECT_THAT(std::span(invitation.members).first(invitation.group_size), ElementsAre(make_member(7)));
 }
 
+TEST_F(HolderMonitorTest, ReplacesAMemberOfTheGroupOnlyWithAMuchLargerSeeder) {
+  for (int index = 1; index <= 5; ++index) holds_segment_[make_member(index).endpoint] = false;
+  run_for_a_second();
+  for (const auto& [index, cap_mbps, expected_count] : {std::tuple{20, 150, 0}, std::tuple{21, 250, 1}}) {
+    const MemberRecord member = make_member(index, cap_mbps);
+    members_.add_provisional_member(now_, member);
+    holds_segment_[member.endpoint] = false;
+    const Inventory invitation = run_for_a_second().at(member.endpoint);
+    EXPECT_EQ(std::ranges::count(std::span(invitation.members).first(invitation.group_size), member), expected_count);
+  }
+}
+
+TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
+  for (const int index : {1, 2}) {
+    Inventory invitation{.sender = make_member(index).endpoint, .recipient = make_member(0).endpoint};
+    invitation.scarce_segments.ranges = {{100, static_cast<std::uint16_t>(30 - index)}};
+    deliver_inventory(invitation);
+    invitation.echo = output_.take_messages<Inventory>().back().second.cookie;
+    deliver_inventory(invitation);
+  }
+  EXPECT_EQ(monitor_.find_invitations(now_).at(0)->holder, make_member(2).endpoint);
+}
+
 TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
   ASSERT_TRUE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty());

@@ -193,6 +193,16 @@ TEST_F(ReplicaStoreTest, KeepsAnAcknowledgedSegmentFor30SecondsAfterItWasLastPen
   EXPECT_FALSE(store_.get_window().has_all_parts(20));
 }
 
+TEST_F(ReplicaStoreTest, AnnouncesTheNewestAndTheOldestPartialSegments) {
+  for (SegmentNumber segment = 20; segment < 32; ++segment) {
+    store_.add_part({}, sample::seal_segment(sample::generate_media(kPartMediaSize + 1), {segment, 10}).parts[0]);
+  }
+  std::vector<SegmentNumber> segments;
+  const Holdings holdings = store_.get_window().get_holdings();
+  for (const Holdings::Partial& partial : holdings.partial) segments.push_back(partial.segment);
+  EXPECT_THAT(segments, ElementsAre(31, 30, 29, 28, 23, 22, 21, 20));
+}
+
 TEST_F(ReplicaStoreTest, PromisesAnAnnouncedSegmentBehindAnyNumberOfUncommittedOnes) {
   for (SegmentNumber segment = 20; segment < 30; ++segment) {
     store_.add_part({}, sample::seal_segment(sample::generate_media(1), {segment, 10}).parts[0]);
