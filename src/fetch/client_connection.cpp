@@ -17,9 +17,12 @@ void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput&
   output.send_message(ticket_.endpoint, encode_message(request, key_, buffer));
 }
 
+std::optional<Status> ClientConnection::decode_status(ByteView payload) const {
+  return verify_mac(payload, key_) ? decode_message<Status>(payload) : std::nullopt;
+}
+
 std::optional<Status> ClientConnection::accept_status(ByteView payload) {
-  if (!verify_mac(payload, key_)) return std::nullopt;
-  std::optional<Status> status = decode_message<Status>(payload);
+  std::optional<Status> status = decode_status(payload);
   if (!status || status->sequence <= status_sequence_ || status->request_sequence > request_sequence_) {
     return std::nullopt;
   }

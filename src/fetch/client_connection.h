@@ -14,6 +14,8 @@ class ClientConnection {
 
   // Returns the Status in `payload` if it is authentic and newer than all before it.
   std::optional<Status> accept_status(ByteView payload);
+  // Returns an authentic Status even if a later one has overtaken it.
+  [[nodiscard]] std::optional<Status> decode_status(ByteView payload) const;
   // Returns whether `payload` is an authentic Challenge, which the next requests answer.
   bool accept_challenge(ByteView payload);
   [[nodiscard]] bool is_reset(ByteView payload) const;

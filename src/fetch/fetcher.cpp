@@ -184,10 +184,14 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
 
 // A sender that was removed for its delay may still be the only one to tell of a segment.
 void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
-  const std::optional<Status> status = former_senders_.accept_status(datagram);
-  if (!status) return;
-  if (status->commit) receive_commit(now, *status->commit);
-  receive_edge(now, *status);
+  std::optional<Status> status = former_senders_.decode_status(datagram);
+  if (status && status->commit) receive_commit(now, *status->commit);
+  // So may an overtaken Status, because the later ones omit the edge that it proves.
+  if (const Path* path = find_path(datagram.source); !status && path != nullptr) {
+    const std::optional<ClientConnection>& connection = path->get_connection();
+    if (connection) status = connection->decode_status(datagram.payload);
+  }
+  if (status) receive_edge(now, *status);
 }
 
 bool Fetcher::receive_edge(TimePoint now, const Status& status) {

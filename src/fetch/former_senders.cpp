@@ -29,10 +29,10 @@ RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {
   return sender == senders_.end() ? RequestBudget{} : sender->budget;
 }
 
-std::optional<Status> FormerSenders::accept_status(const Datagram& datagram) {
-  for (Sender& sender : senders_) {
+std::optional<Status> FormerSenders::decode_status(const Datagram& datagram) const {
+  for (const Sender& sender : senders_) {
     if (sender.endpoint != datagram.source || !sender.connection) continue;
-    if (std::optional<Status> status = sender.connection->accept_status(datagram.payload)) return status;
+    if (std::optional<Status> status = sender.connection->decode_status(datagram.payload)) return status;
   }
   return std::nullopt;
 }

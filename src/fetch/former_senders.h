@@ -12,8 +12,8 @@ class FormerSenders {
   void add_sender(TimePoint now, const Path& path);
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
-  // Returns the Status in `datagram` if it is new and from a removed sender.
-  std::optional<Status> accept_status(const Datagram& datagram);
+  // Returns the Status in `datagram` if it is from a removed sender.
+  [[nodiscard]] std::optional<Status> decode_status(const Datagram& datagram) const;
   // Returns when it must be called again.
   TimePoint send_closes(TimePoint now);
 
