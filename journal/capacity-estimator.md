@@ -75,3 +75,58 @@ The later figures include other changes of the same half hour, and those of the 
   their loss while the other three were full. Letting viewers that lack grants return after 3 s changed the failing runs
   from 7 to 5 of 240 and from 15 to 13 of 160, which is within the noise, so I did not keep it.
 - **Jitter hides the spacing,** as does a link that is faster than the viewers'. Only the loss estimator remains then.
+
+## Packet trains to peers
+
+Packet pairs from viewers are gone. They needed load, two viewers on faster links and no jitter. Of 200 pools from
+`bench/search/generator.py` with one repeated seeder failure, 10 broke `recovery` with honest caps, and 46 when the same
+rates were only the links' and the caps were 1.2 to 4 times the largest. The viewers' queueing delay was not tried
+again: their jitter is as long as a seeder's queue.
+
+Peers have neither problem, and exist before any viewer. A train to one peer would measure that peer's downlink if it is
+the slower link, so only the first and the last probe go to the peer that times them. The result also replaces the cap
+in the member record, and viewers read it from each Status. The loss trials remain for token buckets, fair queues and
+fast links, which a train does not see. Without them, 9 and 20 runs of two sets failed instead of 9 and 21.
+
+Simulated. "Overstated" is the set above. In "falling", `set_link` lowers one, a quarter, half or all of the seeders to
+10 to 70% of their caps for 8 s, at up to 82% nominal utilization. Other changes of the same hour are included.
+
+| estimator | overstated: failing runs | falling: failing runs, skips |
+| --- | --- | --- |
+| Packet pairs from viewers | 46 of 200 | 18 of 150, 698 |
+| A train every 0.5 s, or 1,280 bytes at 0.5% of the rate | 9 of 200 | 2 of 150, 56 |
+| Short trains every 0.25 s, and long ones after a disagreement | 12 of 200 | 4 of 300, 43 |
+| A 30 ms pause of the media after two lost trains | | 1 of 300, 28 |
+| The link's true rate, as a bound | | 1 of 150, 9 |
+| Fresh seeds: packet pairs, then all of the above | 40, then 2 of 200 | 19 and 494, then 2 of 200 and 6 |
+
+- **A full queue starves the trains.** A seeder that sent 14 Mbit/s into 2.9 lost eleven in succession. Hence the pause.
+- **A better estimate made one pool worse.** Viewers saw small senders and changed to windows, which never moved a
+  queued job: 111 skips in the 300 runs. Moving it when another queue is 700 ms shorter left 13. Shrinking the grants at
+  once instead of by half each 500 ms gained nothing.
+- **Discarding short gaps let one lying peer decide.** Its low sample shortened the next train, whose gap was then
+  discarded, so three of its samples were consecutive. A unit test found it.
+- **Still failing:** when 15 of 30 seeders fall from 18 to 2 Mbit/s at once, 50 viewers with up to 10% loss and 300 ms
+  skip about four segments, and 5 of 12 seeds break `recovery`.
+
+### Real processes
+
+The simulator hid the largest error. A real seeder reads its socket once a millisecond, and `lab` also sends that late,
+so gaps had a deviation of 0.6 ms and were 0.3 to 0.7 ms too wide. One run of nine seeders on one machine for each row:
+
+| rule | honest 4, 30 and 200 Mbit/s: lowest estimates | 9 Mbit/s behind a cap of 60: range once below it |
+| --- | --- | --- |
+| Three samples within 5% | 2.4, 23.6, 200 | 2.3 to 9.3 |
+| A confidence interval, over trains of three sizes | 3.6, 21.2, 171 | 4.7 to 21.5 |
+| With a bias of 1.5 deviations, and longer trains | 3.9, 30, 174 | 6.3 to 22.7 |
+| With a bias of up to 1.1 ms | 2.4, 30, 200 | 6.3 to 41.5 |
+| Three samples count as exact only if most recent ones were | 4, 30, 200 | 12.2 to 34.3 |
+
+Wrong guess: that three rounded gaps do not fit one rate by chance. One triple fitted within 3 us. The estimate now errs
+high on real hosts, and the loss trials must find the rest. Kernel receive timestamps would remove the rounding; they
+were not tried.
+
+### Lying viewers
+
+Viewers have no part in the trains. Their loss reports can lower the rate below half only if a train was lost within
+10 s, so a quarter of the connections reaches 50% instead of 10% on a link that loses nothing.

@@ -1,50 +1,106 @@
 #include "serve/uplink_estimator.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <span>
 
 namespace braidcast {
 namespace {
 
-// A shorter gap is mostly the hosts' processing time, so it lowers no estimate, and raises it only to its lower bound.
+// A shorter gap is mostly the hosts' processing time, so it lowers no estimate.
 constexpr Duration kMinGap = 1ms;
 // The link's framing makes smaller packets understate its rate, so they lower no estimate either.
-constexpr DataSize kMinSampleSize{600};
+constexpr DataSize kMinSampleSize{450};
 // The gap is at least half of this, and the train fits a queue of a few milliseconds.
-constexpr Duration kTrainDuration = 2500us;
+constexpr Duration kTrainDuration = 4500us;
+constexpr Duration kConfirmingTrainDuration = 1250us;
 constexpr DataSize kMaxTrainSize = kMaxIpPacketSize * 32;
 constexpr DataSize kMaxConfirmingTrainSize = kMaxIpPacketSize * 4;  // Its error costs only a longer train.
 // About the longest train in the shortest gap.
 constexpr DataRate kMaxRate = DataRate::from_mbps(250);
 // About the margin that the pacer leaves below its limit.
 constexpr double kRateTolerance = 0.025;
-constexpr double kMaxSampleSpread = 0.05;
+
+// Gaps that fit one rate this closely are exact, if they usually do. Rounded gaps sometimes fit by chance.
+constexpr Duration kExactDeviation = 5us;
+constexpr double kExactShareGain = 0.125;
+// Any other gap is taken to have at least this deviation, and to be too wide by up to one poll interval.
+constexpr Duration kMinDeviation = 100us;
+constexpr Duration kMaxBias = 1100us;
+
+// Student's t for an error probability of about 1e-4. Exact samples decide in the first window.
+struct SampleWindow {
+  std::size_t sample_count;
+  double error_factor;
+};
+constexpr std::array<SampleWindow, 5> kWindows{{{3, 70}, {6, 9.7}, {12, 5.5}, {24, 4.4}, {48, 4}}};
 
 }  // namespace
 
 void UplinkEstimator::add_sample(DataSize size, Duration gap) {
-  const auto limit_rate = [&](DataRate rate) { return rate > kMaxRate ? upload_cap_ : std::min(rate, upload_cap_); };
-  const DataRate proven_rate = limit_rate(size / std::max(gap, kMinGap));
-  train_rate_ = limit_rate(size / std::max(gap, Duration{1}));
-  std::shift_right(samples_.begin(), samples_.end(), 1);
-  samples_[0] = std::min(train_rate_, std::max(proven_rate, rate_));
-
-  // Errors mostly widen a gap, so a rise needs less evidence.
-  const DataRate risen_rate = std::min(samples_[0], samples_[1]);
-  const auto [min_rate, max_rate] = std::ranges::minmax(samples_);
-  if (risen_rate == upload_cap_ || risen_rate > rate_ * (1 + kRateTolerance)) {
-    rate_ = risen_rate;
-  } else if (gap >= kMinGap && size >= kMinSampleSize && max_rate < rate_ * (1 - kRateTolerance) &&
-             max_rate < min_rate * (1 + kMaxSampleSpread)) {
-    rate_ = max_rate;
+  gap = std::max(gap, Duration{1});
+  train_rate_ = limit_rate(size / gap);
+  samples_.insert(samples_.begin(), {size, gap});
+  samples_.resize(std::min(samples_.size(), kWindows.back().sample_count));
+  for (const auto& [sample_count, error_factor] : kWindows) {
+    if (samples_.size() < sample_count) return;
+    const Fit fit = fit_samples(sample_count);
+    const bool is_exact = fit.deviation < to_seconds(kExactDeviation);
+    if (sample_count == kWindows.front().sample_count)
+      exact_share_ += kExactShareGain * ((is_exact ? 1 : 0) - exact_share_);
+    const double deviation = std::max(fit.deviation, to_seconds(kMinDeviation));
+    const double error = is_exact && exact_share_ > 0.5
+                             ? 0
+                             : deviation * error_factor * fit.noise_gain + to_seconds(kMaxBias) * fit.bias_gain;
+    const DataRate low = limit_rate({1 / (fit.byte_duration + error)});
+    // A lying peer supplies up to half of the samples, so it moves the fit but not this median.
+    const DataRate high = error < fit.byte_duration
+                              ? limit_rate(std::max(DataRate{1 / (fit.byte_duration - error)}, fit.median_rate))
+                              : upload_cap_;
+    const bool has_risen = low > rate_ * (1 + kRateTolerance) || (low == upload_cap_ && rate_ < upload_cap_);
+    const bool has_fallen = high < rate_ * (1 - kRateTolerance) && gap >= kMinGap && size >= kMinSampleSize;
+    if (has_risen || has_fallen) {
+      rate_ = high;
+      samples_.resize(sample_count);  // The older ones describe the previous rate.
+      return;
+    }
   }
+}
+
+// A least-squares fit of the gaps to the sizes.
+UplinkEstimator::Fit UplinkEstimator::fit_samples(std::size_t sample_count) const {
+  double size_sum = 0;
+  double squared_size_sum = 0;
+  double product_sum = 0;
+  double squared_gap_sum = 0;
+  std::vector<DataRate> rates;
+  for (const Sample& sample : std::span(samples_).first(sample_count)) {
+    const auto size = static_cast<double>(sample.size.bytes);
+    const double gap = to_seconds(sample.gap);
+    size_sum += size;
+    squared_size_sum += size * size;
+    product_sum += size * gap;
+    squared_gap_sum += gap * gap;
+    rates.push_back(sample.size / sample.gap);
+  }
+  const double byte_duration = product_sum / squared_size_sum;
+  const double variance =
+      std::max(squared_gap_sum - byte_duration * product_sum, 0.0) / static_cast<double>(sample_count - 1);
+  const auto median = rates.begin() + std::ssize(rates) / 2;
+  std::ranges::nth_element(rates, median);
+  return {byte_duration, std::sqrt(variance), 1 / std::sqrt(squared_size_sum), size_sum / squared_size_sum, *median};
+}
+
+DataRate UplinkEstimator::limit_rate(DataRate rate) const {
+  return rate > kMaxRate ? upload_cap_ : std::min(rate, upload_cap_);
 }
 
 bool UplinkEstimator::is_confirmed() const { return std::abs(train_rate_ / rate_ - 1) <= kRateTolerance; }
 
 DataSize UplinkEstimator::get_train_size() const {
-  const DataSize size = train_rate_ * kTrainDuration;
-  return is_confirmed() ? std::min(DataSize{size.bytes / 2}, kMaxConfirmingTrainSize) : std::clamp(size, kMaxIpPacketSize, kMaxTrainSize);
+  return is_confirmed() ? std::min(train_rate_ * kConfirmingTrainDuration, kMaxConfirmingTrainSize)
+                        : std::clamp(train_rate_ * kTrainDuration, kMaxIpPacketSize, kMaxTrainSize);
 }
 
 }  // namespace braidcast

@@ -1,7 +1,11 @@
-// Estimates the rate of a seeder's link from the dispersion of packet trains. See journal/capacity-estimator.md.
+// Estimates the rate of a seeder's link from the dispersion of packet trains.
+//
+// A peer reads its socket about once a millisecond, which rounds each gap up or down. The estimate therefore changes
+// only when it is outside a confidence interval, and then to that interval's upper end. Successive trains must differ
+// in size, or equal rounding would pass for precision. See journal/capacity-estimator.md.
 #pragma once
 
-#include <array>
+#include <vector>
 
 #include "protocol/part.h"
 
@@ -23,13 +27,28 @@ class UplinkEstimator {
   [[nodiscard]] DataSize get_train_size() const;
 
  private:
-  // A lying peer or a delayed process falsifies one sample, but not this many alike.
-  static constexpr int kSampleCount = 3;
+  struct Sample {
+    DataSize size;
+    Duration gap{};
+  };
+  // Durations are in seconds.
+  struct Fit {
+    double byte_duration = 0;
+    double deviation = 0;   // Of the gaps.
+    double noise_gain = 0;  // The error of `byte_duration` per independent error of each gap.
+    double bias_gain = 0;   // The same per common error of all gaps.
+    DataRate median_rate;
+  };
+
+  // Of the latest `sample_count` samples.
+  [[nodiscard]] Fit fit_samples(std::size_t sample_count) const;
+  [[nodiscard]] DataRate limit_rate(DataRate rate) const;
 
   DataRate upload_cap_;
   DataRate rate_;
-  DataRate train_rate_;                                              // Of the latest train, however short it was.
-  std::array<DataRate, kSampleCount> samples_{rate_, rate_, rate_};  // Newest first.
+  DataRate train_rate_;          // Of the latest train, however short it was.
+  std::vector<Sample> samples_;  // Newest first.
+  double exact_share_ = 1;       // Of the recent fits of three samples.
 };
 
 }  // namespace braidcast

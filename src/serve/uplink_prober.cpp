@@ -13,6 +13,9 @@ constexpr Duration kMinInterval = 250ms;
 // Otherwise they follow at once, but beyond about this many at no more than twice that share.
 constexpr int kBudgetTrainCount = 8;
 constexpr DataSize kMinProbeSize{UplinkProbe::kMinSize + (kMaxIpPacketSize.bytes - kPacketSize)};
+// Of the size that the estimator asks for, in turn, while it is unconfirmed. Their ratios are far from those of a few
+// whole milliseconds.
+constexpr std::array<std::int64_t, 3> kSizePercentages{100, 88, 77};
 // Above the round trip between most seeders. A later answer still counts while its train is remembered.
 constexpr Duration kAnswerTimeout = 150ms;
 constexpr std::size_t kRememberedTrainCount = 4;
@@ -46,8 +49,11 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
     trains_.erase(trains_.begin());
   }
   Train& train = trains_.emplace_back(Train{peer, random_.draw_bits()});
-  const DataSize size = std::clamp(estimator_.get_train_size(), kMinProbeSize * 2,
-                                   kMaxIpPacketSize * (was_lost ? 1 : output_.get_max_burst_packet_count()));
+  const DataSize max_size = kMaxIpPacketSize * (was_lost ? 1 : output_.get_max_burst_packet_count());
+  const std::int64_t size_percent =
+      estimator_.is_confirmed() ? 100 : kSizePercentages[sample_count_ % kSizePercentages.size()];
+  const DataSize size{
+      std::max(std::min(estimator_.get_train_size(), max_size).bytes * size_percent / 100, kMinProbeSize.bytes * 2)};
   const int probe_count = std::max(2, static_cast<int>(std::ceil(size / kMaxIpPacketSize)));
   // Equal sizes: a queue that drops one probe then drops the last too, and other links delay all of them alike.
   const std::size_t padding_size = size.bytes / probe_count - kMinProbeSize.bytes;
@@ -79,6 +85,7 @@ void UplinkProber::receive_probe(TimePoint now, const Endpoint& source, const Up
   auto& [first_time, last_time] = train->arrival_times;
   (probe.id == train->id ? first_time : last_time) = probe.arrival_time;
   if (!first_time || !last_time || std::exchange(sampled_peer_, train->peer) == train->peer) return;
+  ++sample_count_;
   estimator_.add_sample(train->size, *last_time - *first_time);
   const Duration interval = std::max(kMinInterval, kMinProbeSize * 4 / (get_rate() * kTrainShare));
   schedule_train(estimator_.is_confirmed() ? now + interval : now);

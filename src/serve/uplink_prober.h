@@ -54,6 +54,7 @@ class UplinkProber {
   TimePoint next_train_time_ = kDistantPast;
   TimePoint loss_expiry_time_ = kDistantPast;
   TokenBucket budget_;
+  std::size_t sample_count_ = 0;
   int lost_count_ = 0;  // Of successive trains.
   bool pauses_media_ = false;
 };

@@ -12,18 +12,14 @@ double add_samples(UplinkEstimator& estimator, std::initializer_list<double> rat
   return estimator.get_rate().to_mbps();
 }
 
-TEST(UplinkEstimatorTest, FallsOnlyWhenThreeSamplesAgree) {
+TEST(UplinkEstimatorTest, ThreeEqualSamplesChangeTheEstimateUpToTheCap) {
   UplinkEstimator estimator(DataRate::from_mbps(100));
-  EXPECT_EQ(add_samples(estimator, {20, 20, 110, 20, 60, 40, 20, 20.5}), 100);
-  EXPECT_NEAR(add_samples(estimator, {20.2}), 20.5, 0.01);
-}
-
-TEST(UplinkEstimatorTest, RisesToTheLowerOfTwoSamplesAndAtMostToTheCap) {
-  UplinkEstimator estimator(DataRate::from_mbps(100));
-  EXPECT_NEAR(add_samples(estimator, {20, 20, 20, 200, 20, 40}), 20, 0.01);
-  EXPECT_NEAR(add_samples(estimator, {90}), 40, 0.01);
-  EXPECT_NEAR(add_samples(estimator, {99, 99}), 99, 0.1);
-  EXPECT_EQ(add_samples(estimator, {110, 110}), 100);
+  EXPECT_EQ(add_samples(estimator, {110, 110, 110, 110, 20, 20}), 100);
+  EXPECT_NEAR(add_samples(estimator, {20}), 20, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {40, 40}), 20, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {40}), 40, 0.01);
+  EXPECT_NEAR(add_samples(estimator, {99, 99, 99}), 99, 0.1);
+  EXPECT_EQ(add_samples(estimator, {110, 110, 110}), 100);
 }
 
 TEST(UplinkEstimatorTest, ShortGapsAndSmallProbesLowerNothing) {

@@ -30,9 +30,10 @@ class ProbedLink : public NodeOutput {
     arrival_time = std::max(arrival_time, uplink_time_) + size / DataRate::from_mbps(downlink_mbps);
     const UplinkProbe probe = authenticate_control_message<UplinkProbe>(burst.message, kKey).value();
     if (probe.kind != UplinkProbe::Kind::kRequest) return;
+    const TimePoint read_time{(arrival_time.time_since_epoch() / poll_interval + 1) * poll_interval};
     const bool is_lying = burst.destination.port == lying_port;
     answers_.emplace(arrival_time + 40ms, UplinkProbe{UplinkProbe::Kind::kAnswer, probe.id,
-                                                      is_lying ? TimePoint{probe.id % 1000 * 50ms} : arrival_time});
+                                                      is_lying ? TimePoint{probe.id % 1000 * 50ms} : read_time});
   }
   void emit_event(Event /*event*/) override {}
 
@@ -55,6 +56,7 @@ class ProbedLink : public NodeOutput {
   double uplink_mbps = 0;
   double downlink_mbps = 1000;
   Duration queue_duration = 20ms;
+  Duration poll_interval = 1us;  // Of the peers.
   std::uint16_t lying_port = 0;
   bool is_saturated = false;  // The seeder sends all that its limit allows.
   std::vector<SentBurst> sent;
@@ -76,7 +78,7 @@ TEST(UplinkProberTest, FindsTheLinksRateWithinASecondAndFollowsItsReturn) {
     ProbedLink link(uplink_mbps * 10);
     link.uplink_mbps = uplink_mbps;
     link.queue_duration = 5ms;
-    EXPECT_NEAR(link.advance_time(1s), uplink_mbps, uplink_mbps * 0.01);
+    EXPECT_NEAR(link.advance_time(1s), uplink_mbps, uplink_mbps * 0.02);
     link.uplink_mbps *= 11;
     EXPECT_EQ(link.advance_time(3s), uplink_mbps * 10);
   }
@@ -103,6 +105,20 @@ TEST(UplinkProberTest, PeersDownlinksDoNotLowerAnHonestCap) {
     link.uplink_mbps = cap_mbps;
     link.downlink_mbps = 10;
     EXPECT_EQ(link.advance_time(10s), cap_mbps);
+  }
+}
+
+TEST(UplinkProberTest, RoundedArrivalTimesDoNotLowerTheEstimateBelowTheLinksRate) {
+  for (const double uplink_mbps : {2, 4, 9, 30, 60}) {
+    for (const double cap_mbps : {uplink_mbps / 1.1, uplink_mbps * 4}) {
+      ProbedLink link(cap_mbps);
+      link.uplink_mbps = uplink_mbps;
+      link.poll_interval = 1063us;
+      double min_mbps = cap_mbps;
+      for (int index = 0; index < 1200; ++index) min_mbps = std::min(min_mbps, link.advance_time(100ms));
+      EXPECT_GE(min_mbps, std::min(cap_mbps, uplink_mbps * 0.97)) << "cap_mbps=" << cap_mbps;
+      EXPECT_LT(link.advance_time(0s), uplink_mbps * 2.5) << "cap_mbps=" << cap_mbps;
+    }
   }
 }
 
