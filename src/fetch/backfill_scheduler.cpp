@@ -4,8 +4,8 @@
 
 #include <algorithm>
 #include <bit>
-#include <cmath>
 
+#include "fetch/backfill_sources.h"
 #include "fetch/job_monitor.h"
 #include "fetch/origin_preference.h"
 
@@ -20,23 +20,12 @@ constexpr Duration kPriorityStep = 2s;
 constexpr Duration kRepairLead = 1s;
 // A segment that may expire follows the other jobs of its priority, those of other clients too.
 constexpr Duration kExpiringSegmentLag = 1s;
-// What is requested beyond one round trip, so that a sender stays busy while a request is delayed or lost.
-constexpr Duration kQueueDuration = 50ms;
-constexpr int kMinWindowPacketCount = 2 * kPacketsPerPart;
-// Leaves the other jobs of a request and of a connection to the live edge.
-constexpr int kLiveJobCount = 6;
 // The following are in addition to the round trip.
 constexpr Duration kPollDelay = 25ms;
 constexpr Duration kOverdueDelay = 100ms;
 constexpr Duration kSilenceTimeout = 200ms;
 constexpr Duration kJobTimeout = 1500ms;
-// A part waits for its best source instead of going to one that is this much slower. The origin has twice this credit,
-// because the peers' capacity is for viewers and for the segments that the origin lacks.
-constexpr Duration kMaxExtraDuration = 200ms;
-// A saturated peer may have first copies to send, which this client cannot see. Its job then waits until it is overdue.
-constexpr Duration kSaturatedPeerDelay = 300ms;
-// Above this loss, the windows of urgent jobs shrink too, and the other jobs are delayed.
-constexpr double kCongestionLoss = 0.25;
+// For the jobs that are not urgent, on a link that overflows.
 constexpr Duration kCongestedJobDelay = 200ms;
 // A repair is repeated until it fails with at most this probability, if its sender has nothing else to send.
 constexpr double kRepairRisk = 0.02;
@@ -47,86 +36,12 @@ Duration get_deadline_delay(BackfillPriority priority) {
   return kBackgroundDeadlineDelay + kPriorityStep * (static_cast<int>(priority) + 2);
 }
 
-bool has_priority(const PendingJob& job, BackfillPriority min_priority) {
-  return job.backfill_priority && *job.backfill_priority <= min_priority;
-}
-
 bool is_overdue(TimePoint now, const Path& path, const PendingJob& job) {
   return job.backfill_priority && now - std::max(job.send_time + path.get_rtt(), job.last_arrival_time) > kOverdueDelay;
 }
 
 bool is_queued(TimePoint now, const Path& path, const PendingJob& job) {
   return job.backfill_priority && job.received == 0 && now - job.send_time > path.get_rtt();
-}
-
-int count_pending_packets(const Path& path, BackfillPriority min_priority) {
-  int packet_count = 0;
-  for (const PendingJob& job : path.get_jobs()) {
-    if (has_priority(job, min_priority)) packet_count += std::popcount(job.packets & ~job.received);
-  }
-  return packet_count;
-}
-
-// The recent loss that a link narrower than the sender's cap could explain. Corrupt packets have crossed the link.
-double get_link_loss(TimePoint now, const Path& path) {
-  return now - path.get_corruption_time() < kJobTimeout ? 0 : path.get_estimates().get_recent_loss().get_loss();
-}
-
-bool is_urgent(BackfillPriority priority) { return priority < BackfillPriority::kTakeover; }
-
-// An overflowing link drops all priorities alike, so the windows of the lower ones shrink first: by half at 6% loss.
-int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriority priority) {
-  const double delivery_ratio = 1 - get_link_loss(now, path);
-  const DataSize size = path.get_upload_cap() * (path.get_rtt() + kQueueDuration);
-  const double packet_count = std::clamp<double>(size / kMaxIpPacketSize, kMinWindowPacketCount, kMaxPacketCount);
-  if (!is_urgent(priority)) return 1 + static_cast<int>(packet_count * std::pow(delivery_ratio, 12));
-  const double share = std::pow(std::min(delivery_ratio / (1 - kCongestionLoss), 1.0), 3);
-  return std::max(static_cast<int>(packet_count * share), kMinWindowPacketCount);
-}
-
-bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
-  // Jobs of a low priority may wait for long, so they leave room for the others.
-  const int reserved_count = kLiveJobCount * (priority == BackfillPriority::kSpareCopy     ? 6
-                                              : priority > BackfillPriority::kRequiredCopy ? 3
-                                                                                           : 1);
-  const std::vector<PendingJob>& jobs = path.get_jobs();
-  return std::ssize(jobs) < kMaxPendingJobCount - reserved_count &&
-         std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
-             kMaxRequestJobCount - (reserved_count + kLiveJobCount) / 2 &&
-         count_pending_packets(path, priority) < compute_window_packet_count(now, path, priority);
-}
-
-// How long a new job would take. A lost share counts as that share of a second.
-Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority priority) {
-  Duration delay = path.get_rtt();
-  if (path.is_saturated() && !path.is_origin() && priority != BackfillPriority::kFirstCopy)
-    delay += kSaturatedPeerDelay;
-  for (const PendingJob& job : path.get_jobs()) {
-    if (has_priority(job, priority)) delay = std::max(delay, now - job.send_time);
-  }
-  return delay + path.get_packet_interval() * (count_pending_packets(path, priority) + kPacketsPerPart) +
-         from_seconds(path.get_estimates().get_recent_loss().get_loss());
-}
-
-// Returns null if no good source has room for a job.
-Path* select_source(TimePoint now, const PathList& sources, BackfillPriority priority) {
-  Path* best_path = nullptr;
-  Duration best_duration = Duration::max();
-  Duration min_duration = Duration::max();
-  for (Path* path : sources) {
-    const Duration duration =
-        estimate_job_duration(now, *path, priority) - (path->is_origin() ? 2 * kMaxExtraDuration : 0ms);
-    min_duration = std::min(min_duration, duration);
-    if (duration < best_duration && can_add_job(now, *path, priority))
-      std::tie(best_path, best_duration) = std::pair{path, duration};
-  }
-  if (best_duration <= min_duration + kMaxExtraDuration) return best_path;
-  if (priority > BackfillPriority::kRequiredCopy) return nullptr;
-  // An idle source adds capacity however lossy it is, and its loss is measured only while it sends.
-  const auto idle_source = std::ranges::find_if(sources, [&](const Path* path) {
-    return count_pending_packets(*path, priority) < kMinWindowPacketCount && can_add_job(now, *path, priority);
-  });
-  return idle_source == sources.end() ? nullptr : *idle_source;
 }
 
 // A server sends one client's due jobs in the order of their deadlines, which stands in for a lost Status.
@@ -337,7 +252,7 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   const bool is_final = candidate.priority != BackfillPriority::kSpareCopy &&
                         missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
-  const bool is_delayed = !is_urgent(candidate.priority) && get_link_loss(now, *path) > kCongestionLoss;
+  const bool is_delayed = must_delay_job(now, *path, candidate.priority);
   const Duration deadline_delay = get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms) +
                                   (candidate.may_expire ? kExpiringSegmentLag : 0ms);
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {

@@ -1,0 +1,20 @@
+// How much backfill each sender may have pending, and which sender would finish a new job first.
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+// Whether `job` is a backfill job of at least `min_priority`.
+[[nodiscard]] bool has_priority(const PendingJob& job, BackfillPriority min_priority);
+// The most packets that may be pending in jobs of at least `priority`.
+[[nodiscard]] int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriority priority);
+[[nodiscard]] bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority);
+// Whether the sender's link overflows, and `priority` is not urgent.
+[[nodiscard]] bool must_delay_job(TimePoint now, const Path& path, BackfillPriority priority);
+// How long a new job would take.
+[[nodiscard]] Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority priority);
+// Returns null if no good source has room for a job.
+[[nodiscard]] Path* select_source(TimePoint now, const PathList& sources, BackfillPriority priority);
+
+}  // namespace braidcast
