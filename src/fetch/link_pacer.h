@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fetch/pacing_selector.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -71,6 +72,7 @@ class LinkPacer {
   void charge_sender(const Path& path, int packet_count);
 
   FetchState& state_;
+  PacingSelector selector_{state_};
   DataRate rate_;
   TimePoint idle_time_ = kDistantPast;  // When a request to the most distant sender would next find the link idle.
   Duration base_rtt_{};                 // Of that sender.
@@ -78,8 +80,6 @@ class LinkPacer {
   Edge edge_;
   TimePoint start_time_{};                       // Of pacing.
   int unprobed_count_ = 0;                       // Packets in trains since the last burst.
-  TimePoint sufficiency_time_ = kDistantPast;    // When the rate and the live delay last allowed pacing.
-  TimePoint constraint_time_ = kDistantPast;     // When the link last showed that it needs pacing.
   absl::flat_hash_map<PathId, double> credits_;  // Each sender's share of the requested packets, less its own.
 };
 
