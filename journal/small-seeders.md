@@ -73,6 +73,14 @@ it stayed late. Holding the first 800 packets to the limit left 9 failing runs, 
 - Revising the verdict on every pass raised them from 146 to 169, and the range allocator's rule to 185. Both were worse
   after the pool's return.
 
+## Result on fresh seeds
+
+On 200 new pools, failing runs fell from 29 to 2, violations from 154 to 6, and skips from 1,465 to 379 of 72,800. Other
+changes of the same day, to the checker too, are included. Both remaining pools have caps under 1.5 Mbit/s and streams
+under 1 Mbit/s. `small_caps` skipped 0 of 174,421 segments over 250 seeds. On its own seed, a viewer sends 55 requests a
+second instead of 12, and the longest reassignment took 1,117 ms beyond the round trip instead of 360, which I did not
+explain.
+
 ## Not solved
 
 - **Caps under about 1 Mbit/s above 80% utilization.** The pacer's margin for the cap takes 31 kbit/s, and heartbeats,

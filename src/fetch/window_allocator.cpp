@@ -32,7 +32,7 @@ constexpr double kAmpleRateFactor = 1.3;  // Of the stream's rate.
 }  // namespace
 
 void update_sender_size(FetchState& state) {
-  if (state.is_replica || !state.policy.sender_windows || state.senders.empty()) return;
+  if (state.is_replica || !state.policy.sender_windows || state.senders.empty() || !state.profile.has_samples()) return;
   DataRate total_cap;
   for (const Path* path : state.senders) total_cap += path->get_upload_cap();
   const double cap_ratio = total_cap / state.profile.get_rate() / static_cast<double>(state.senders.size());
