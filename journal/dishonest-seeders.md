@@ -26,7 +26,9 @@ figure is the largest share of the former traffic in any 5 s period from 5 to 45
 | has a link of 1 Mbit/s and conceals | 13% | 6.2% |
 | has a clock that is 60 s ahead or 3 s behind | 0.5% | not run |
 
-On real processes, the audit's `corruption` scenario with seeds 101 and 102 had 0% in every period.
+On real processes, the audit's `corruption` scenario with seeds 101 and 102 had 0% in every period, and at most 4.2% with
+seed 202 on a later commit. `overstate_capacity` with seed 202 kept 12% in one run and 5.7 to 9% in another: its link still
+carries 50 packets a second, which is enough for one viewer or for several trials. That is not fixed.
 
 ## What each change does
 

@@ -81,6 +81,9 @@ Simulated with seeds 1 to 12: 100 viewers of 860 kbit/s at 10% loss and 91% util
 The second row was a wrong guess: a confirmation takes over half a second on such links, and a backlog multiplies the
 Statuses. The record was shortened by about 15 bytes after these runs.
 
+The search then found one `deadline` violation (seed 900060): the Status with the record was overtaken by one that omitted
+the edge, and was discarded as old, just before a partition. An overtaken Status now yields its edge too.
+
 ## `live_edge` in a starved viewer
 
 Thirty `watch` processes were each stopped for 10 to 350 ms, about four times a second. A stop during decryption made
