@@ -54,6 +54,18 @@ With the faster restart of seeders and the changes below, the same 160 scenarios
 | A segment with 2.6 s left was given up. | The window allocator judged it by the grant of the first sender to return. | It assumes the stream's rate for 1.5 s: 16 bad skips to 11. |
 | Segments that were two thirds complete were given up. | The limit for a remainder was 15%. | 40%: 2% fewer skips in *return*, 5% in *stall*. At 60%, bad skips rose from 10 to 15. |
 
+## Two more attempts
+
+Both families had only 2 runs of 200 with a violation before, and neither change is kept.
+
+| family | change | runs | skips |
+| --- | --- | --- | --- |
+| 20 to 40% of 3 to 8 seeders fail for 1.5 to 5 s, and return to 76 to 88% | none | 2 | 3,213 |
+| | A saturated pool that grants under 90% counts as an outage | 2 | 3,336 |
+| | and only segments of the last second are protected | 4 | 3,559 |
+| repeated failures at 80 to 90%, with sizes that vary by 30 or 50% | none | 2 | 354 |
+| | Early fetch while most senders are above 85% | 1 | 335 |
+
 ## One stall is not congestion
 
 After a silence of all senders, every timeout margin rose to 625 ms, as a defense against seeders that are short of CPU.
