@@ -129,7 +129,8 @@ It is a lower bound, and nobody has shown a protocol that reaches it.
 
 The false positive of search seed 20403 came from the audit. After a pause, a seeder of 160 kbit/s needed 3 s to answer
 the Hellos in its socket, and the audit counted three attempts without ever having sent a request. Retrying the Hello
-more often made it worse (123 voided claims, from 94). Attempts now count once the client is connected, or after 10 s.
+more often made it worse (123 voided claims, from 94). For a while, attempts counted only once the client was connected, or
+after 10 s. Seeders now drop stale handshake replies, so that wait is removed.
 
 ## Limits
 

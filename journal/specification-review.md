@@ -121,3 +121,54 @@ compares counts, and in two of the 8 it would have excused one more violation of
 | False invitations to every seeder, five times a second. Probed at live delays of 2 s and 4 s. | No skip and no violation. |
 
 The state of `HolderMonitor` and `SkipReporter` is bounded, and the message fuzzer covers every new decoder.
+
+## Third review of changed checks
+
+This covers the changed tests and checks after commit f08eb73. All figures are simulated. A verdict without one is from reading.
+
+| change | against the earlier check | verdict |
+| --- | --- | --- |
+| The outage exemption ends with the outage, plus one transfer and one one-way delay | Stricter | Faithful: the arrival time is a lower bound. It is still a third exemption beside the promise's two. |
+| The viewer-link exemption covers one segment's lifetime, without path loss | Stricter | Faithful. |
+| Utilization includes the quorum's copies for isolated seeders | Laxer | Justified: at most four copies, which only seeders can send and without which nothing is published. |
+| A draining seeder is capacity; isolated seeders raise the quorum | Stricter | Faithful. |
+| The holder audit waits 10 s for a Welcome | Laxer | Reverted. The late Welcome was a defect of the seeder, since fixed. Without the wait, the scenario that found it passes on 40 of 40 seeds, and search seeds 700001 to 700600 gain no violation. The audit's use of the Welcome's nonce stays. |
+| `mixed_faults` permits a paused viewer's gap from 4 s before its pause | Laxer, for the first pause only | Justified: every other pause has that allowance, and no viewer can play while it is paused. |
+| `tight_restoration` permits a gap | A new scenario | Justified: 21 viewers need about 98% of the one seeder that remains, and no publisher runs. `replication` is still checked. |
+| `ReplacementTest`, from 5 s to 10 s after it failed | Laxer | **Not justified.** The five seeds take 1.2 to 6.1 s, so 5 s fails, as it has in the audit. The defect is open. |
+| The isolated small seeders' test, from one skip to two | Laxer | Reverted; it passes with one. |
+| Three `ReplicaStoreTest` cases set `commit_delay` to 2 s | The same eviction times | As strict: that and the 1 s clock error replace a constant 3 s. |
+| The Inventory replay test | Stricter about duplicates | It no longer covered an expired echo, which now has a test. |
+| The restoration margin: 90%, five round trips, 100 ms | Stricter | Still laxer than the promise, which has no margin. |
+| `DelayedTrainReturnsToItsSchedule` became `DelayedTrainDoesNotBecomeABurst` | Exact values | As strict, for a deliberate change of behavior. |
+| Tests deleted with `EdgeFilter`, `PacketPairEstimator` and the estimator of viewers' reports | Their subjects are gone | Justified. False edges are now tested with three leads and with only the liar heard. The new estimator is tested with one liar only; see below. |
+| The Status size bound, 80 to 72 bytes; the collapse test counts from 18 s | Stricter | Faithful. At 91% utilization that test checks no failure for `recovery`, so its skip count is what matters. |
+| Impossibility proofs | No violation is removed, and the run still fails | True bounds at the mean loss. The pool's proof and that of `replication` show that one violation was unavoidable, and label all simultaneous ones, so count labelled scenarios and not labelled violations. |
+| `KeepsUsingDrainingSeedersWhileTheOthersAreFull` checked only skips | A new test | It now checks the promises too. |
+
+### Chosen seeds
+
+Several new tests pin seeds that failed before their fix. They guard that fix, but do not show that the scenario is solved.
+These break a promise on some of the seeds 7001 to 7020, at commit 4a4ae6d; six others break none.
+
+| test | failing seeds of 20 |
+| --- | --- |
+| `LargeSegmentsSurviveFailuresOfAQuarterOfThePool` | 6 |
+| `GivesUpTheBacklogWhenMostOfThePoolReturns` | 1 |
+| `FindsTheFewSeedersThatRemain` | 1 |
+| `BacklogDoesNotOverflowANarrowLink` | 1 |
+| `AmpleRateFetchesSegmentsWithFewRepairRounds` | 1 |
+
+### Findings in new code that handles network input
+
+As found at commit 4a4ae6d.
+
+| finding | evidence |
+| --- | --- |
+| The uplink estimate has no floor, and the interval between trains grows as it falls. | Two lying peers left it at 8 bit/s, with the next train 16 h away: in 20 of 20 runs with 5 peers, and 7 of 20 with 12. One such liar: 0 of 40. |
+| Train IDs come from SplitMix64, and answers are taken from any source, so one peer can answer for all. | One output gave the next. The whole attack was not run. |
+| A replayed UplinkProbe is answered without limit, ahead of media. A replayed Inventory probe likewise gets a challenge. | 7,000 UplinkProbes a second at each of 8 seeders of 3 Mbit/s: 48 of 75 segments skipped, and none with a wrong MAC. |
+| A corruption report counts on any request, and not only on a closing one. | Eight requests on one connection made a seeder with 24 viewers advertise corruption. |
+
+The new parsers bound every count and shift. An answer to an UplinkProbe is no larger than its request, a challenge and
+its Hello stay within three times the probe, and trains pass through the upload cap's bucket.

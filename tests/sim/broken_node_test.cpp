@@ -210,9 +210,9 @@ TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatDoNotServe) {
             "replication");
 }
 
-TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatAcceptNoClientButNotOnThoseThatWelcomeLate) {
+TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatAcceptNoClientOrAcceptItLate) {
   EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 1h)), "replication");
-  EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 10s)), "");
+  EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 10s)), "replication");
 }
 
 TEST(BrokenNodeTest, ReplicationTripsOnEarlyEviction) {

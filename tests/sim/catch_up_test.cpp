@@ -72,7 +72,7 @@ TEST(CatchUpTest, IsolatedSeedersBelowTheStreamRateLeaveTheirPeersToViewers) {
   scenario.faults = {make_fault(8.4, FaultAction::kIsolateFromPublisher, "edge", 8, 22)};
   const SimulationResult result = simulate_scenario(scenario);
   EXPECT_TRUE(check_report(result.report));
-  expect_continued_playback(result, 2);
+  expect_continued_playback(result, 1);
 }
 
 TEST(CatchUpTest, RestartedPoolFetchesTheNewestSegmentsFirst) {

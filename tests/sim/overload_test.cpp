@@ -98,6 +98,7 @@ TEST(OverloadTest, KeepsUsingDrainingSeedersWhileTheOthersAreFull) {
         seeders = [{name = "edge", count = 8, upload_cap_mbps = 24.5}]
         viewers = [{name = "home", count = 38, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [100, 300]}]
         faults = [{at_s = 9.5, action = "stop", target = "edge", count = 4, duration_s = 2.2}])");
+    EXPECT_TRUE(check_report(report)) << "seed=" << seed;
     skip_count += report.total.skipped_segments;
   }
   EXPECT_LT(skip_count, 5);

@@ -14,8 +14,6 @@ constexpr Endpoint kAuditorEndpoint = Endpoint::from_ipv4(0xC0000201, 9);
 constexpr Duration kAuditInterval = 1s;
 // A seeder that is busy or catching up may discard a job, so only repeated silence refutes a claim.
 constexpr int kMaxAttemptCount = 3;
-// A seeder at a very small cap delays its Welcome by seconds after a pause. That says nothing about what it holds.
-constexpr Duration kHandshakeTimeout = 10s;
 // The last attempt must fall within the 30 s window.
 constexpr Duration kMaxAuditAge = 25s;
 // A seeder that is catching up stores a whole window at once. The limit keeps the audit's traffic negligible.
@@ -44,7 +42,6 @@ class AuditedSeeder::AuditClient {
     }
     if (const auto welcome = decode_message<Welcome>(burst.message)) {
       if (has_connection_) return;
-      handshake_start_time_ = kNever;
       request_.connection_id = welcome->connection_id;
       request_.opening = {welcome->nonce, credential_.claims};
       connection_key_ = derive_connection_key(credential_.secret, welcome->nonce, welcome->connection_id);
@@ -64,12 +61,10 @@ class AuditedSeeder::AuditClient {
     next_audit_time_ = now + kAuditInterval;
     MessageBuffer buffer;
     if (!has_connection_) {
-      handshake_start_time_ = std::min(handshake_start_time_, now);
       const Hello hello{.nonce = ++nonce_, .claims = credential_.claims};
       seeder.receive_datagram(
           now, {kAuditorEndpoint, encode_message(hello, derive_handshake_key(credential_.secret), buffer)});
     }
-    if (!has_connection_ && now - handshake_start_time_ < kHandshakeTimeout) return;
     request_.jobs.clear();
     for (auto entry = audits_.begin(); entry != audits_.end() && request_.jobs.size() < kMaxJobCount;) {
       auto& [segment, audit] = *entry;
@@ -112,7 +107,6 @@ class AuditedSeeder::AuditClient {
   TimePoint next_audit_time_ = kDistantPast;
   std::uint64_t nonce_ = 0;
   bool has_connection_ = false;
-  TimePoint handshake_start_time_ = kNever;
   MacKey connection_key_{};
   Request request_;
   JobId next_job_id_ = 0;

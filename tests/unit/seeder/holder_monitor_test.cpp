@@ -117,6 +117,14 @@ TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   }
 }
 
+TEST(InventoryValidatorTest, RejectsTheFirstEchoOfAnExpiredCookie) {
+  InventoryValidator validator(Secret{});
+  const Endpoint sender = make_member(1).endpoint;
+  const Inventory reply{.sender = sender, .echo = validator.issue_cookie(TimePoint{1s}, sender)};
+  EXPECT_FALSE(validator.accept_inventory(TimePoint{3s}, reply, 2s));
+  EXPECT_TRUE(validator.accept_inventory(TimePoint{3s}, reply, 2001ms));
+}
+
 TEST_F(HolderMonitorTest, DoesNotCountAReplyInAnotherMembersName) {
   holds_segment_ = {{make_member(1).endpoint, true}};
   send_forgeries_ = [&] {
