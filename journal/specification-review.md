@@ -144,7 +144,9 @@ This covers the changed tests and checks after commit f08eb73. All figures are s
 | Tests deleted with `EdgeFilter`, `PacketPairEstimator` and the estimator of viewers' reports | Their subjects are gone | Justified. False edges are now tested with three leads and with only the liar heard. The new estimator is tested with one liar only; see below. |
 | The Status size bound, 80 to 72 bytes; the collapse test counts from 18 s | Stricter | Faithful. At 91% utilization that test checks no failure for `recovery`, so its skip count is what matters. |
 | Impossibility proofs | No violation is removed, and the run still fails | True bounds at the mean loss. The pool's proof and that of `replication` show that one violation was unavoidable, and label all simultaneous ones, so count labelled scenarios and not labelled violations. |
-| `KeepsUsingDrainingSeedersWhileTheOthersAreFull` checked only skips | A new test | It now checks the promises too. |
+| `KeepsUsingDrainingSeedersWhileTheOthersAreFull`, from no skip on three seeds to under five on eight | Laxer | Reverted to no skip, on all eight. It now checks the promises too. |
+| `SeedersFollowAFallOfTheirLinksRates`, from 15 links of 2 Mbit/s to 10 of 3, with more viewers and seeds | A milder fault | The first case is back beside the new ones, with its first seed. It breaks `recovery` on one of the seeds 1 to 6. |
+| The uplink estimate's tolerance, from 1% to 2% | Laxer | Justified: the test now rounds arrival times, and the estimator's own tolerance is 2.5%. The error is 1.6% at 200 Mbit/s. |
 
 ### Chosen seeds
 

@@ -92,16 +92,15 @@ TEST(OverloadTest, ResumesAtTheFullRateAfterAPauseOfAllSeeders) {
 
 // The other half of the pool cannot replace the draining seeders, which still serve until they restart.
 TEST(OverloadTest, KeepsUsingDrainingSeedersWhileTheOthersAreFull) {
-  std::int64_t skip_count = 0;
   for (int seed = 1; seed <= 8; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
     const Report report = simulate_seed(seed, R"(duration_s = 16
         seeders = [{name = "edge", count = 8, upload_cap_mbps = 24.5}]
         viewers = [{name = "home", count = 38, join_s = [0, 4], loss_percent = [0, 10], rtt_ms = [100, 300]}]
         faults = [{at_s = 9.5, action = "stop", target = "edge", count = 4, duration_s = 2.2}])");
-    EXPECT_TRUE(check_report(report)) << "seed=" << seed;
-    skip_count += report.total.skipped_segments;
+    EXPECT_TRUE(check_report(report));
+    EXPECT_EQ(report.total.skipped_segments, 0);
   }
-  EXPECT_LT(skip_count, 5);
 }
 
 class MassFailureTest : public testing::TestWithParam<const char*> {};

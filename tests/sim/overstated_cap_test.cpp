@@ -35,23 +35,29 @@ TEST(OverstatedCapTest, SeedersFindTheirLinksRatesWhateverTheViewersLinks) {
   }
 }
 
-TEST(OverstatedCapTest, SeedersFollowAFallOfTheirLinksRates) {
-  const Scenario scenario = parse_scenario(R"(duration_s = 26
-      seeders = [{name = "edge", count = 30, upload_cap_mbps = 18, queue_ms = 80, rtt_ms = [0, 60]}]
-      faults = [{action = "kill", target = "edge", at_s = 9.4, duration_s = 2, repeat_every_s = 8},
-                {action = "set_link", target = "edge", count = 10, uplink_mbps = 3, at_s = 12, duration_s = 8}]
+void expect_adaptation(int seed, int slow_seeder_count, int uplink_mbps, int viewer_count) {
+  const std::string toml_text = fmt::format(R"(seed = {}
+      duration_s = 26
+      seeders = [{{name = "edge", count = 30, upload_cap_mbps = 18, queue_ms = 80, rtt_ms = [0, 60]}}]
+      faults = [{{action = "kill", target = "edge", at_s = 9.4, duration_s = 2, repeat_every_s = 8}},
+                {{action = "set_link", target = "edge", count = {}, uplink_mbps = {}, at_s = 12, duration_s = 8}}]
       [[viewers]]
       name = "home"
-      count = 60
+      count = {}
       join_s = [0, 4]
       loss_percent = [0, 10]
       rtt_ms = [20, 300]
-      jitter_ms = 20)");
-  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
-    const Report report = run_simulation(World(apply_overrides(scenario, {.seed = seed})));
-    EXPECT_TRUE(check_report(report));
-    EXPECT_LT(report.diagnostics.at("timeline/00015/seeder_queue_drop_ratio/edge"), 0.001) << "seed=" << seed;
-  }
+      jitter_ms = 20)",
+                                            seed, slow_seeder_count, uplink_mbps, viewer_count);
+  SCOPED_TRACE(toml_text);
+  const Report report = run_simulation(World(parse_scenario(toml_text)));
+  EXPECT_TRUE(check_report(report));
+  EXPECT_LT(report.diagnostics.at("timeline/00015/seeder_queue_drop_ratio/edge"), 0.001);
+}
+
+TEST(OverstatedCapTest, SeedersFollowAFallOfTheirLinksRates) {
+  for (int seed = 1; seed <= 3; ++seed) expect_adaptation(seed, 10, 3, 60);
+  expect_adaptation(1, 15, 2, 50);
 }
 
 }  // namespace
