@@ -36,6 +36,9 @@ constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
 constexpr double kGroupReplacementRatio = 2;
 // The 2 s of the promise, less the time that it takes to notice a deficit.
 constexpr Duration kRestoreDuration = 1600ms;
+// Challenges precede media, and anyone who has seen a probe can replay it. A whole pool may probe one holder at once.
+constexpr double kChallengeShare = 0.05;
+constexpr DataSize kChallengeBudgetSize = kMaxIpPacketSize * 128;
 
 }  // namespace
 
@@ -214,6 +217,10 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
 
 bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender,
                                    std::size_t probe_size) {
+  const DataSize max_size{static_cast<std::int64_t>(kAmplificationLimit * probe_size)};
+  challenge_budget_.set_rate(now, upload_cap_ * kChallengeShare, kChallengeBudgetSize);
+  if (!challenge_budget_.has_tokens(now, max_size)) return false;
+  challenge_budget_.consume_tokens(now, max_size);
   Inventory challenge = make_inventory(now, sender, Inventory::Kind::kChallenge);
   challenge.sender = probe.recipient;
   challenge.echo = probe.cookie;

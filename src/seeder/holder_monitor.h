@@ -10,6 +10,7 @@
 #include "seeder/inventory_validator.h"
 #include "seeder/member_table.h"
 #include "serve/replica_store.h"
+#include "serve/token_bucket.h"
 
 namespace braidcast {
 
@@ -80,6 +81,7 @@ class HolderMonitor {
 
   MacKey control_key_;
   DataRate upload_cap_;
+  TokenBucket challenge_budget_;
   const ReplicaStore& store_;
   MemberTable& members_;
   NodeOutput& output_;

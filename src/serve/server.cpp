@@ -219,7 +219,8 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 
   statistics_.reported_played_count += request.report.played_count;
   statistics_.reported_skipped_count += request.report.skipped_count;
-  if (request.report.has_corrupt_packet && connection.has_sent_media && connection.role == Claims::Role::kViewer) {
+  if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
+      connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;
     corruption_monitor_.add_report(now, now - connection.open_time, statistics_.viewer_count - 1);
   }

@@ -5,11 +5,14 @@
 #include <cmath>
 #include <span>
 
+#include "serve/paced_output.h"
+
 namespace braidcast {
 namespace {
 
 // A shorter gap is mostly the hosts' processing time, so it lowers no estimate.
 constexpr Duration kMinGap = 1ms;
+constexpr Duration kMaxGap = 10s;  // Longer than any train takes at the lowest rate.
 // The link's framing makes smaller packets understate its rate, so they lower no estimate either.
 constexpr DataSize kMinSampleSize{450};
 // The gap is at least half of this, and the train fits a queue of a few milliseconds.
@@ -39,7 +42,7 @@ constexpr std::array<SampleWindow, 5> kWindows{{{3, 70}, {6, 9.7}, {12, 5.5}, {2
 }  // namespace
 
 void UplinkEstimator::add_sample(DataSize size, Duration gap) {
-  gap = std::max(gap, Duration{1});
+  gap = std::clamp(gap, Duration{1}, kMaxGap);
   train_rate_ = limit_rate(size / gap);
   samples_.insert(samples_.begin(), {size, gap});
   samples_.resize(std::min(samples_.size(), kWindows.back().sample_count));
@@ -93,7 +96,8 @@ UplinkEstimator::Fit UplinkEstimator::fit_samples(std::size_t sample_count) cons
 }
 
 DataRate UplinkEstimator::limit_rate(DataRate rate) const {
-  return rate > kMaxRate ? upload_cap_ : std::min(rate, upload_cap_);
+  // The next trains are paced by the estimate, so it could never rise again from a rate near 0.
+  return rate > kMaxRate ? upload_cap_ : std::min(std::max(rate, kMinUploadRate), upload_cap_);
 }
 
 bool UplinkEstimator::is_confirmed() const { return std::abs(train_rate_ / rate_ - 1) <= kRateTolerance; }

@@ -1,6 +1,7 @@
 #include "serve/uplink_prober.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -16,6 +17,9 @@ constexpr DataSize kMinProbeSize{UplinkProbe::kMinSize + (kMaxIpPacketSize.bytes
 // Of the size that the estimator asks for, in turn, while it is unconfirmed. Their ratios are far from those of a few
 // whole milliseconds.
 constexpr std::array<std::int64_t, 3> kSizePercentages{100, 88, 77};
+// Answers precede media, and anyone who has seen a request can replay it.
+constexpr double kAnswerShare = 0.05;
+constexpr int kBudgetAnswerCount = 128;
 // Above the round trip between most seeders. A later answer still counts while its train is remembered.
 constexpr Duration kAnswerTimeout = 150ms;
 constexpr std::size_t kRememberedTrainCount = 4;
@@ -48,7 +52,8 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
     if (!trains_.front().is_complete()) loss_expiry_time_ = now + kLossMemory;
     trains_.erase(trains_.begin());
   }
-  Train& train = trains_.emplace_back(Train{peer, random_.draw_bits()});
+  Train& train =
+      trains_.emplace_back(Train{peer, compute_mac(id_key_, std::bit_cast<ByteArray<8>>(random_.draw_bits()))});
   const DataSize max_size = kMaxIpPacketSize * (was_lost ? 1 : output_.get_max_burst_packet_count());
   const std::int64_t size_percent =
       estimator_.is_confirmed() ? 100 : kSizePercentages[sample_count_ % kSizePercentages.size()];
@@ -75,11 +80,7 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
 }
 
 void UplinkProber::receive_probe(TimePoint now, const Endpoint& source, const UplinkProbe& probe) {
-  if (probe.kind == UplinkProbe::Kind::kRequest) {
-    MessageBuffer buffer;
-    const UplinkProbe answer{.kind = UplinkProbe::Kind::kAnswer, .id = probe.id, .arrival_time = now};
-    return output_.send_owner_message(now, source, encode_message(answer, control_key_, buffer));
-  }
+  if (probe.kind == UplinkProbe::Kind::kRequest) return send_answer(now, source, probe.id);
   const auto train = std::ranges::find_if(trains_, [&](const Train& each) { return probe.id - each.id < 2; });
   if (probe.kind != UplinkProbe::Kind::kAnswer || train == trains_.end() || train->is_complete()) return;
   auto& [first_time, last_time] = train->arrival_times;
@@ -89,6 +90,15 @@ void UplinkProber::receive_probe(TimePoint now, const Endpoint& source, const Up
   estimator_.add_sample(train->size, *last_time - *first_time);
   const Duration interval = std::max(kMinInterval, kMinProbeSize * 4 / (get_rate() * kTrainShare));
   schedule_train(estimator_.is_confirmed() ? now + interval : now);
+}
+
+void UplinkProber::send_answer(TimePoint now, const Endpoint& destination, std::uint64_t id) {
+  answer_budget_.set_rate(now, get_rate() * kAnswerShare, kMinProbeSize * kBudgetAnswerCount);
+  if (!answer_budget_.has_tokens(now, kMinProbeSize)) return;
+  answer_budget_.consume_tokens(now, kMinProbeSize);
+  MessageBuffer buffer;
+  const UplinkProbe answer{.kind = UplinkProbe::Kind::kAnswer, .id = id, .arrival_time = now};
+  output_.send_owner_message(now, destination, encode_message(answer, control_key_, buffer));
 }
 
 void UplinkProber::charge_budget(TimePoint now, DataSize size) {

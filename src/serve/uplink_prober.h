@@ -17,8 +17,12 @@ namespace braidcast {
 class UplinkProber {
  public:
   // `output` must outlive the prober.
-  UplinkProber(const MacKey& control_key, DataRate upload_cap, std::uint64_t random_seed, PacedOutput& output)
-      : control_key_(control_key), random_(random_seed), output_(output), estimator_(upload_cap) {}
+  UplinkProber(const MacKey& control_key, DataRate upload_cap, const Secret& entropy, PacedOutput& output)
+      : control_key_(control_key),
+        id_key_(derive_mac_key(entropy, "uplink probe IDs")),
+        random_(derive_random_seed(entropy, "uplink probes")),
+        output_(output),
+        estimator_(upload_cap) {}
 
   // Requires get_next_timeout <= `now`. Sends nothing unless two of `members` are other seeders.
   void send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint);
@@ -42,10 +46,12 @@ class UplinkProber {
     [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
   };
 
+  void send_answer(TimePoint now, const Endpoint& destination, std::uint64_t id);
   void charge_budget(TimePoint now, DataSize size);
   void schedule_train(TimePoint time);
 
   MacKey control_key_;
+  MacKey id_key_;  // A peer that could predict an ID could answer in the name of all others.
   Random random_;
   PacedOutput& output_;
   UplinkEstimator estimator_;
@@ -54,6 +60,7 @@ class UplinkProber {
   TimePoint next_train_time_ = kDistantPast;
   TimePoint loss_expiry_time_ = kDistantPast;
   TokenBucket budget_;
+  TokenBucket answer_budget_;
   std::size_t sample_count_ = 0;
   int lost_count_ = 0;  // Of successive trains.
   bool pauses_media_ = false;

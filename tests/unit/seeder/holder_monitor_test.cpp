@@ -117,6 +117,12 @@ TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   }
 }
 
+TEST_F(HolderMonitorTest, ChallengesOnlySomeCopiesOfAReplayedProbe) {
+  const Inventory probe{make_member(1).endpoint, make_member(0).endpoint, Inventory::Kind::kProbe};
+  for (int index = 0; index < 10'000; ++index) monitor_.receive_inventory(now_, probe, 300);
+  EXPECT_THAT(output_.take_messages<Inventory>().size(), testing::AllOf(testing::Ge(128), testing::Lt(200)));
+}
+
 TEST(InventoryValidatorTest, RejectsTheFirstEchoOfAnExpiredCookie) {
   InventoryValidator validator(Secret{});
   const Endpoint sender = make_member(1).endpoint;

@@ -58,6 +58,11 @@ TEST_F(CorruptionReportTest, ViewerThatReconnectsToRepeatItsReportHasNoEffect) {
   EXPECT_FALSE(is_corruption_advertised());
 }
 
+TEST_F(CorruptionReportTest, ReportsOnAnOpenConnectionHaveNoEffect) {
+  for (int index = 0; index < 8; ++index) send_request(viewers.back(), {.report = {.has_corrupt_packet = true}});
+  EXPECT_FALSE(is_corruption_advertised());
+}
+
 TEST_F(CorruptionReportTest, TwoReportsHaveNoEffectEvenWithoutOtherViewers) {
   viewers.resize(2);
   keep_viewers_alive(5s);

@@ -15,7 +15,7 @@ constexpr Endpoint kOwnEndpoint = Endpoint::from_ipv4(0xC0000201, 1);
 // A seeder behind a drop-tail link, and two peers 40 ms away that each have a downlink.
 class ProbedLink : public NodeOutput {
  public:
-  explicit ProbedLink(double cap_mbps) : prober_(kKey, DataRate::from_mbps(cap_mbps), 1, output_) {
+  explicit ProbedLink(double cap_mbps) : prober_(kKey, DataRate::from_mbps(cap_mbps), Secret{}, output_) {
     for (std::uint16_t port = 1; port <= 3; ++port) members_.push_back({Endpoint::from_ipv4(0xC0000201, port)});
     output_.set_limit(now_, prober_.get_rate());
   }
@@ -30,7 +30,8 @@ class ProbedLink : public NodeOutput {
     arrival_time = std::max(arrival_time, uplink_time_) + size / DataRate::from_mbps(downlink_mbps);
     const UplinkProbe probe = authenticate_control_message<UplinkProbe>(burst.message, kKey).value();
     if (probe.kind != UplinkProbe::Kind::kRequest) return;
-    const TimePoint read_time{(arrival_time.time_since_epoch() / poll_interval + 1) * poll_interval};
+    const TimePoint read_time = TimePoint{(arrival_time.time_since_epoch() / poll_interval + 1) * poll_interval} +
+                                (false_delay_ += false_byte_duration * size.bytes);
     const bool is_lying = burst.destination.port == lying_port;
     answers_.emplace(arrival_time + 40ms, UplinkProbe{UplinkProbe::Kind::kAnswer, probe.id,
                                                       is_lying ? TimePoint{probe.id % 1000 * 50ms} : read_time});
@@ -51,6 +52,7 @@ class ProbedLink : public NodeOutput {
     return prober_.get_rate().to_mbps();
   }
 
+  void receive_request() { prober_.receive_probe(now_, kOwnEndpoint, {UplinkProbe::Kind::kRequest, 1}); }
   [[nodiscard]] bool has_recent_loss() const { return prober_.has_recent_loss(now_); }
 
   double uplink_mbps = 0;
@@ -58,7 +60,8 @@ class ProbedLink : public NodeOutput {
   Duration queue_duration = 20ms;
   Duration poll_interval = 1us;  // Of the peers.
   std::uint16_t lying_port = 0;
-  bool is_saturated = false;  // The seeder sends all that its limit allows.
+  Duration false_byte_duration{};  // Both peers add this much to the arrival time for each byte.
+  bool is_saturated = false;       // The seeder sends all that its limit allows.
   std::vector<SentBurst> sent;
 
  private:
@@ -67,6 +70,7 @@ class ProbedLink : public NodeOutput {
   UplinkProber prober_;
   TimePoint now_{};
   TimePoint uplink_time_{};
+  Duration false_delay_{};
   std::vector<MemberRecord> members_;
   std::map<std::uint16_t, TimePoint> downlink_times_;
   std::multimap<TimePoint, UplinkProbe> answers_;
@@ -97,6 +101,28 @@ TEST(UplinkProberTest, FindsAFallOfTheRateThatKeepsTheQueueFull) {
     link.advance_time(15s);
     EXPECT_FALSE(link.has_recent_loss());
   }
+}
+
+TEST(UplinkProberTest, RecoversAfterAllPeersHaveReportedOneByteASecond) {
+  ProbedLink link(10);
+  link.uplink_mbps = 11;
+  link.false_byte_duration = 1s;
+  EXPECT_GE(link.advance_time(120s), kMinUploadRate.to_mbps());
+  link.false_byte_duration = 0s;
+  EXPECT_EQ(link.advance_time(120s), 10);
+}
+
+TEST(UplinkProberTest, AnswersToAReplayedRequestTakeUnderATenthOfTheCap) {
+  ProbedLink link(3);
+  link.uplink_mbps = 4;
+  for (int index = 0; index < 5000; ++index) {
+    for (int copy_index = 0; copy_index < 7; ++copy_index) link.receive_request();
+    link.advance_time(1ms);
+  }
+  DataSize answer_size;
+  for (const SentBurst& burst : link.sent) answer_size += burst.destination == kOwnEndpoint ? burst.size : DataSize{};
+  EXPECT_GT(answer_size.bytes, 0);
+  EXPECT_LT((answer_size / Duration{5s}).to_mbps(), 0.3);
 }
 
 TEST(UplinkProberTest, PeersDownlinksDoNotLowerAnHonestCap) {
