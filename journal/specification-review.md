@@ -174,3 +174,7 @@ As found at commit 4a4ae6d.
 
 The new parsers bound every count and shift. An answer to an UplinkProbe is no larger than its request, a challenge and
 its Hello stay within three times the probe, and trains pass through the upload cap's bucket.
+
+Commit e6e9a17 fixes all four. Repeated on it, the estimate recovers in 40 of 40 runs with two liars, and the replay causes
+no skip. Two limits remain, from reading. Two lying peers can lower an estimate to 100 kbit/s while they lie. Replayed and
+honest probes share one budget, so a sustained replay can deny a seeder's peers their answers and challenges.
