@@ -121,3 +121,9 @@ left 11, waiting for three quarters of the senders 17, and shifting load away fr
 **Left open then** (see [small-seeders.md](small-seeders.md)). The remaining runs have caps under about 0.55 times the stream's rate, and most a utilization above 80%.
 Viewers ask equal shares of their eight senders, so a seeder with two viewers is at 90% while one with a single viewer
 is at 50%. A newcomer may find no eight seeders whose spare capacities add up to the stream.
+
+## The first viewers of a new seeder
+
+A viewer acts on a better candidate at 30% of its Welcomes. With 18 viewers and 7 seeders, a restarted seeder waited 0.6 to
+6.9 s for its first viewer, and 5 s or more in 9 of 30 simulated seeds. For a candidate under 2% utilization the viewer now
+acts at once: 0.5 to 4.1 s. That cannot start a herd, because the first few viewers end the condition.

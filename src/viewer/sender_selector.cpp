@@ -17,6 +17,7 @@ constexpr Duration kUrgencyDuration = 10s;  // The period of the recovery promis
 
 constexpr double kReplacementScoreRatio = 2;
 constexpr double kReplacementProbability = 0.3;
+constexpr double kIdleUtilization = 0.02;
 constexpr Duration kMeanChangeInterval = 40s;
 // After a failure or an overload, a candidate may be dead or full whatever its Welcome said, so no working sender goes.
 constexpr Duration kSettlingDuration = 3s;
@@ -135,7 +136,11 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
   const bool is_short = !has_enough_senders && senders_.list_active_paths().size() >= kMaxSenderCount &&
                         std::ranges::any_of(state_.paths, &Path::is_grant_partial);
   if (!has_new_ticket_ || (now < change_time_ && !is_short)) return;
-  if (has_hysteresis && !is_short && !random_.draw_bernoulli(kReplacementProbability)) return;
+  if (has_hysteresis && !is_short && !random_.draw_bernoulli(kReplacementProbability)) {
+    // Otherwise a new seeder would wait for seconds for its first viewers. It ceases to be idle before many have moved.
+    const Candidate* candidate = senders_.find_best_candidate(now, ranking);
+    if (candidate == nullptr || candidate->ticket.load.utilization > kIdleUtilization) return;
+  }
   if (has_hysteresis &&
       !std::ranges::all_of(state_.paths, [](const auto& path) { return path->is_open() && !path->is_retiring(); })) {
     return;

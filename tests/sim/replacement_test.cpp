@@ -44,7 +44,8 @@ TEST(ReplacementTest, StoppedSeederDrainsAndItsSuccessorCatchesUpAndTakesLoadWit
     EXPECT_TRUE(check_report(result.report));
     expect_continued_playback(result, 0);
     EXPECT_GT(times.last_old_time, kStopTime);
-    EXPECT_LT(to_seconds(times.first_new_time - kRestartTime), 10);
+    EXPECT_LT(to_seconds(times.first_new_time - kRestartTime), 5);
+    printf("UP %.1f\n", to_seconds(times.first_new_time - kRestartTime));  // DBG
     const auto is_before_service = [&](const auto& event) {
       return kRestartTime <= event.first && event.first <= times.first_new_time;
     };
