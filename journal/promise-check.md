@@ -137,6 +137,79 @@ seeds. The first limit of `ReplacementTest` was the audit's 5 s; it is 10 s, sin
 The undiagnosed `continuity` violation of seed 102 was the harness's: a viewer was paused across the release of a segment
 that the encoder had sent just before the period in which gaps were permitted.
 
+## After the last fixes
+
+All 23 scenarios ran once for each of two fresh seeds, with the audit unchanged, at a load average of 11 to 27. Both runs
+detected all 38 mutations. None of the violations below has a cause in the machine's load: the runs printed no wait of
+over 20 ms for a CPU.
+
+| commit | seed | verdict | violations |
+| --- | --- | --- | --- |
+| e6e9a17 | 301 | `FAIL`, 21 of 23 | 11 of `recovery` in `late_publisher_return`, and 1 of `replication` in `tight_restoration`. |
+| 754f5a7 | 302 | `FAIL`, 22 of 23 | 8 of `recovery` in `late_publisher_return`. |
+
+| check | violations and items, seed 301 | seed 302 |
+| --- | --- | --- |
+| `integrity` | 0 of 8,664 | 0 of 8,621 |
+| `deadline` | 0 of 7,648 | 0 of 7,600 |
+| `replication` | **1** of 1,369 | 0 of 1,361 |
+| `upload_cap` | 0 of 957 | 0 of 947 |
+| `live_edge` | 0 of 7,295 | 0 of 7,260 |
+| `recovery` | **11** of 228 | **8** of 232 |
+| `continuity` | 0 of 7,429 | 0 of 7,394 |
+| the other seven | 0 of 2,068 | 0 of 2,053 |
+
+### `recovery` after the publisher returns
+
+Not fixed. Times count from the end of the partition. Viewers 0, 1 and 2 have round trips of 60, 150 and 300 ms, and the
+others have no emulated link. One violation of the check can cover two rows.
+
+| seed | deadline | published | skipped by | media sent to them after the partition |
+| --- | --- | --- | --- | --- |
+| 301 | 201 ms | 83 ms | all six | none |
+| 301 | 227 ms | 159 ms | all six; viewer 0 had no failed sender, so it does not count | none |
+| 302 | 239 ms | 48 ms | all six | none |
+| 302 | 712 ms | 105 ms | viewer 1; also viewer 2, which had no failed sender | none |
+| 302 | 825 ms | 70 ms | viewer 2 | none |
+| 301 | 1,201 ms | 89 ms | viewer 2 | 710 kB, from 396 ms |
+| 301 | 1,222 ms | 159 ms | viewer 2 | 753 kB, from 467 ms |
+
+- The first three rows are borderline. The audit exempts only segments with under 150 ms left. Six seeders paced at
+  100 Mbit/s need about 260 ms to send one segment to 36 viewers, so the condition in docs/guarantees.md can be read to
+  exempt them. The caps apply to a whole second, though, and would permit a faster burst. The check was left as it is.
+- In the next two, the viewers reported `late` and got no packet, with 4 and 2.5 round trips left after publication.
+  Success at 5% and 10% loss was not certain, but it was possible. The probable cause is that the viewer judges
+  the fetch infeasible; that was not traced.
+- In the last two, the first packet left a seeder one round trip after the commit, which left time for only one round of
+  repairs at 10% loss. Jobs that already wait at the seeders could save that round trip.
+
+### `replication` from a sole holder with two threads
+
+Not fixed: seed 302 passed with the same server code. With seed 301, a segment had one holder for 2.2 s. The first
+holder of that run had one thread, sent each segment once, and finished in 1.6 s. The second had two threads. It stopped
+sending to one peer from 0.72 to 1.10 s, while that peer's jobs waited, and sent 45 to 60 Mbit/s to viewers instead. It
+then sent about 19 MB, where one copy of each segment is 15.4 MB.
+
+The probable cause, from reading the code and not from a trace: `SendScheduler::set_capacity` sizes the replication
+bucket for each thread, so a thread whose budget has just grown has only the tokens of its earlier budget.
+
+### Promises that the audit lacks
+
+Each was checked once at e6e9a17, with real processes on loopback, a 2.2 Mbit/s stream and a keyframe every 3 s.
+
+| promise | result |
+| --- | --- |
+| Key and token files have mode 0600. | Kept under umask 000. The directory that `keygen` creates then has mode 0777. |
+| A full disk or a closed pipe gives a clear error. | Kept: exit status 1 for the output. A full disk under `--events` is logged, and the stream continues. |
+| A wrong or expired token gets a clear refusal and no media. | Kept. |
+| Only a holder of the seeder key counts, and the operator is told of too few seeders. | Kept, with another stream's seeder key and with a viewer token. Publication resumed by itself. |
+| Local HTTP is on loopback, and closed to other origins. | Kept: 403 for a foreign `Origin`, `Host` or `Sec-Fetch-Site`, on three paths. |
+| Random datagrams neither grow memory nor disturb viewers. | 191,571 each to a publisher, a seeder and a viewer, from random loopback addresses: under 0.4 MB, and no skip. |
+| No secret reaches a log. | Kept, also for six wrong command lines that contain a key or a token. |
+| Players continue after a publisher restart. | ffmpeg decoded 25 frames a second again, from `/stream.ts` and from HLS. |
+| After a skip, playback resumes at a keyframe. | Kept, with no decoding error. |
+| A paused viewer reports the segments that became due as `late`. | **Not kept.** After a 4.3 s pause it reported all four at once, but one as `incomplete` and a published one as `unpublished`. |
+
 ## What went wrong in the harness
 
 - libfaketime made `timerfd_settime` fail with `EINVAL`. A small preload library that shifts only `CLOCK_REALTIME`
