@@ -60,7 +60,8 @@ def check_sample(deployment, viewer, name):
         assert source.endswith(output)
         assert compute_frame_checksums(viewer.output_path) == compute_frame_checksums(path.with_name("gop_2s.ts"))[50:]
     elif name in ("starts_mid_packet", "encoder_crash_mid_packet"):
-        offset = 0 if name == "starts_mid_packet" else 188 * 16300
+        crash_offset = path.stat().st_size - path.with_name("gop_2s.ts").stat().st_size - 88
+        offset = 0 if name == "starts_mid_packet" else crash_offset
         assert "discarded 88 input bytes" in publisher.read_log()
         assert (output == source[:offset] + source[offset + 88:]) is True  # Keeps pytest from printing megabytes.
     else:

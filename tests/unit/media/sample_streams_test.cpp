@@ -21,8 +21,8 @@ struct Sample {
   std::string name;
   std::string flags_pattern;  // A regular expression for SegmentRecorder::format_flags.
   double duration_s = 12;
-  std::string log_text;                        // Without "warning", the log must have none.
-  std::optional<std::size_t> fragment_offset;  // Of 88 bytes that form no packet.
+  std::string log_text;                            // Without "warning", the log must have none.
+  std::size_t (*get_fragment_offset)() = nullptr;  // Of 88 bytes that form no packet.
 };
 
 void PrintTo(const Sample& sample, std::ostream* stream) { *stream << sample.name; }
@@ -54,14 +54,15 @@ TEST_P(SampleStreamTest, IsCutAtItsKeyframesInRealTimeWithoutChange) {
   const SegmentRecorder recorder = ingest_file(path);
 
   Bytes expected = read_file_bytes(path);
-  if (sample.fragment_offset) {
-    const auto fragment = expected.begin() + static_cast<std::ptrdiff_t>(*sample.fragment_offset);
+  const std::size_t fragment_offset = sample.get_fragment_offset != nullptr ? sample.get_fragment_offset() : 0;
+  if (sample.get_fragment_offset != nullptr) {
+    const auto fragment = expected.begin() + static_cast<std::ptrdiff_t>(fragment_offset);
     expected.erase(fragment, fragment + 88);
   }
   EXPECT_TRUE(recorder.join_media() == expected);
   EXPECT_THAT(recorder.format_flags(), testing::MatchesRegex(sample.flags_pattern));
   // The bytes before a fragment are a prefix of gop_1s.ts, whose bitrate differs between encodes.
-  const double prefix_s = 12.0 * static_cast<double>(sample.fragment_offset.value_or(0)) /
+  const double prefix_s = 12.0 * static_cast<double>(fragment_offset) /
                           static_cast<double>(std::filesystem::file_size(get_sample_path("gop_1s.ts")));
   EXPECT_NEAR(to_seconds(recorder.now.time_since_epoch()), prefix_s + sample.duration_s, 0.4);
   EXPECT_THAT(recorder.log, HasSubstr(sample.log_text));
@@ -78,6 +79,11 @@ TEST_P(SampleStreamTest, IsCutAtItsKeyframesInRealTimeWithoutChange) {
   }
 }
 
+std::size_t get_crash_offset() {
+  return std::filesystem::file_size(get_sample_path("encoder_crash_mid_packet.ts")) -
+         std::filesystem::file_size(get_sample_path("gop_2s.ts")) - 88;
+}
+
 const Sample kSamples[] = {
     {"gop_1s", "K{12}"},
     {"gop_2s", "(K-){6}"},
@@ -92,8 +98,8 @@ const Sample kSamples[] = {
     {"vbr_large_keyframes", "(K-){6}"},
     {"timestamp_wrap", "K{12}"},
     {"encoder_restart", "K{12}D-(K-){2}", 18, "warning: input has a discontinuity at 12.0 s"},
-    {"encoder_crash_mid_packet", "K{7}D-(K-){5}", 12, "warning: input has a discontinuity", 188 * 16'300},
-    {"starts_mid_packet", "K{12}", 12, "", 0},
+    {"encoder_crash_mid_packet", "K{7}D-(K-){5}", 12, "warning: input has a discontinuity", get_crash_offset},
+    {"starts_mid_packet", "K{12}", 12, "", [] { return std::size_t{0}; }},
     {"starts_mid_gop", "--(K-){5}", 11.6},
     {"no_random_access_indicator", "(K-){6}"},
     {"multi_program", "K{12}", 12, "2 program(s); program 1 (H.264, AAC) sets the segment boundaries"},
