@@ -16,7 +16,11 @@ int generate_keys(const std::filesystem::path& directory) {
       {directory / "viewer.token", format_key(issue_viewer_token(key, generate_identifier(), 0))}};
 
   std::error_code error;
-  std::filesystem::create_directories(directory, error);
+  // Whoever can write to the directory can replace the keys.
+  if (std::filesystem::create_directories(directory, error)) {
+    std::filesystem::permissions(directory, std::filesystem::perms::group_write | std::filesystem::perms::others_write,
+                                 std::filesystem::perm_options::remove, error);
+  }
   if (error) throw UserError("cannot create directory {}: {}", directory.string(), error.message());
   for (auto file = files.begin(); file != files.end(); ++file) {
     try {

@@ -19,12 +19,6 @@ constexpr SegmentNumber kMaxImpliedSegmentCount = 1000;
 // An ingest record that the viewer has not confirmed is repeated this rarely, because its other senders have it too.
 constexpr Duration kProofInterval = 1s;
 
-// What may still be sent to the client in the current second, apart from one Status.
-DataSize get_allowance(TimePoint now, Connection& connection) {
-  return std::max(connection.grant.burst_rate, kMinConnectionRate) * 1s - connection.sent_counter.get_total(now) -
-         kMaxStatusSize;
-}
-
 // A client takes silence for a failure, so one whose job waits in the queue is told so.
 TimePoint compute_notice_time(const Connection& connection) {
   const bool has_reported_backlog = connection.status_time >= connection.oldest_due_time + kMinBacklog;
@@ -111,7 +105,15 @@ TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
   return std::min(refill_time, replication_bucket_.get_refill_time({1}));
 }
 
-void SendScheduler::set_capacity(TimePoint now, DataRate capacity) {
+DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) const {
+  // A seeder's burst rate is its thread's budget. After a fall of that, its past second must not stall it.
+  const double factor = connection.role == Claims::Role::kSeeder ? 1 / budget_share_ : 1;
+  return std::max(connection.grant.burst_rate * factor, kMinConnectionRate) * 1s -
+         connection.sent_counter.get_total(now) - kMaxStatusSize;
+}
+
+void SendScheduler::set_capacity(TimePoint now, DataRate capacity, double budget_share) {
+  budget_share_ = budget_share;
   replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
 }
 

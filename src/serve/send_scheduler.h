@@ -21,7 +21,8 @@ class SendScheduler {
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
   [[nodiscard]] const ServerContent& get_content() const { return *content_; }
-  void set_capacity(TimePoint now, DataRate capacity);
+  // `budget_share` is this server's part of the upload cap, above 0.
+  void set_capacity(TimePoint now, DataRate capacity, double budget_share);
   void set_load(const ServerLoad& load) { load_ = load; }
 
   // Must follow each change to a connection, and its timer.
@@ -38,6 +39,8 @@ class SendScheduler {
  private:
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
+  // What may still be sent to the client in the current second, apart from one Status.
+  [[nodiscard]] DataSize get_allowance(TimePoint now, Connection& connection) const;
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
   void send_bursts(TimePoint now);
   DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
@@ -59,6 +62,7 @@ class SendScheduler {
   const Commit* newest_commit_ = nullptr;
   Holdings holdings_;
   ServerLoad load_;
+  double budget_share_ = 1;
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
 
   IndexedHeap timers_;       // All connections.

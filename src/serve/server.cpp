@@ -249,7 +249,7 @@ void Server::update_limits(TimePoint now) {
       std::max(kMinUploadRate, upload_budget_ * content.uplink_fraction * estimator_.get_capacity_fraction());
   output_.set_limit(now, capacity);
   ledger_.set_capacity(capacity);
-  scheduler_.set_capacity(now, capacity);
+  scheduler_.set_capacity(now, capacity, std::max(upload_budget_, kMinUploadRate) / upload_cap_);
   ledger_.set_accepting(content.is_accepting && !content.is_draining);
 }
 

@@ -13,6 +13,7 @@ def test_keygen_writes_three_private_files(tmp_path):
     paths = sorted((tmp_path / "new" / "keys").iterdir())
     assert [path.name for path in paths] == KEY_NAMES
     assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+    assert stat.S_IMODE(paths[0].parent.stat().st_mode) == 0o755
 
 
 @pytest.mark.parametrize("existing_name", KEY_NAMES)

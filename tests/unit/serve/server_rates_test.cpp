@@ -70,6 +70,19 @@ TEST_F(ServerRatesTest, UploadBudgetLimitsOneOfSeveralServers) {
   EXPECT_THAT(compute_peak_rate(sent).to_mbps(), testing::AllOf(testing::Gt(4.8), testing::Le(5)));
 }
 
+TEST_F(ServerRatesTest, KeepsServingASeederAfterItsThreadsBudgetFalls) {
+  server.set_upload_budget(now, DataRate::from_mbps(6));
+  add_all_parts();
+  TestClient seeder = connect_client(1, kSeederClaims);
+  request_rate(*this, seeder, DataRate::from_mbps(8), 1s, 3s);
+  advance_time(700ms);
+  server.set_upload_budget(now, DataRate::from_mbps(3));
+  send_request(seeder);
+  sent.clear();
+  advance_time(250ms);
+  EXPECT_GT((sum_sizes(sent) / Duration{250ms}).to_mbps(), 2.5);
+}
+
 TEST_F(ServerRatesTest, ViewerCannotExceedItsBurstRate) {
   add_all_parts();
   TestClient client = connect_client();
