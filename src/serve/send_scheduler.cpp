@@ -114,7 +114,8 @@ DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) con
 
 void SendScheduler::set_capacity(TimePoint now, DataRate capacity, double budget_share) {
   budget_share_ = budget_share;
-  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
+  // A restoration draws the whole cap to the threads of its connections, so the depth is that of the whole cap.
+  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity / budget_share * kReplicationBurstDuration);
 }
 
 void SendScheduler::set_announcements(std::uint32_t index, bool needs_announcements) {

@@ -83,6 +83,19 @@ TEST_F(ServerRatesTest, KeepsServingASeederAfterItsThreadsBudgetFalls) {
   EXPECT_GT((sum_sizes(sent) / Duration{250ms}).to_mbps(), 2.5);
 }
 
+TEST(ServerBudgetTest, ReplicationKeepsItsPriorityAfterItsThreadsBudgetRises) {
+  ServerHarness harness(20);
+  harness.server.set_upload_budget(harness.now, DataRate::from_mbps(1));
+  harness.add_all_parts();
+  harness.server.set_upload_budget(harness.now, DataRate::from_mbps(20));
+  TestClient viewer = harness.connect_client(4);
+  TestClient seeder = harness.connect_client(0.1, kSeederClaims);
+  request_rate(harness, seeder, DataRate::from_mbps(8), 1s, 3s);
+  request_rate(harness, viewer, DataRate::from_mbps(8), 1s, 3s);
+  harness.advance_time(350ms);
+  EXPECT_GT(sum_sizes(harness.get_bursts(seeder)) / sum_sizes(harness.sent), 0.9);
+}
+
 TEST_F(ServerRatesTest, ViewerCannotExceedItsBurstRate) {
   add_all_parts();
   TestClient client = connect_client();
