@@ -210,6 +210,33 @@ Each was checked once at e6e9a17, with real processes on loopback, a 2.2 Mbit/s 
 | After a skip, playback resumes at a keyframe. | Kept, with no decoding error. |
 | A paused viewer reports the segments that became due as `late`. | **Not kept.** After a 4.3 s pause it reported all four at once, but one as `incomplete` and a published one as `unpublished`. |
 
+## After the fixes for holders with several threads
+
+Three runs at 197cc4a, each once, with the audit unchanged and a load average of 4 to 15. No violation coincided with a
+wait of over 20 ms for a CPU. The first run detected all 38 mutations.
+
+| seed | scenarios | verdict | violations |
+| --- | --- | --- | --- |
+| 303 | all | `FAIL`, 22 of 23 | 9 of 222 for `recovery`, all in `late_publisher_return`; none for the other 13 checks. |
+| 301 | `tight_restoration` | `PASS` | None. This seed failed at e6e9a17. |
+| 304 | `tight_restoration` | `FAIL` | 12 of 67 for `replication`. |
+
+**`replication` is not fixed for a sole holder with two threads.** The time from the restart of the other seeders to the
+last third copy was 1.54 to 1.78 s in the four restorations by a holder with one thread, which include both of seed 303.
+With two threads it was 1.83 s for seed 301 and 2.78 s for seed 304, where one segment also expired unrestored after 2.2 s.
+That holder, with a cap of 90 Mbit/s, sent about 35 Mbit/s to seeders and 50 to viewers for 1 s. It then sent about
+54 Mbit/s to seeders and nothing to viewers for 1.7 s. It sent each segment once, so the rate was the limit. The probable
+cause, not traced: `BudgetPool` divides the cap by committed rates, so a thread with viewers keeps a budget that it does not use.
+
+**`recovery` after the publisher returns fails as before.** All six viewers skipped a segment whose deadline was 229 ms
+after the partition, which is the borderline case. The viewers with round trips of 150 and 300 ms skipped four more, with
+deadlines at 559 ms (both), 875 ms and 1,229 ms. Publication took 81 to 131 ms.
+
+**The change to the crash sample (a838b71) is as strict as before.** The byte comparisons, the flags pattern, the duration
+tolerance and the log checks are unchanged, and the expected offset comes from file sizes, not from the product. In 12
+encodes, the old cut fell at 5.96 to 6.64 s, once outside the required seventh second, and the new cut at 6.36 to 6.64 s.
+The 25 sample unit tests pass on a fresh encode. The change to `test_encoders.py` was read, not run.
+
 ## What went wrong in the harness
 
 - libfaketime made `timerfd_settime` fail with `EINVAL`. A small preload library that shifts only `CLOCK_REALTIME`
