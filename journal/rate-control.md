@@ -225,3 +225,18 @@ commit, 1,055 just before the pacer and 1,054 with it. All are in the segments a
 Beside 32 flows in a drop-tail queue the viewer takes a quarter of a share per sender and plays about 1% of the
 segments. Eight full shares are 1.6 Mbit/s, at which one segment takes 2.6 s before any repair, so a fair rate would
 deliver little more.
+
+## A base delay that was too low
+
+At a 2 s delay on the worst link, one viewer in a few thousand skipped runs of segments for half a minute. It believed in
+a standing queue of 35 ms and a capacity of 4.7 Mbit/s on a 50 Mbit/s link. Three of its paths had each taken a delay
+sample that was 31 to 68 ms too low, and the base delay rises by only 0.3 ms a second. I took
+the cause to be a packet that was credited to the wrong one of two copies; that explained only some of them.
+
+| change, simulated | seeds of `low_delay_worst_link` | skips |
+| --- | --- | --- |
+| none | 5001 to 5003 | 16 of 352,779, all by one viewer |
+| No sample from a job that shares packets with another at its sender | 5002, 6001 to 6008 | 36 of 1,058,063 |
+| and a fall of over 5 ms needs a second sample within 1 s | 5002, 6001 to 6016 | 5 of 1,998,642, at most 2 in a run |
+
+I did not measure the second rule without the first.

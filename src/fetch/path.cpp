@@ -69,6 +69,11 @@ void Path::add_job(PendingJob job, int request_copy_count) {
   job.request_sequence = connection_->get_next_sequence();
   // The sender paces background jobs, many of which are canceled unsent.
   if (!job.backfill_priority) budget_.add_packets(job.send_time, std::popcount(job.packets));
+  for (PendingJob& other : jobs_) {
+    if (other.segment == job.segment && other.part_index == job.part_index &&
+        (other.packets & ~other.received & job.packets) != 0)
+      other.is_ambiguous = job.is_ambiguous = true;
+  }
   jobs_.push_back(job);
   request_copy_count_ = std::max(request_copy_count_, request_copy_count);
 }
@@ -184,6 +189,8 @@ void Path::record_sent_jobs(TimePoint now) {
     first_job = &*job;
   }
   if (first_job == nullptr || preceding_count > 0 || first_job->received == 0 || first_job->spans_pause) return;
+  // One sample that is too low would pass for the base delay, and all later ones for a standing queue.
+  if (first_job->is_ambiguous) return;
   // The send time in the Status is that of the last burst, if the job was split or is a train.
   first_job->is_split = preceding_count < 0;
   const std::optional<TimePoint> arrival_time =

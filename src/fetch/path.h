@@ -30,6 +30,8 @@ struct PendingJob {
   bool is_acknowledged = false;
   bool spans_pause = false;  // Of the client, so its timing and loss say nothing about the path.
   bool is_split = false;     // It left in several bursts.
+  // Another job at this sender has some of its packets, so an arrival may be credited to the wrong one of them.
+  bool is_ambiguous = false;
   PacketMask received = 0;
   TimePoint first_arrival_time = kNever;
   TimePoint last_arrival_time = kDistantPast;

@@ -14,6 +14,9 @@ constexpr Duration kMaxLateness = 400ms;
 constexpr double kLatenessDecay = 0.97;  // Per burst: a peak halves in about 6 s.
 // The base delay may rise at this rate, which exceeds clock drift and follows a route change within minutes.
 constexpr int kInverseBaseDelayRise = 3000;
+constexpr int kSettledSampleCount = 50;  // By then the base delay is within about 1 ms of a jittery link's minimum.
+constexpr Duration kMaxUnconfirmedFall = 5ms;
+constexpr Duration kFallConfirmationDuration = 1s;
 constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
 constexpr Duration kReceiveRateMemory = 2s;
 constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
@@ -42,7 +45,13 @@ Duration PathEstimates::get_timeout_margin() const { return kMinTimeoutMargin + 
 Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us) {
   std::uint32_t base_delay_us = one_way_delay_us;
   if (base_delay_us_) base_delay_us = *base_delay_us_ + (now - base_delay_time_).count() / kInverseBaseDelayRise;
-  const Duration queue_delay{std::max(static_cast<std::int32_t>(one_way_delay_us - base_delay_us), 0)};
+  const Duration excess_delay{static_cast<std::int32_t>(one_way_delay_us - base_delay_us)};
+  // A late packet of an earlier job can pass for the first of a burst. A queue that has drained shows more than once.
+  if (++delay_sample_count_ > kSettledSampleCount && excess_delay < -kMaxUnconfirmedFall &&
+      now - std::exchange(fall_time_, now) > kFallConfirmationDuration) {
+    return 0us;
+  }
+  const Duration queue_delay = std::max(excess_delay, 0us);
   base_delay_us_ = one_way_delay_us - queue_delay.count();
   base_delay_time_ = now;
   queue_delay_ += (queue_delay - queue_delay_) / 4;

@@ -56,6 +56,8 @@ class PathEstimates {
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;
   std::optional<std::uint32_t> base_delay_us_;
+  std::int64_t delay_sample_count_ = 0;
+  TimePoint fall_time_ = kDistantPast;  // Of the last sample that was far below the base delay.
   TimePoint base_delay_time_{};
   Duration queue_delay_{};
   LossEstimator recent_loss_{120};
