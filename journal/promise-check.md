@@ -263,3 +263,9 @@ After that check, one corrupt packet in a sender's first 3 s became conclusive. 
 and 102 then ran at the same time: 101 passed 15 of 15, with at most 6.3% for the corrupting seeder, and 102 failed with
 10.9%. It also had one `continuity` violation in `mixed_faults`, which is not diagnosed. A small first share for a new
 sender is untried.
+
+## A run on the last code
+
+At 3812270, seed 305, run by an author of the code: 21 of 23 scenarios pass. `late_publisher_return` has 6 violations of
+`recovery`, and `tight_restoration` 13 of `replication`, with a restoration of 2.9 s or more. I did not trace that one. The
+probable remedy is for `BudgetPool` to move budget to a thread whose peers' jobs wait, without making the others shed grants.

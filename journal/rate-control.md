@@ -239,4 +239,5 @@ the cause to be a packet that was credited to the wrong one of two copies; that 
 | No sample from a job that shares packets with another at its sender | 5002, 6001 to 6008 | 36 of 1,058,063 |
 | and a fall of over 5 ms needs a second sample within 1 s | 5002, 6001 to 6016 | 5 of 1,998,642, at most 2 in a run |
 
-I did not measure the second rule without the first.
+The second rule alone skipped 1 of 705,240 on six of those seeds. In two sets of 1,000 searched scenarios, the two rules
+together changed the failures of `recovery` from 54 to 63 and from 66 to 65; the second rule alone had 69 in the latter.
