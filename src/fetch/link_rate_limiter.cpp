@@ -15,16 +15,15 @@ constexpr int kMinProbedPacketCount = 800;
 constexpr Duration kIntervalDuration = 500ms;
 constexpr double kRateGrowth = 1.2;
 constexpr double kRateDecrease = 0.8;
-constexpr Duration kCongestionMemory = 20s;      // Each probe of a narrow link costs repair rounds.
-constexpr Duration kCongestedQueueDelay = 35ms;  // More than the mean jitter of a wireless link.
-constexpr double kCongestedLoss = 0.17;          // More than the noise of the worst random loss.
+constexpr Duration kCongestionMemory = 20s;  // Each probe of a narrow link costs repair rounds.
+constexpr double kCongestedLoss = 0.17;      // More than the noise of the worst random loss.
 
 }  // namespace
 
 void LinkRateLimiter::update_rate(TimePoint now) {
   const RateController& controller = state_.rate_controller;
   const bool is_congested =
-      controller.get_queue_delay() > kCongestedQueueDelay || controller.get_link_loss() > kCongestedLoss;
+      controller.get_queue_delay() > kSaturationQueueDelay || controller.get_link_loss() > kCongestedLoss;
   if (is_congested) congestion_time_ = now;
   if (now - interval_start_time_ >= kIntervalDuration) {
     const DataRate used_rate = std::exchange(interval_size_, {}) / (now - std::exchange(interval_start_time_, now));

@@ -16,7 +16,6 @@ constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
 constexpr double kLinkUtilization = 0.96;
-constexpr Duration kSaturationQueueDelay = 35ms;  // More than the mean jitter of a wireless link.
 // Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
 constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr double kMinOverflowLoss = 0.1;

@@ -9,6 +9,8 @@
 
 namespace braidcast {
 
+inline constexpr Duration kSaturationQueueDelay = 35ms;  // More than the mean jitter of a wireless link.
+
 inline constexpr DataRate kUnlimitedRate = DataRate::from_mbps(1e6);
 
 // Sets each path's allowed rate, and the limits that apply to all paths together.

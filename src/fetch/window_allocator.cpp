@@ -90,7 +90,7 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   const DataRate max_rate =
       std::min(compute_max_fetch_rate(state_), link_.get_max_rate(now) * (1 - std::min(loss, kMaxRandomLoss)));
   const Duration duration = size / std::max(max_rate, min_rate);
-  const Duration time_left = download.deadline - now - state_.rtt;
+  const Duration time_left = state_.get_remaining_time(download, now, 0);
   if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
   if (load_shedder_.is_shed(download, size, now)) return false;
   // With an ample rate, an attempt that fails delays no other segment.
@@ -98,7 +98,7 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
   const bool is_link_limited = compute_max_link_rate(state_) < state_.profile.get_rate();
   const int repair_round_count = loss > 0.05 && is_link_limited ? 3 : loss > 0.005 ? 2 : 1;
-  return duration + state_.round_duration * repair_round_count <= time_left;
+  return duration <= state_.get_remaining_time(download, now, repair_round_count);
 }
 
 TimePoint WindowAllocator::compute_send_time(TimePoint now, const Download& download) const {
