@@ -13,19 +13,11 @@ constexpr Duration kUpdateInterval = 100ms;
 constexpr Duration kPauseThreshold = 1s;
 // The time without the newest published segment after which a seeder takes no new viewers.
 constexpr Duration kStaleTimeout = 1500ms;
-// Longer than the gap between the parts of any running stream.
-constexpr Duration kStarvationTimeout = 1500ms;
 // The served clock offset includes the drift of this long, and is then renewed.
 constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
-// Below this multiple of the stream's rate, a seeder that fetches from peers takes about as much from their viewers as
-// it could give them. It gets only spare capacity, provided that the fed seeders are the largest quorum and one spare.
-constexpr double kMinUsefulCapRatio = 1.5;
-constexpr int kMinSufficientFedCount = 6;
-// Two holders and one group. It bounds the connections that false invitations can cause.
-constexpr std::size_t kMaxInvitedPeerCount = 12;
 
 }  // namespace
 
@@ -75,8 +67,7 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
     if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
     fetcher_.receive_datagram(now, datagram);
     // While it catches up, any announcement may bring new work.
-    has_changes_ |=
-        type == MessageType::kStatus && (!is_accepting_ || backfill_planner_.get_newest_missing_segment() != 0);
+    has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || coordinator_.get_newest_missing_segment() != 0);
   }
   apply_changes(now);
 }
@@ -93,7 +84,7 @@ void Seeder::process_timeouts(TimePoint now) {
     selector_.poll_origin(now);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
   if (now >= prober_.get_next_timeout()) prober_.send_train(now, *members_.get_members(), get_own_endpoint());
-  has_changes_ |= now >= backfill_planner_.get_next_timeout();
+  has_changes_ |= now >= coordinator_.get_next_timeout();
   apply_changes(now);
   while (now >= fetcher_.get_next_timeout()) {
     fetcher_.process_timeouts(now);
@@ -104,7 +95,7 @@ void Seeder::process_timeouts(TimePoint now) {
 
 TimePoint Seeder::get_next_timeout() const {
   return std::min({next_update_time_, server_.get_next_timeout(), fetcher_.get_next_timeout(),
-                   publisher_client_.get_next_timeout(), get_monitor_timeout(), backfill_planner_.get_next_timeout(),
+                   publisher_client_.get_next_timeout(), get_monitor_timeout(), coordinator_.get_next_timeout(),
                    prober_.get_next_timeout()});
 }
 
@@ -134,8 +125,7 @@ void Seeder::handle_part(TimePoint now, const PartPointer& part) {
     completed_segments_.push_back(descriptor.segment);
     if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
   }
-  live_planner_.record_progress(now, descriptor.segment);
-  part_time_ = now;
+  coordinator_.record_part(now, descriptor.segment);
   has_changes_ = true;
 }
 
@@ -208,85 +198,20 @@ void Seeder::advance_time(TimePoint now) {
 void Seeder::apply_changes(TimePoint now) {
   if (!std::exchange(has_changes_, false)) return;
   if (std::exchange(applied_epoch_, position_.epoch) != position_.epoch) {
-    epoch_time_ = now;
-    selector_.remove_origin(now);
+    coordinator_.handle_new_epoch(now);
     publisher_client_.handle_new_epoch(now);
   }
   for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
   completed_segments_.clear();
-  if (std::exchange(are_sources_due_, false)) update_sources(now);
-  update_plans(now);
+  if (std::exchange(are_sources_due_, false)) coordinator_.update_sources(now, get_own_endpoint());
+  coordinator_.update_plans(now, prober_.get_rate());
   update_currency(now);
   update_content(now);
 }
 
-void Seeder::update_plans(TimePoint now) {
-  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
-  // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
-  const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
-  // Live fetches would take each segment from a scarce holder once for every seeder.
-  const bool has_origin = publisher_client_.is_origin_responsive(now) && !awaits_origin;
-  const bool is_dispensable = !publisher_client_.is_origin_responsive(now) && owner_reply != nullptr &&
-                              owner_reply->fed_count >= kMinSufficientFedCount &&
-                              prober_.get_rate() < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
-  if (is_dispensable) live_planner_.cancel_fetches(now);
-  const bool fetches_live = has_origin || (!is_dispensable && monitor_.find_invitations(now).empty());
-  BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
-                      position_.get_newest_published_segment()};
-  if (owner_reply != nullptr) {
-    scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
-    scope.fed_count = owner_reply->fed_count;
-  }
-  if (!fetches_live) scope.end_segment = UINT64_MAX;
-  if (is_dispensable) {
-    scope.end_segment = scope.first_pending_segment;
-    scope.serves_viewers = false;
-  }
-  if (awaits_origin) scope.end_segment = position_.epoch;
-  backfill_planner_.update_plan(now, scope);
-}
-
-void Seeder::update_sources(TimePoint now) {
-  // The origin holds nothing from before its epoch.
-  const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
-  const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
-  const bool lacks_previous_epoch =
-      now - epoch_time_ < kRetentionDuration &&
-      (!store_.is_settled(previous_segment) || (missing_segment != 0 && missing_segment < position_.epoch));
-  const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
-  const bool is_starved = is_stream_running && now - std::max(part_time_, epoch_time_) > kStarvationTimeout;
-  // Peers that have evicted the last segments of a stream that stopped are not lagging.
-  const SegmentNumber newest_segment = position_.get_newest_published_segment();
-  selector_.update_sources(
-      now, {.origin = publisher_client_.get_origin(now),
-            .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
-            .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
-            .is_starved = is_starved,
-            .own_endpoint = get_own_endpoint(),
-            .invited_peers = find_invited_peers(now),
-            .has_invitations = !monitor_.find_invitations(now).empty()});
-}
-
-std::vector<Endpoint> Seeder::find_invited_peers(TimePoint now) const {
-  std::vector<Endpoint> peers;
-  const auto add_peer = [&](const Endpoint& endpoint) {
-    if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
-        std::ranges::find(peers, endpoint) == peers.end()) {
-      peers.push_back(endpoint);
-    }
-  };
-  for (const Invitation* invitation : monitor_.find_invitations(now)) {
-    add_peer(invitation->holder);
-    for (const MemberRecord& member : invitation->group) add_peer(member.endpoint);
-  }
-  // A publisher that is not active has the window too.
-  if (const std::optional<Endpoint> publisher = publisher_client_.find_former_owner(now)) add_peer(*publisher);
-  return peers;
-}
-
 void Seeder::update_currency(TimePoint now) {
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
-  const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
+  const SegmentNumber missing_segment = coordinator_.get_newest_missing_segment();
   // Without a publisher, a second of contact with peers has shown whatever they hold.
   const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ ||
                            (now - resume_time_ > kPauseThreshold && newest_segment != 0);

@@ -4,10 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/node.h"
-#include "seeder/backfill_planner.h"
-#include "seeder/live_planner.h"
-#include "seeder/publisher_client.h"
-#include "seeder/source_selector.h"
+#include "seeder/fetch_coordinator.h"
 #include "serve/server.h"
 #include "serve/uplink_prober.h"
 
@@ -73,9 +70,6 @@ class Seeder : public Node, private FetchObserver {
   void advance_time(TimePoint now);
   // Acts on what the last input changed.
   void apply_changes(TimePoint now);
-  void update_plans(TimePoint now);
-  void update_sources(TimePoint now);
-  [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now) const;
   void update_currency(TimePoint now);
   void update_content(TimePoint now);
   [[nodiscard]] Endpoint get_own_endpoint() const;
@@ -95,17 +89,14 @@ class Seeder : public Node, private FetchObserver {
   ReplicaStore store_;
   PublisherClient publisher_client_;
   HolderMonitor monitor_;
-  LivePlanner live_planner_{position_, store_, fetcher_};
-  BackfillPlanner backfill_planner_{store_, members_, monitor_, fetcher_};
   SourceSelector selector_;
+  FetchCoordinator coordinator_{position_, store_, members_, publisher_client_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
 
   TimePoint now_ = kDistantPast;
   TimePoint next_update_time_ = kDistantPast;
   TimePoint clock_expiry_time_ = kDistantPast;  // Of the offset in `content_`.
   TimePoint resume_time_{};                     // When the process started, or last continued after a pause.
-  TimePoint epoch_time_{};                      // When it learned of the highest epoch.
-  TimePoint part_time_ = kDistantPast;          // When the last part arrived.
   TimePoint current_time_ = kDistantPast;       // When it last held the newest published segments.
   TimePoint drain_end_time_ = kNever;
   SegmentNumber applied_epoch_ = 0;

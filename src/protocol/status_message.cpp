@@ -1,0 +1,114 @@
+// The encoding of a Status.
+#include "protocol/message_fields.h"
+
+namespace braidcast {
+namespace {
+
+constexpr int kMaxBacklogMs = 16383;  // A varint of two bytes.
+
+void write_holdings(WireWriter& writer, const Holdings& holdings, SegmentNumber base) {
+  writer.write_segment_set(holdings.published, base);
+  write_count(writer, "partial segment count", holdings.partial.size(), Holdings::kMaxPartialCount);
+  for (const Holdings::Partial& partial : holdings.partial) {
+    writer.write_delta(partial.segment, base);
+    writer.write_varint(partial.part_mask);
+  }
+}
+
+void read_holdings(WireReader& reader, Holdings& holdings, SegmentNumber base) {
+  holdings.published = reader.read_segment_set(base);
+  holdings.partial.resize(reader.read_bounded(Holdings::kMaxPartialCount));
+  for (Holdings::Partial& partial : holdings.partial) partial = {reader.read_delta(base), reader.read_varint()};
+}
+
+void write_ingest_record(WireWriter& writer, const IngestRecord& record, SegmentNumber base) {
+  writer.write_delta(record.descriptor.segment, base);
+  writer.write_delta(record.descriptor.epoch, base);
+  writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
+  writer.write_time(record.descriptor.ingest_time);
+  writer.write_bytes(record.signature);
+}
+
+IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
+  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time()},
+          reader.read_array<sizeof(Signature)>()};
+}
+
+// Each ID after the first is its distance back from the previous one, which is usually one byte.
+void write_sent_jobs(WireWriter& writer, std::span<const JobId> ids) {
+  write_count(writer, "sent job count", ids.size(), kStatusJobCount);
+  if (!ids.empty()) writer.write_u16(ids.front());
+  for (std::size_t index = 1; index < ids.size(); ++index) {
+    writer.write_delta(static_cast<std::int16_t>(ids[index - 1] - ids[index]), 0);
+  }
+}
+
+void read_sent_jobs(WireReader& reader, absl::InlinedVector<JobId, kStatusJobCount>& ids) {
+  ids.resize(reader.read_bounded(kStatusJobCount));
+  if (!ids.empty()) ids.front() = reader.read_u16();
+  for (std::size_t index = 1; index < ids.size(); ++index) {
+    const auto distance = static_cast<std::int64_t>(reader.read_delta(0));
+    reader.require_condition(distance == static_cast<std::int16_t>(distance));
+    ids[index] = static_cast<JobId>(ids[index - 1] - static_cast<JobId>(distance));
+  }
+}
+
+}  // namespace
+
+ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(MessageType::kStatus, buffer);
+  writer.write_u32(status.sequence);
+  writer.write_u32(status.send_time_us);
+  writer.write_u32(status.request_sequence);
+  writer.write_u32(status.request_mask);
+  write_clock(writer, status.clock);
+  write_load(writer, status.load);
+  writer.write_u8(status.burst_packet_count);
+  // A burst may complete more jobs than `sent_jobs` lists.
+  writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size())));
+  writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
+                             status.load.is_saturated, status.edge.is_last_part, status.load.is_corrupting,
+                             status.ingest_record.has_value(), status.omits_edge));
+  writer.write_varint_rate(status.committed_rate);
+  writer.write_varint_rate(status.burst_rate);
+  writer.write_varint(std::clamp<std::int64_t>(status.request_age.count(), 0, UINT32_MAX));
+  writer.write_delta(status.edge.segment, status.clock.epoch);
+  writer.write_u8(status.edge.part_index);
+  writer.write_varint(std::clamp<std::int64_t>(status.backlog / 1ms, 0, kMaxBacklogMs));
+  write_sent_jobs(writer, status.sent_jobs);
+  if (status.commit) writer.write_commit(*status.commit);
+  if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);
+  if (status.ingest_record) write_ingest_record(writer, *status.ingest_record, status.edge.segment);
+  return writer.append_mac(key);
+}
+
+void read_message(WireReader& reader, Status& status) {
+  read_type(reader, MessageType::kStatus);
+  status.sequence = reader.read_u32();
+  status.send_time_us = reader.read_u32();
+  status.request_sequence = reader.read_u32();
+  status.request_mask = reader.read_u32();
+  status.clock = read_clock(reader);
+  read_load(reader, status.load);
+  status.burst_packet_count = reader.read_u8();
+  status.burst_job_count = reader.read_u8();
+  bool has_commit = false;
+  bool has_holdings = false;
+  bool has_ingest_record = false;
+  reader.read_flags(status.load.is_draining, has_commit, has_holdings, status.load.is_saturated,
+                    status.edge.is_last_part, status.load.is_corrupting, has_ingest_record, status.omits_edge);
+  status.committed_rate = reader.read_varint_rate();
+  status.burst_rate = reader.read_varint_rate();
+  status.request_age = Duration{reader.read_varint(UINT32_MAX)};
+  status.edge.segment = reader.read_delta(status.clock.epoch);
+  status.edge.part_index = reader.read_bounded<std::uint8_t>(kMaxPartCount - 1);
+  status.backlog = std::chrono::milliseconds{reader.read_varint(kMaxBacklogMs)};
+  read_sent_jobs(reader, status.sent_jobs);
+  reader.require_condition(status.burst_job_count <= status.sent_jobs.size());
+  if (has_commit) status.commit = reader.read_commit();
+  if (has_holdings) read_holdings(reader, status.holdings.emplace(), status.edge.segment);
+  if (has_ingest_record) status.ingest_record = read_ingest_record(reader, status.edge.segment);
+  reader.skip_mac();
+}
+
+}  // namespace braidcast

@@ -1,0 +1,93 @@
+#include "seeder/fetch_coordinator.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// Longer than the gap between the parts of any running stream.
+constexpr Duration kStarvationTimeout = 1500ms;
+// Below this multiple of the stream's rate, a seeder that fetches from peers takes about as much from their viewers as
+// it could give them. It gets only spare capacity, provided that the fed seeders are the largest quorum and one spare.
+constexpr double kMinUsefulCapRatio = 1.5;
+constexpr int kMinSufficientFedCount = 6;
+// Two holders and one group. It bounds the connections that false invitations can cause.
+constexpr std::size_t kMaxInvitedPeerCount = 12;
+
+}  // namespace
+
+void FetchCoordinator::record_part(TimePoint now, SegmentNumber segment) {
+  live_planner_.record_progress(now, segment);
+  part_time_ = now;
+}
+
+void FetchCoordinator::handle_new_epoch(TimePoint now) {
+  epoch_time_ = now;
+  selector_.remove_origin(now);
+}
+
+void FetchCoordinator::update_plans(TimePoint now, DataRate upload_rate) {
+  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
+  const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
+  // Live fetches would take each segment from a scarce holder once for every seeder.
+  const bool has_origin = publisher_client_.is_origin_responsive(now) && !awaits_origin;
+  const bool is_dispensable = !publisher_client_.is_origin_responsive(now) && owner_reply != nullptr &&
+                              owner_reply->fed_count >= kMinSufficientFedCount &&
+                              upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
+  if (is_dispensable) live_planner_.cancel_fetches(now);
+  const bool fetches_live = has_origin || (!is_dispensable && monitor_.find_invitations(now).empty());
+  BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
+                      position_.get_newest_published_segment()};
+  if (owner_reply != nullptr) {
+    scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
+    scope.fed_count = owner_reply->fed_count;
+  }
+  if (!fetches_live) scope.end_segment = UINT64_MAX;
+  if (is_dispensable) {
+    scope.end_segment = scope.first_pending_segment;
+    scope.serves_viewers = false;
+  }
+  if (awaits_origin) scope.end_segment = position_.epoch;
+  backfill_planner_.update_plan(now, scope);
+}
+
+void FetchCoordinator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
+  // The origin holds nothing from before its epoch.
+  const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
+  const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
+  const bool lacks_previous_epoch =
+      now - epoch_time_ < kRetentionDuration &&
+      (!store_.is_settled(previous_segment) || (missing_segment != 0 && missing_segment < position_.epoch));
+  const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
+  const bool is_starved = is_stream_running && now - std::max(part_time_, epoch_time_) > kStarvationTimeout;
+  // Peers that have evicted the last segments of a stream that stopped are not lagging.
+  const SegmentNumber newest_segment = position_.get_newest_published_segment();
+  selector_.update_sources(
+      now, {.origin = publisher_client_.get_origin(now),
+            .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
+            .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
+            .is_starved = is_starved,
+            .own_endpoint = own_endpoint,
+            .invited_peers = find_invited_peers(now),
+            .has_invitations = !monitor_.find_invitations(now).empty()});
+}
+
+std::vector<Endpoint> FetchCoordinator::find_invited_peers(TimePoint now) const {
+  std::vector<Endpoint> peers;
+  const auto add_peer = [&](const Endpoint& endpoint) {
+    if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
+        std::ranges::find(peers, endpoint) == peers.end()) {
+      peers.push_back(endpoint);
+    }
+  };
+  for (const Invitation* invitation : monitor_.find_invitations(now)) {
+    add_peer(invitation->holder);
+    for (const MemberRecord& member : invitation->group) add_peer(member.endpoint);
+  }
+  // A publisher that is not active has the window too.
+  if (const std::optional<Endpoint> publisher = publisher_client_.find_former_owner(now)) add_peer(*publisher);
+  return peers;
+}
+
+}  // namespace braidcast
