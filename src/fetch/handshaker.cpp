@@ -24,7 +24,10 @@ std::uint64_t Handshaker::compute_nonce(const Endpoint& endpoint, std::int64_t t
   ByteArray<sizeof(endpoint) + sizeof(tick)> input{};
   std::memcpy(input.data(), &endpoint, sizeof(endpoint));
   std::memcpy(input.data() + sizeof(endpoint), &tick, sizeof(tick));
-  return static_cast<std::uint64_t>(tick) << kMacBitCount | compute_mac(nonce_key_, input) >> (64 - kMacBitCount);
+  const std::uint64_t nonce =
+      static_cast<std::uint64_t>(tick) << kMacBitCount | compute_mac(nonce_key_, input) >> (64 - kMacBitCount);
+  // The low byte selects the server's thread, and the first one orders the jobs of all seeders.
+  return claims_.role == Claims::Role::kSeeder ? nonce & ~std::uint64_t{0xFF} : nonce;
 }
 
 void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const {

@@ -67,6 +67,19 @@ class ServingThreads::BudgetTimer {
     update_budget(read_clock());
   }
 
+  // Call it only on the server's thread, within a call of its node.
+  void renew_budget(TimePoint now) {
+    server_.set_upload_budget(now, pool_.update_budget(index_, server_.get_statistics()));
+  }
+
+  // May be called from any thread. `on_renewal` runs on the server's thread.
+  void post_renewal(Callback on_renewal = [] {}) {
+    host_.get_loop().post_task([this, on_renewal = std::move(on_renewal)] {
+      host_.call_node([this](TimePoint now) { renew_budget(now); });
+      on_renewal();
+    });
+  }
+
   // As of the last renewal. May be called from any thread.
   [[nodiscard]] SocketStatistics get_socket_statistics() const {
     const std::lock_guard lock(mutex_);
@@ -84,7 +97,7 @@ class ServingThreads::BudgetTimer {
   }
 
   void update_budget(TimePoint now) {
-    server_.set_upload_budget(now, pool_.update_budget(index_, server_.get_statistics()));
+    renew_budget(now);
     timer_.set_deadline(now + kBudgetInterval);
     const std::lock_guard lock(mutex_);
     socket_statistics_ = host_.get_socket_statistics();
@@ -121,7 +134,7 @@ class ServingThreads::Worker {
     });
   }
 
-  [[nodiscard]] SocketStatistics get_socket_statistics() const { return budget_timer_.get_socket_statistics(); }
+  BudgetTimer& get_budget_timer() { return budget_timer_; }
 
  private:
   EventLoop loop_{kBusyPollInterval};
@@ -165,6 +178,7 @@ void ServingThreads::receive_datagram(TimePoint now, const Datagram& datagram) {
 void ServingThreads::process_timeouts(TimePoint now) {
   seeder_.process_timeouts(now);
   distribute_content();
+  update_replication_backlog(now);
 }
 
 void ServingThreads::begin_shutdown(TimePoint now) {
@@ -175,7 +189,7 @@ void ServingThreads::begin_shutdown(TimePoint now) {
 SocketStatistics ServingThreads::get_socket_statistics() const {
   SocketStatistics total = budget_timer_->get_socket_statistics();
   for (const auto& worker : workers_) {
-    const SocketStatistics part = worker->get_socket_statistics();
+    const SocketStatistics part = worker->get_budget_timer().get_socket_statistics();
     total.received_datagram_count += part.received_datagram_count;
     total.receive_drop_count += part.receive_drop_count;
     total.send_error_count += part.send_error_count;
@@ -187,6 +201,15 @@ void ServingThreads::distribute_content() {
   if (content_ == seeder_.get_content()) return;
   content_ = seeder_.get_content();
   for (const auto& worker : workers_) worker->post_content(content_);
+}
+
+// Waiting for the periodic renewals would take a tenth of the time in which three holders must be restored.
+void ServingThreads::update_replication_backlog(TimePoint now) {
+  if (workers_.empty() || !pool_.set_replication_backlog(seeder_.get_server().get_replication_backlog(now))) return;
+  budget_timer_->renew_budget(now);
+  for (const auto& worker : workers_) {
+    worker->get_budget_timer().post_renewal([this] { budget_timer_->post_renewal(); });
+  }
 }
 
 }  // namespace braidcast

@@ -1,5 +1,6 @@
 // Serves a seeder's clients from one or more threads. Each thread has its own socket on the seeder's port and its own
-// Server. They share only immutable content, and a BudgetPool that each consults ten times a second.
+// Server. They share only immutable content, and a BudgetPool that each consults ten times a second, and
+// whenever the backlog of replication changes.
 #pragma once
 
 #include <memory>
@@ -18,7 +19,8 @@ inline constexpr int kMaxServingThreadCount = 64;
 class ServingThreads : public NodeDecorator {
  public:
   // Starts `thread_count` - 1 threads. `socket` is the configuration of `host`, without UDP_GRO: the kernel selects
-  // one socket for a whole coalesced message. Throws UserError if the upload cap is too small to divide.
+  // one socket for a whole coalesced message. Throws UserError if the upload cap is too small to divide. The
+  // loop of `host` must not run after the destructor.
   ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config, int thread_count);
   ~ServingThreads() override;
 
@@ -35,6 +37,7 @@ class ServingThreads : public NodeDecorator {
   class Worker;
 
   void distribute_content();
+  void update_replication_backlog(TimePoint now);
 
   Seeder& seeder_;
   BudgetPool pool_;

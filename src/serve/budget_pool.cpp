@@ -1,30 +1,69 @@
 #include "serve/budget_pool.h"
 
 #include <algorithm>
+#include <span>
+#include <utility>
+
+#include "serve/paced_output.h"
 
 namespace braidcast {
 namespace {
 
 // Of an equal share. A server without clients still answers handshakes, and sends its owner's messages.
 constexpr double kMinShare = 0.125;
+// Of the committed rates. Viewers whose jobs wait still need Statuses, or they would take the seeder for failed.
+constexpr double kStatusShare = 0.03;
 
 }  // namespace
 
-DataRate BudgetPool::update_budget(int index, const ServerStatistics& statistics) {
+UploadBudget BudgetPool::update_budget(int index, const ServerStatistics& statistics) {
   const std::lock_guard lock(mutex_);
   Entry& entry = entries_.at(index);
   entry.statistics = statistics;
+  update_grant_rate(entry);
+
+  DataRate free_rate = upload_cap_ + entry.budget.send_rate;
+  for (const Entry& other : entries_) free_rate -= other.budget.send_rate;
+  DataRate target_rate = index == 0 ? entry.budget.grant_rate : compute_retained_rate(entry);
+  if (index == 0) {
+    for (const Entry& other : std::span(entries_).subspan(1)) {
+      target_rate += other.budget.grant_rate - compute_retained_rate(other);
+    }
+  }
+  entry.budget.send_rate = std::min(free_rate, target_rate);
+  return entry.budget;
+}
+
+bool BudgetPool::set_replication_backlog(ReplicationBacklog backlog) {
+  // Only the thread of server 0 writes it, so its reads need no lock.
+  if (backlog == backlog_) return false;
+  const std::lock_guard lock(mutex_);
+  backlog_ = backlog;
+  return true;
+}
+
+DataRate BudgetPool::compute_retained_rate(const Entry& entry) const {
+  const DataRate grant_rate = entry.budget.grant_rate;
+  if (backlog_ == ReplicationBacklog::kNone) return grant_rate;
+  // Viewers' bursts and repairs exceed their committed rates, so spare jobs get only half of the uncommitted rate.
+  const DataRate rate =
+      backlog_ == ReplicationBacklog::kBeforeViewers ? entry.demand * kStatusShare : (grant_rate + entry.demand) / 2;
+  return std::min(grant_rate, std::max(rate, kMinUploadRate));
+}
+
+void BudgetPool::update_grant_rate(Entry& entry) {
+  const ServerStatistics& statistics = entry.statistics;
   entry.demand = statistics.usable_capacity > DataRate{}
-                     ? entry.budget * (statistics.committed_rate / statistics.usable_capacity)
+                     ? entry.budget.grant_rate * (statistics.committed_rate / statistics.usable_capacity)
                      : DataRate{};
 
   const auto server_count = static_cast<double>(entries_.size());
   const DataRate min_budget = upload_cap_ * kMinShare / server_count;
   DataRate total_demand;
-  DataRate free_rate = upload_cap_ + entry.budget;
+  DataRate free_rate = upload_cap_ + entry.budget.grant_rate;
   for (const Entry& other : entries_) {
     total_demand += std::max(other.demand, min_budget);
-    free_rate -= other.budget;
+    free_rate -= other.budget.grant_rate;
   }
   // Each server gets its demand and a share of the spare rate. That share is equal while the seeder is idle, so that
   // any server can admit a large grant, and follows the demand near the cap, so that all refuse clients together.
@@ -32,8 +71,7 @@ DataRate BudgetPool::update_budget(int index, const ServerStatistics& statistics
   const double demand_share = std::max(entry.demand, min_budget) / total_demand;
   const double spare_share = utilization * demand_share + (1 - utilization) / server_count;
   const double share = utilization * demand_share + (1 - utilization) * spare_share;
-  entry.budget = std::min(free_rate, upload_cap_ * share);
-  return entry.budget;
+  entry.budget.grant_rate = std::min(free_rate, upload_cap_ * share);
 }
 
 ServerStatistics BudgetPool::sum_statistics() const {

@@ -61,7 +61,7 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
   DataRate rate;
   if (role == Claims::Role::kSeeder) {
     rate = capacity_ * kSeederUtilization - committed_rate_;
-    if (accepts_viewers_) rate = std::min(rate, capacity_ * kMaxSeederShare - seeder_committed_rate_);
+    if (accepts_viewers_) rate = std::min(rate, total_capacity_ * kMaxSeederShare - seeder_committed_rate_);
   } else if (cpu_utilization_ < (is_playing ? kPlayingViewerCpuUtilization : kNewViewerCpuUtilization)) {
     rate = capacity_ * (is_playing && !is_shedding_ ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
   }
@@ -75,8 +75,8 @@ void GrantLedger::set_committed_rate(Claims::Role role, DataRate rate, Grant& gr
 }
 
 DataRate GrantLedger::compute_burst_rate(Claims::Role role, DataRate committed_rate) const {
+  if (role == Claims::Role::kSeeder) return total_capacity_ * kMaxBurstUtilization;
   const DataRate max_rate = capacity_ * kMaxBurstUtilization;
-  if (role == Claims::Role::kSeeder) return max_rate;
   if (committed_rate == DataRate{}) return {};
   const DataRate idle_rate = std::min(kIdleBurstRate, committed_rate + capacity_ - committed_rate_);
   return std::min(max_rate, std::max({committed_rate * kBurstFactor, kMinBurstRate, idle_rate}));

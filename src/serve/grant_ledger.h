@@ -1,6 +1,8 @@
 // Admission control: divides a server's usable capacity into committed rates.
 #pragma once
 
+#include <algorithm>
+
 #include "common/units.h"
 #include "protocol/keys.h"
 
@@ -23,7 +25,11 @@ class GrantLedger {
   // If `accepts_viewers`, seeders together get only a share of the capacity.
   explicit GrantLedger(bool accepts_viewers) : accepts_viewers_(accepts_viewers) {}
 
-  void set_capacity(DataRate capacity) { capacity_ = capacity; }
+  // `total_capacity` is that of all servers that share the upload cap. One of them serves all seeders.
+  void set_capacity(DataRate capacity, DataRate total_capacity = {}) {
+    capacity_ = capacity;
+    total_capacity_ = std::max(capacity, total_capacity);
+  }
   // While false, no grant grows.
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
 
@@ -48,6 +54,7 @@ class GrantLedger {
   bool is_shedding_ = false;
   double cpu_utilization_ = 0;
   DataRate capacity_;
+  DataRate total_capacity_;
   DataRate committed_rate_;
   DataRate seeder_committed_rate_;
 };

@@ -32,7 +32,7 @@ void set_share(TokenBucket& bucket, TimePoint now, DataRate rate) {
 
 }  // namespace
 
-void PacedOutput::set_limit(TimePoint now, DataRate limit) {
+void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capacity) {
   const DataSize tolerance = limit * kTimerTolerance;
   const DataSize depth = std::max(kMaxIpPacketSize + tolerance, limit * kBucketDuration);
   max_burst_packet_count_ = std::min(kMaxBurstPacketCount, static_cast<int>((depth - tolerance) / kMaxIpPacketSize));
@@ -40,7 +40,7 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit) {
   // paused between the clock reading and the system call, one more such batch moves into a later window.
   const DataSize batch_size = depth + kMaxStatusSize;
   bucket_.set_rate(now, limit * (1 - kJitterMargin) - batch_size * 2 / Duration{1s}, depth);
-  set_share(control_bucket_, now, limit * kControlShare);
+  set_share(control_bucket_, now, std::max(limit, grant_capacity) * kControlShare);
   set_share(unauthenticated_bucket_, now, limit * kUnauthenticatedShare);
   owner_queue_.max_size = std::max(kMinQueueSize, limit * kOwnerQueueDuration);
   handshake_queue_.max_size = std::max(kMinQueueSize, limit * kHandshakeQueueDuration);

@@ -26,7 +26,8 @@ class PacedOutput {
   explicit PacedOutput(NodeOutput& output) : output_(output) {}
 
   // From `now`, no 1 s contains more than `limit`. Requires `limit` >= kMinUploadRate.
-  void set_limit(TimePoint now, DataRate limit);
+  // Control messages keep their share of `grant_capacity` under a lower limit.
+  void set_limit(TimePoint now, DataRate limit, DataRate grant_capacity = {});
 
   [[nodiscard]] int get_max_burst_packet_count() const { return max_burst_packet_count_; }
   // When a burst with `packet_count` media packets may be sent. The result may be in the past.

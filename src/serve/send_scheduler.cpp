@@ -12,6 +12,10 @@ constexpr int kSpareClass = 3;
 // restoring three holders may take.
 constexpr double kReplicationShare = 0.15;
 constexpr Duration kReplicationBurstDuration = 1700ms;
+// A shorter backlog is only the pacing of a few bursts.
+constexpr Duration kMinUrgentBacklogDuration = 10ms;
+// Viewers' bursts hide the seeders' jobs that wait behind them.
+constexpr Duration kSpareBacklogLifetime = 100ms;
 // Limits the Statuses of a client that has no grant.
 constexpr DataRate kMinConnectionRate = DataRate::from_kbps(50);
 // A segment proves the earlier ones of its epoch. Those this close to it, more than a window, are of that epoch.
@@ -105,17 +109,19 @@ TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
   return std::min(refill_time, replication_bucket_.get_refill_time({1}));
 }
 
-DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) const {
-  // A seeder's burst rate is its thread's budget. After a fall of that, its past second must not stall it.
-  const double factor = connection.role == Claims::Role::kSeeder ? 1 / budget_share_ : 1;
-  return std::max(connection.grant.burst_rate * factor, kMinConnectionRate) * 1s -
-         connection.sent_counter.get_total(now) - kMaxStatusSize;
+DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) {
+  return std::max(connection.grant.burst_rate, kMinConnectionRate) * 1s - connection.sent_counter.get_total(now) -
+         kMaxStatusSize;
 }
 
-void SendScheduler::set_capacity(TimePoint now, DataRate capacity, double budget_share) {
-  budget_share_ = budget_share;
-  // A restoration draws the whole cap to the threads of its connections, so the depth is that of the whole cap.
-  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity / budget_share * kReplicationBurstDuration);
+void SendScheduler::set_capacity(TimePoint now, DataRate capacity) {
+  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
+}
+
+ReplicationBacklog SendScheduler::get_replication_backlog(TimePoint now) const {
+  if (now - urgent_backlog_time_ >= kMinUrgentBacklogDuration) return ReplicationBacklog::kBeforeViewers;
+  return now - spare_backlog_time_ < kSpareBacklogLifetime ? ReplicationBacklog::kAfterViewers
+                                                           : ReplicationBacklog::kNone;
 }
 
 void SendScheduler::set_announcements(std::uint32_t index, bool needs_announcements) {
@@ -137,11 +143,19 @@ void SendScheduler::send_due_messages(TimePoint now) {
   // Bursts go first while the rate suffices, because their Statuses make lone ones unnecessary.
   if (is_rate_limited()) send_control_messages(now);
   send_bursts(now);
+  update_backlog(now);
+  send_control_messages(now);
+}
+
+void SendScheduler::update_backlog(TimePoint now) {
   // Spare jobs delay no one.
   const bool has_backlog = !ready_.is_empty() && connections_[ready_.get_first_index()].job_kind != JobKind::kSpare;
   rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
   output_.set_media_backlog(has_backlog);
-  send_control_messages(now);
+  const bool is_seeder = !ready_.is_empty() && connections_[ready_.get_first_index()].role == Claims::Role::kSeeder;
+  const bool is_urgent = is_seeder && has_backlog && get_refill_time(connections_[ready_.get_first_index()]) <= now;
+  urgent_backlog_time_ = is_urgent ? std::min(urgent_backlog_time_, now) : kNever;
+  if (is_seeder && !is_urgent) spare_backlog_time_ = now;
 }
 
 TimePoint SendScheduler::get_next_timeout() const {

@@ -21,8 +21,13 @@ class SendScheduler {
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
   [[nodiscard]] const ServerContent& get_content() const { return *content_; }
-  // `budget_share` is this server's part of the upload cap, above 0.
-  void set_capacity(TimePoint now, DataRate capacity, double budget_share);
+  // `capacity` is that of all servers that share the upload cap.
+  void set_capacity(TimePoint now, DataRate capacity);
+  // Must follow a rise of the output's limit that should take effect before the next timeout.
+  void resume_bursts(TimePoint now) {
+    if (!ready_.is_empty()) burst_time_ = std::min(burst_time_, now);
+  }
+  [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const;
   void set_load(const ServerLoad& load) { load_ = load; }
 
   // Must follow each change to a connection, and its timer.
@@ -40,9 +45,10 @@ class SendScheduler {
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
   // What may still be sent to the client in the current second, apart from one Status.
-  [[nodiscard]] DataSize get_allowance(TimePoint now, Connection& connection) const;
+  [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
   void send_bursts(TimePoint now);
+  void update_backlog(TimePoint now);
   DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
   void charge_burst(TimePoint now, Connection& connection, DataSize size);
   // From when the connection is within a rate that has priority.
@@ -62,7 +68,6 @@ class SendScheduler {
   const Commit* newest_commit_ = nullptr;
   Holdings holdings_;
   ServerLoad load_;
-  double budget_share_ = 1;
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
 
   IndexedHeap timers_;       // All connections.
@@ -71,8 +76,10 @@ class SendScheduler {
   IndexedHeap waiting_;      // Those with a job that waits for content.
   IndexedHeap subscribers_;  // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
-  TimePoint burst_time_ = kNever;       // When send_bursts can next make progress.
-  TimePoint rate_limit_time_ = kNever;  // Since when due bursts have been waiting for the rate limit.
+  TimePoint burst_time_ = kNever;                // When send_bursts can next make progress.
+  TimePoint rate_limit_time_ = kNever;           // Since when due bursts have been waiting for the rate limit.
+  TimePoint urgent_backlog_time_ = kNever;       // The same, for seeders' bursts that precede viewers.
+  TimePoint spare_backlog_time_ = kDistantPast;  // When another burst of a seeder last waited.
 };
 
 }  // namespace braidcast

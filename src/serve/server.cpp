@@ -26,7 +26,7 @@ constexpr double kSignificantRateRatio = 0.9;
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
     : upload_cap_(config.upload_cap),
-      upload_budget_(config.upload_cap),
+      upload_budget_{config.upload_cap, config.upload_cap},
       authenticator_(config),
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
@@ -47,7 +47,8 @@ void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> con
   update_limits(now);
 }
 
-void Server::set_upload_budget(TimePoint now, DataRate budget) {
+void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
+  if (budget.send_rate > upload_budget_.send_rate) scheduler_.resume_bursts(now);
   upload_budget_ = budget;
   update_limits(now);
 }
@@ -108,7 +109,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const ServerContent& content = scheduler_.get_content();
   const Claims::Role role = hello->claims.role;
   // Clients compare seeders, not threads, and a thread's budget follows its demand.
-  const DataRate available_rate = ledger_.get_available_rate(role, hello->is_playing) * (upload_cap_ / upload_budget_);
+  const DataRate available_rate =
+      ledger_.get_available_rate(role, hello->is_playing) * (upload_cap_ / upload_budget_.grant_rate);
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
@@ -239,23 +241,25 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
 }
 
 void Server::update_estimates(TimePoint now) {
-  const DataRate link_rate = upload_budget_ * scheduler_.get_content().uplink_fraction;
+  const DataRate link_rate = upload_budget_.grant_rate * scheduler_.get_content().uplink_fraction;
   if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
 }
 
 void Server::update_limits(TimePoint now) {
   const ServerContent& content = scheduler_.get_content();
-  const DataRate capacity =
-      std::max(kMinUploadRate, upload_budget_ * content.uplink_fraction * estimator_.get_capacity_fraction());
-  output_.set_limit(now, capacity);
-  ledger_.set_capacity(capacity);
-  scheduler_.set_capacity(now, capacity, std::max(upload_budget_, kMinUploadRate) / upload_cap_);
+  const auto get_usable_rate = [&](DataRate rate) {
+    return std::max(kMinUploadRate, rate * content.uplink_fraction * estimator_.get_capacity_fraction());
+  };
+  const DataRate capacity = get_usable_rate(upload_budget_.grant_rate);
+  output_.set_limit(now, get_usable_rate(upload_budget_.send_rate), capacity);
+  ledger_.set_capacity(capacity, get_usable_rate(upload_cap_));
+  scheduler_.set_capacity(now, get_usable_rate(upload_cap_));
   ledger_.set_accepting(content.is_accepting && !content.is_draining);
 }
 
 bool Server::can_open_connection(Claims::Role role) const {
   const int count = role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count;
-  return count < std::clamp(upload_budget_ / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
+  return count < std::clamp(upload_budget_.grant_rate / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
 }
 
 ServerLoad Server::get_load(TimePoint now) const {

@@ -22,9 +22,11 @@ class Server {
   Server& operator=(const Server&) = delete;
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
-  // For one of several servers that share an upload cap: the part of it that this one uses, at least kMinUploadRate.
-  // It is the whole cap by default.
-  void set_upload_budget(TimePoint now, DataRate budget);
+  // For one of several servers that share an upload cap. It is the whole cap by default.
+  void set_upload_budget(TimePoint now, const UploadBudget& budget);
+  [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const {
+    return scheduler_.get_replication_backlog(now);
+  }
   // For a driver that measures the share of a core that its thread uses. Near 1, new viewers get no grant, and only
   // some get a Welcome.
   void set_cpu_utilization(TimePoint now, double utilization);
@@ -58,7 +60,7 @@ class Server {
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   DataRate upload_cap_;
-  DataRate upload_budget_;
+  UploadBudget upload_budget_;
   ServerStatistics statistics_;
   Authenticator authenticator_;
   MemberSampler member_sampler_;

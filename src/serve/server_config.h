@@ -5,6 +5,12 @@
 
 namespace braidcast {
 
+// What one of several servers may use of the upload cap that they share. Both are at least kMinUploadRate.
+struct UploadBudget {
+  DataRate grant_rate;  // The capacity that it divides into committed rates.
+  DataRate send_rate;   // Differs from `grant_rate` while the cap is lent to replication.
+};
+
 struct ServerConfig {
   SeederKey key;
   Secret entropy{};  // Fresh for each process.

@@ -9,6 +9,9 @@ namespace braidcast {
 // The inclusive upper bounds of a histogram's buckets. One more bucket counts the rest.
 inline constexpr std::array<Duration, 9> kLatenessBounds{1ms, 2ms, 5ms, 10ms, 20ms, 50ms, 100ms, 200ms, 500ms};
 
+// The most urgent jobs of seeders that wait for the send rate.
+enum class ReplicationBacklog : std::uint8_t { kNone, kAfterViewers, kBeforeViewers };
+
 struct ServerStatistics {
   int viewer_count = 0;
   int seeder_count = 0;

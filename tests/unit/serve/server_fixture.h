@@ -197,6 +197,16 @@ class ServerHarness : public NodeOutput {
   std::uint16_t client_count_ = 0;
 };
 
+// Asks for `rate` during the next `interval`.
+inline void request_rate(ServerHarness& harness, TestClient& client, DataRate rate, Duration interval,
+                         Duration deadline) {
+  Request request;
+  for (int count = static_cast<int>(rate * interval / kMaxIpPacketSize); count > 0; count -= 26) {
+    request.jobs.push_back(client.make_job(0, make_prefix_mask(std::min(count, 26)), {}, deadline));
+  }
+  harness.send_request(client, request);
+}
+
 class ServerFixture : public ServerHarness, public testing::Test {};
 
 }  // namespace braidcast

@@ -6,14 +6,7 @@ namespace {
 
 using ServerRatesTest = ServerFixture;
 
-// Asks for `rate` during the next `interval`.
-void request_rate(ServerHarness& harness, TestClient& client, DataRate rate, Duration interval, Duration deadline) {
-  Request request;
-  for (int count = static_cast<int>(rate * interval / kMaxIpPacketSize); count > 0; count -= 26) {
-    request.jobs.push_back(client.make_job(0, make_prefix_mask(std::min(count, 26)), {}, deadline));
-  }
-  harness.send_request(client, request);
-}
+UploadBudget make_budget(double rate_mbps) { return {DataRate::from_mbps(rate_mbps), DataRate::from_mbps(rate_mbps)}; }
 
 class UploadCapTest : public testing::TestWithParam<double> {};
 
@@ -58,7 +51,7 @@ TEST(ServerConfigTest, RejectsCapBelowMinimum) {
 }
 
 TEST_F(ServerRatesTest, UploadBudgetLimitsOneOfSeveralServers) {
-  server.set_upload_budget(now, DataRate::from_mbps(5));
+  server.set_upload_budget(now, make_budget(5));
   add_all_parts();
   TestClient client = make_client();
   const Welcome welcome = perform_handshake(client);
@@ -71,12 +64,12 @@ TEST_F(ServerRatesTest, UploadBudgetLimitsOneOfSeveralServers) {
 }
 
 TEST_F(ServerRatesTest, KeepsServingASeederAfterItsThreadsBudgetFalls) {
-  server.set_upload_budget(now, DataRate::from_mbps(6));
+  server.set_upload_budget(now, make_budget(6));
   add_all_parts();
   TestClient seeder = connect_client(1, kSeederClaims);
   request_rate(*this, seeder, DataRate::from_mbps(8), 1s, 3s);
   advance_time(700ms);
-  server.set_upload_budget(now, DataRate::from_mbps(3));
+  server.set_upload_budget(now, make_budget(3));
   send_request(seeder);
   sent.clear();
   advance_time(250ms);
@@ -85,9 +78,9 @@ TEST_F(ServerRatesTest, KeepsServingASeederAfterItsThreadsBudgetFalls) {
 
 TEST(ServerBudgetTest, ReplicationKeepsItsPriorityAfterItsThreadsBudgetRises) {
   ServerHarness harness(20);
-  harness.server.set_upload_budget(harness.now, DataRate::from_mbps(1));
+  harness.server.set_upload_budget(harness.now, make_budget(1));
   harness.add_all_parts();
-  harness.server.set_upload_budget(harness.now, DataRate::from_mbps(20));
+  harness.server.set_upload_budget(harness.now, make_budget(20));
   TestClient viewer = harness.connect_client(4);
   TestClient seeder = harness.connect_client(0.1, kSeederClaims);
   request_rate(harness, seeder, DataRate::from_mbps(8), 1s, 3s);
