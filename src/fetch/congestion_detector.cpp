@@ -23,6 +23,9 @@ constexpr double kMinCrowdedQueueLoss = 0.2;
 // and unexplained loss in this many intervals are due to other flows.
 constexpr int kSharedIntervalCount = 4;
 constexpr double kMinUnexplainedLoss = 0.005;
+// One interval shows an overload if its loss exceeds the random loss by this, and by this many standard errors.
+constexpr double kMinOverloadLoss = 0.03;
+constexpr double kLossyErrorCount = 3;
 
 constexpr double kMinBaselinePacketCount = 600;
 // A queue may appear before that many are confirmed. The intervals with less delay than this then serve as a baseline.
@@ -96,6 +99,9 @@ double CongestionDetector::estimate_max_random_loss(double error_count) const {
 void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
   delivery_rate_ = kMaxIpPacketSize * (interval_.packet_count - interval_.lost_count) / (now - interval_start_time_);
   interval_loss_ = static_cast<double>(interval_.lost_count) / interval_.packet_count;
+  const double random_loss = estimate_max_random_loss(1);
+  const double noise = kLossyErrorCount * std::sqrt(random_loss / interval_.packet_count);
+  has_lossy_interval_ = interval_loss_ > random_loss + noise + kMinOverloadLoss;
   // An overflow shows that the delay is a queue's, however noisy it is.
   const bool is_full =
       is_overflowing &&

@@ -46,6 +46,8 @@ class CongestionDetector {
   [[nodiscard]] double get_congestive_fraction() const;
   // The loss ratio in the last interval beyond the baseline.
   [[nodiscard]] double get_interval_excess_loss() const { return interval_loss_ - estimate_max_random_loss(0); }
+  // Whether that is more than its noise.
+  [[nodiscard]] bool has_lossy_interval() const { return has_lossy_interval_; }
   // The rate at which packets arrived in the last interval.
   [[nodiscard]] DataRate get_delivery_rate() const { return delivery_rate_; }
 
@@ -84,6 +86,7 @@ class CongestionDetector {
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;
+  bool has_lossy_interval_ = false;
   bool may_have_jitter_ = false;
   bool is_paced_ = false;
   bool is_below_capacity_ = false;

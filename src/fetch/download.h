@@ -63,6 +63,7 @@ class Download {
   TimePoint ingest_time{};  // Of the first byte; a prediction until the segment exists.
   TimePoint deadline{};
   int planned_count = 0;      // Positions below this have been given to senders at least once.
+  int predicted_count = 0;    // The LinkPacer expects the senders to hold the positions below this.
   int refused_count = 0;      // Missing packets that the last repair could not request within the rate limits.
   int repeated_count = 0;     // Requests for a packet after its first.
   bool is_backlog = false;    // Its fetch began late, so that a failure says nothing about congestion.

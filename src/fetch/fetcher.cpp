@@ -261,7 +261,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   job_monitor_.finish_jobs(now);
   if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
   update_sender_size(state_);
-  link_pacer_.update_mode(now);
+  link_pacer_.update_mode(now, packet_receiver_.get_counts().received);
   window_allocator_.update_mode();
   next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);
   if (state_.is_windowed) schedule_timeout(window_allocator_.allocate_downloads(now));

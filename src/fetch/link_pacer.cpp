@@ -8,21 +8,11 @@
 namespace braidcast {
 namespace {
 
-// Multiples of the loss-adjusted demand. A policer or jitter hides the link's rate, which may then be the lowest to
-// which `recovery` applies. A long queue drains only below that.
-constexpr double kMeasuredLinkFactor = 2;
-constexpr double kUrgentFactor = 4;
-constexpr Duration kUrgentDuration = 2s;  // Until the deadline of a segment that is mostly missing, as after an outage.
-constexpr double kProvenRateGain = 1.1;   // A backlog raises an unmeasured link's rate in such steps.
-constexpr double kUnmeasuredLinkFactor = 1.25;
-constexpr double kQueuedLinkFactor = 1.1;
-constexpr Duration kLongQueueDelay = 50ms;
-constexpr double kMaxCompensatedLoss = 0.1;  // More is an overflow, which a higher rate would not make up for.
-constexpr DataSize kStatusSize{160};         // Follows each job.
-constexpr double kStatusShare = 0.02;        // Of the link, which the rate controller's limit has already deducted.
+constexpr DataSize kStatusSize{160};  // Follows each job.
 
 // How far the schedule runs ahead. A repair waits for half of this on average, and each extension costs requests.
 constexpr Duration kRoundDuration = 80ms;
+constexpr int kUrgentRoundCount = 3;  // While a segment has no more repair rounds left, it runs half as far ahead.
 // A round is requested this long before it starts, so that all senders' requests leave in time, plus the jitter.
 constexpr Duration kMinLead = 10ms;
 constexpr Duration kMaxJitter = 30ms;
@@ -42,22 +32,18 @@ constexpr Duration kMaxRunDuration = 30ms;
 
 constexpr double kMaxCredit = 64;  // In packets. A sender that could not take its share does not make up for it.
 
-constexpr int kLengthProbePacketCount = 8;  // Of a last part before the commit. Any of its packets tells its length.
 constexpr int kMaxCopyPacketCount = 48;
 constexpr Duration kMaxCopyDuration = 200ms;  // Of the link's time, which the next segment then lacks.
 constexpr double kMaxCopyLoss = 0.15;
 // A lost request leaves its time on the link unused.
 constexpr double kRequestFailureProbability = 0.002;
 
-double estimate_delivery_ratio(const FetchState& state) {
-  return 1 - std::min(state.rate_controller.get_link_loss(), kMaxCompensatedLoss);
-}
-
 }  // namespace
 
-void LinkPacer::update_mode(TimePoint now) {
+void LinkPacer::update_mode(TimePoint now, std::int64_t received_count) {
   if (state_.is_replica || !state_.policy.link_pacing || state_.senders.empty() || state_.downloads.empty()) return;
-  const bool is_paced = selector_.select_pacing(now, get_base_rtt());
+  pacing_rate_.add_arrivals(now, received_count);
+  const bool is_paced = selector_.select_pacing(now);
   if (is_paced && !state_.is_paced) withdraw_jobs(now);
   state_.is_paced = is_paced;
   state_.rate_controller.set_paced(now, is_paced);
@@ -97,49 +83,6 @@ Duration LinkPacer::get_base_rtt() const {
   return base_rtt;
 }
 
-DataRate LinkPacer::compute_rate() const {
-  const RateController& controller = state_.rate_controller;
-  const bool is_urgent = std::ranges::any_of(state_.downloads, [&](const Download& download) {
-    return !download.is_abandoned && download.deadline - idle_time_ < kUrgentDuration &&
-           (download.planned_count == 0 || download.get_missing_count() > kPacketsPerPart);
-  });
-  double factor = is_urgent ? kUrgentFactor : kMeasuredLinkFactor;
-  if (!controller.has_exact_capacity()) {
-    const double proven_factor = controller.get_proven_rate() / state_.profile.get_rate();
-    factor = std::clamp(proven_factor * kProvenRateGain, kUnmeasuredLinkFactor, factor);
-  }
-  if (controller.get_queue_delay() > kLongQueueDelay) factor = kQueuedLinkFactor;
-  const DataRate delivery_rate = std::min(state_.profile.get_rate() * factor, compute_max_sender_rate(state_));
-  return std::min(controller.get_link_rate() * (1 + kStatusShare), delivery_rate / estimate_delivery_ratio(state_));
-}
-
-// The second newest of the senders' edges, so that one false claim cannot make the other senders look late.
-Edge LinkPacer::find_confirmed_edge() const {
-  absl::InlinedVector<Edge, 12> edges;
-  for (const Path* path : state_.senders) edges.push_back(path->get_status().edge);
-  std::ranges::sort(edges, std::greater{}, [](const Edge& edge) { return std::pair{edge.segment, edge.part_index}; });
-  return edges[std::min<std::size_t>(edges.size() - 1, 1)];
-}
-
-bool LinkPacer::is_feasible(const Download& download) const {
-  DataSize size = state_.profile.get_rate() * state_.profile.get_segment_duration();
-  if (download.planned_count > 0) {
-    size = kMaxIpPacketSize * count_requestable_packets(download);
-  } else if (download.has_end()) {
-    size = kMaxIpPacketSize * download.get_packet_count();
-  }
-  if (size < kMaxIpPacketSize * kPacketsPerPart) return true;
-  const double loss = state_.rate_controller.get_link_loss();
-  const int repair_round_count = loss > 0.05 ? 2 : loss > 0.005 ? 1 : 0;
-  const DataRate delivery_rate = rate_ * estimate_delivery_ratio(state_);
-  // Too few repair rounds are worth an attempt if the next segment will have them all.
-  const Duration catch_up_time =
-      scale_duration(state_.profile.get_segment_duration(), 1 - state_.profile.get_rate() / delivery_rate);
-  const Duration repair_time =
-      (state_.rtt + kRepairMargin) * repair_round_count - std::max<Duration>(catch_up_time, 0ms);
-  return idle_time_ + size / delivery_rate + state_.rtt + std::max<Duration>(repair_time, 0ms) <= download.deadline;
-}
-
 TimePoint LinkPacer::request_packets(TimePoint now) {
   if (state_.senders.empty()) return kNever;
   const Duration base_rtt = get_base_rtt();
@@ -147,14 +90,17 @@ TimePoint LinkPacer::request_packets(TimePoint now) {
   const Duration lead = kMinLead + std::clamp<Duration>(state_.rtt - base_rtt, 0ms, kMaxJitter);
   if (now < idle_time_ - lead) return idle_time_ - lead;
   idle_time_ = std::max(idle_time_, now + lead / 2);
-  rate_ = compute_rate();
-  edge_ = find_confirmed_edge();
-  const DownloadList downloads = select_downloads(now);
+  rate_ = pacing_rate_.compute_rate(idle_time_);
+  const DownloadList downloads =
+      backlog_.select_downloads(now, idle_time_, base_rtt, rate_ * pacing_rate_.estimate_delivery_ratio());
   int missing_count = 0;
-  for (const Download* download : downloads) missing_count += count_requestable_packets(*download);
-  if (missing_count == 0) return kNever;
+  for (const Download* download : downloads) missing_count += backlog_.count_requestable_packets(*download);
+  if (missing_count == 0) {
+    const TimePoint part_time = backlog_.get_next_part_time();
+    return part_time == kNever ? kNever : part_time - lead / 2;
+  }
 
-  const int round_size = std::max(count_packets(kRoundDuration), BurstSizer::kMinBurstSize);
+  const int round_size = compute_round_size();
   if (state_.rate_controller.needs_trains(now)) {
     request_trains(downloads, std::min(missing_count, round_size));
     if (missing_count >= round_size + compute_burst_size()) request_probe(downloads);
@@ -163,6 +109,14 @@ TimePoint LinkPacer::request_packets(TimePoint now) {
   }
   // After a short round, either nothing is missing or the senders' limits are exhausted.
   return idle_time_ - lead > now ? idle_time_ - lead : now + kRoundDuration / 2;
+}
+
+int LinkPacer::compute_round_size() const {
+  const bool is_urgent = std::ranges::any_of(state_.downloads, [&](const Download& download) {
+    const int round_count = state_.compute_round_count(idle_time_, download.deadline);
+    return !download.is_abandoned && round_count > 0 && round_count <= kUrgentRoundCount && !download.has_all_parts();
+  });
+  return std::max(count_packets(kRoundDuration), BurstSizer::kMinBurstSize) / (is_urgent ? 2 : 1);
 }
 
 // Two thirds of the limit leave room for timing errors, and still let the limit grow.
@@ -190,35 +144,11 @@ void LinkPacer::request_probe(const DownloadList& downloads) {
 
 int LinkPacer::count_packets(Duration duration) const { return static_cast<int>(rate_ * duration / kMaxIpPacketSize); }
 
-LinkPacer::DownloadList LinkPacer::select_downloads(TimePoint now) {
-  DownloadList downloads;
-  for (Download& download : state_.downloads) {
-    if (download.is_abandoned || state_.compute_round_count(idle_time_, download.deadline) == 0) continue;
-    if (download.get_segment() == edge_.segment && !download.has_end()) download.mark_known(now, edge_.part_index);
-    if (download.get_known_time(0) == kNever) continue;
-    if (state_.policy.whole_skips && !is_feasible(download)) {
-      // A segment of unknown size may be smaller than the mean.
-      if (download.planned_count > 0 || download.has_end()) state_.abandon_download(now, download);
-      continue;
-    }
-    download.planned_count = kMaxPacketCount;
-    downloads.push_back(&download);
-  }
-  return downloads;
-}
-
-PacketMask LinkPacer::get_requestable_packets(const Download& download, int part_index) const {
-  const bool lacks_length = !download.has_end() && download.get_segment() == edge_.segment && edge_.is_last_part &&
-                            part_index == edge_.part_index;
-  return download.get_missing_packets(part_index) &
-         make_prefix_mask(lacks_length ? kLengthProbePacketCount : kPacketsPerPart);
-}
-
-int LinkPacer::count_requestable_packets(const Download& download) const {
-  int packet_count = 0;
-  for (int index = 0; index < std::ssize(download.get_parts()); ++index)
-    packet_count += std::popcount(get_requestable_packets(download, index));
-  return packet_count;
+// Each repair also waits for the link's schedule, which may cost the last round.
+int LinkPacer::count_rounds(const Download& download) const {
+  const int round_count = state_.compute_round_count(idle_time_, download.deadline);
+  return std::max(state_.compute_round_count(idle_time_ + kRoundDuration / 4 * (round_count - 1), download.deadline),
+                  1);
 }
 
 void LinkPacer::request_round(const DownloadList& downloads, Round round) {
@@ -230,7 +160,7 @@ void LinkPacer::request_round(const DownloadList& downloads, Round round) {
 }
 
 bool LinkPacer::request_download(Round& round, Download& download) {
-  const int round_count = state_.compute_round_count(idle_time_, download.deadline);
+  const int round_count = count_rounds(download);
   const double loss = std::min(state_.rate_controller.get_link_loss(), kMaxCopyLoss);
   const int max_copy_count = state_.policy.repair_copies
                                  ? std::clamp(count_packets(kMaxCopyDuration), 1, kMaxCopyPacketCount) /
@@ -238,7 +168,7 @@ bool LinkPacer::request_download(Round& round, Download& download) {
                                  : 1;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     PartDownload& part = download.get_part(part_index);
-    while (const PacketMask missing = get_requestable_packets(download, part_index)) {
+    while (const PacketMask missing = backlog_.get_requestable_packets(download, part_index)) {
       if (round.packet_count <= 0) return false;
       const PacketMask repairs = missing & part.requested;
       const PacketMask packets = request_job(round, download, part_index, repairs != 0 ? repairs : missing);
@@ -267,7 +197,7 @@ PacketMask LinkPacer::request_job(Round& round, Download& download, int part_ind
   const int job_size = round.job_size - (round.is_train && lane.packet_count < round.job_size ? lane.packet_count : 0);
   packets = select_lowest_packets(packets, std::min(job_size, path->get_available_count(send_time)));
   if (packets == 0) return 0;
-  const bool is_last_round = state_.compute_round_count(idle_time_, download.deadline) <= 1;
+  const bool is_last_round = count_rounds(download) <= 1;
   state_.request_packets(*path, download, part_index, packets, send_time,
                          state_.compute_request_copy_count(kRequestFailureProbability, is_last_round),
                          round.is_train ? std::min(lane_interval, kMaxTrainInterval) : 0us);

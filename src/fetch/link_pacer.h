@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "fetch/paced_backlog.h"
+#include "fetch/pacing_rate.h"
 #include "fetch/pacing_selector.h"
 #include "fetch/sender_rates.h"
 
@@ -10,15 +12,15 @@ namespace braidcast {
 // Replaces the range allocator and the repair planner on a home link with little spare rate or a shallow queue.
 //
 // Those plan independently and up to a second ahead, so their bursts collide. The pacer keeps one schedule for the
-// link: it requests the missing packets in deadline order, only of parts that exist, and only a few bursts ahead. A
+// link: it requests the packets of the PacedBacklog in deadline order, and only a few bursts ahead. A
 // repair therefore delays a first transmission instead of adding to it. The cost is several times as many requests.
 // If even such bursts overflow the link, the packets leave one by one, in interleaved trains from several senders.
 class LinkPacer {
  public:
   explicit LinkPacer(FetchState& state) : state_(state) {}
 
-  // Sets `state.is_paced`.
-  void update_mode(TimePoint now);
+  // Sets `state.is_paced`. `received_count` is the number of media packets that have arrived so far.
+  void update_mode(TimePoint now, std::int64_t received_count);
   // Requires `state.is_paced`. Returns when to call again.
   TimePoint request_packets(TimePoint now);
   // The paths that may send a message now. While pacing, that is one at most, because the uplink's queue may be short.
@@ -27,8 +29,6 @@ class LinkPacer {
   [[nodiscard]] TimePoint get_uplink_idle_time() const { return uplink_idle_time_; }
 
  private:
-  using DownloadList = absl::InlinedVector<Download*, 8>;
-
   // Of N lanes, each has every Nth packet slot of the link.
   struct Lane {
     int packet_count = 0;
@@ -49,15 +49,9 @@ class LinkPacer {
   void withdraw_jobs(TimePoint now);
   // The longest of the senders'.
   [[nodiscard]] Duration get_base_rtt() const;
-  // Of all packets, repairs and lost ones included.
-  [[nodiscard]] DataRate compute_rate() const;
-  [[nodiscard]] Edge find_confirmed_edge() const;
-  [[nodiscard]] bool is_feasible(const Download& download) const;
   [[nodiscard]] int count_packets(Duration duration) const;
-  // Returns those that can still arrive in time, and abandons the others.
-  DownloadList select_downloads(TimePoint now);
-  [[nodiscard]] PacketMask get_requestable_packets(const Download& download, int part_index) const;
-  [[nodiscard]] int count_requestable_packets(const Download& download) const;
+  [[nodiscard]] int count_rounds(const Download& download) const;
+  [[nodiscard]] int compute_round_size() const;
   [[nodiscard]] int compute_burst_size() const;
   void request_trains(const DownloadList& downloads, int packet_count);
   // Requests one burst, if one is due.
@@ -73,11 +67,12 @@ class LinkPacer {
 
   FetchState& state_;
   PacingSelector selector_{state_};
+  PacedBacklog backlog_{state_};
+  PacingRate pacing_rate_{state_};
   DataRate rate_;
   TimePoint idle_time_ = kDistantPast;  // When a request to the most distant sender would next find the link idle.
   Duration base_rtt_{};                 // Of that sender.
   TimePoint uplink_idle_time_ = kDistantPast;
-  Edge edge_;
   TimePoint start_time_{};                       // Of pacing.
   int unprobed_count_ = 0;                       // Packets in trains since the last burst.
   absl::flat_hash_map<PathId, double> credits_;  // Each sender's share of the requested packets, less its own.

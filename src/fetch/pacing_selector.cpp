@@ -14,18 +14,22 @@ constexpr double kMinRateFactor = 0.95;
 constexpr double kExitRateFactor = 0.8;      // Each change of mode disturbs the schedule.
 constexpr Duration kExitDelay = 1s;          // A failed sender is replaced sooner.
 constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for it.
-// A paced fetch starts a round trip after a part exists, so the live delay must leave this many repair rounds beyond.
-constexpr int kMinRoundCount = 3;
-constexpr double kLastPartDelayFactor = 1.3;  // Of a segment's duration: until its last part is replicated and sent.
-constexpr Duration kMinQueueDelay = 60ms;     // More than the usual jitter of both directions.
+constexpr int kSufficientRoundCount = 3;
+constexpr Duration kMinQueueDelay = 60ms;  // More than the usual jitter of both directions.
 
-bool is_queue_overflowing(const RateController& controller) {
-  return controller.get_max_burst_size() < BurstSizer::kInitialBurstSize || controller.has_heavy_loss();
+// Random loss lowers the burst limit of about one viewer in a hundred by one step. Pacing costs repair rounds, so a
+// viewer with few of them waits for a second step.
+bool is_queue_overflowing(const FetchState& state) {
+  const Download& newest = state.downloads.back();
+  const TimePoint end_time = newest.ingest_time + state.profile.get_segment_duration() + state.rtt;
+  const bool has_spare_rounds = state.compute_round_count(end_time, newest.deadline) >= kSufficientRoundCount;
+  const int max_size = has_spare_rounds ? BurstSizer::kInitialBurstSize - 1 : BurstSizer::kInitialBurstSize / 2;
+  return state.rate_controller.get_max_burst_size() <= max_size || state.rate_controller.has_heavy_loss();
 }
 
 bool is_link_constrained(const FetchState& state) {
   const RateController& controller = state.rate_controller;
-  if (controller.get_link_rate() < state.profile.get_rate() * kNarrowLinkFactor || is_queue_overflowing(controller))
+  if (controller.get_link_rate() < state.profile.get_rate() * kNarrowLinkFactor || is_queue_overflowing(state))
     return true;
   // Senders with low caps split their bursts, which then measure neither the link nor its queue.
   return !controller.has_capacity() && std::ranges::all_of(state.senders, [](const Path* path) {
@@ -33,25 +37,27 @@ bool is_link_constrained(const FetchState& state) {
   });
 }
 
-}  // namespace
-
-bool PacingSelector::is_pacing_sufficient(Duration base_rtt) const {
-  const Download& newest = state_.downloads.back();
-  const Duration fetch_duration = scale_duration(state_.profile.get_segment_duration(), kLastPartDelayFactor) +
-                                  base_rtt * 3 / 2 + (base_rtt + kRepairMargin) * kMinRoundCount;
-  return newest.ingest_time + fetch_duration < newest.deadline &&
-         std::min(state_.rate_controller.get_link_rate(), compute_max_sender_rate(state_)) >
-             state_.profile.get_rate() * (state_.is_paced ? kExitRateFactor : kMinRateFactor);
+// The range allocator plans only whole segments, and would leave the rest of this one to the repair planner.
+bool has_unfinished_segment(const FetchState& state, TimePoint now) {
+  return std::ranges::any_of(state.downloads, [&](const Download& download) {
+    const bool is_ingesting = now < download.ingest_time + state.profile.get_segment_duration();
+    return download.planned_count > 0 && !download.is_abandoned &&
+           (is_ingesting || download.get_missing_count() > kPacketsPerPart / 2);
+  });
 }
 
-bool PacingSelector::select_pacing(TimePoint now, Duration base_rtt) {
+}  // namespace
+
+bool PacingSelector::select_pacing(TimePoint now) {
   const RateController& controller = state_.rate_controller;
   // The windows of small senders pace the link too, and only an overflowing queue needs exact timing.
-  if (state_.has_small_senders ? is_queue_overflowing(controller) : is_link_constrained(state_)) constraint_time_ = now;
+  if (state_.has_small_senders ? is_queue_overflowing(state_) : is_link_constrained(state_)) constraint_time_ = now;
   // Without a measurement, nothing shows that the link is wider than when pacing began.
   if (state_.is_paced && !state_.has_small_senders && !controller.has_capacity()) constraint_time_ = now;
-  if (now - constraint_time_ >= kModeHoldDuration) return false;
-  if (is_pacing_sufficient(base_rtt)) sufficiency_time_ = now;
+  if (now - constraint_time_ >= kModeHoldDuration && !(state_.is_paced && has_unfinished_segment(state_, now)))
+    return false;
+  const DataRate rate = std::min(controller.get_link_rate(), compute_max_sender_rate(state_));
+  if (rate > state_.profile.get_rate() * (state_.is_paced ? kExitRateFactor : kMinRateFactor)) sufficiency_time_ = now;
   return now - sufficiency_time_ <= (state_.is_paced ? kExitDelay : 0ms);
 }
 

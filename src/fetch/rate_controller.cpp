@@ -109,14 +109,10 @@ void RateController::finish_interval(TimePoint now) {
   const bool was_lossy = std::exchange(is_lossy_, excess_loss > kMinOverflowLoss);
   const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
   if (detector_.get_queue_delay() > kSaturationQueueDelay && delivery_rate_ > stream_rate_ * kMinSaturatedRateFactor) {
-    capacity_.add_saturated_interval(now, delivery_rate_);
+    capacity_.add_saturated_interval(now, delivery_rate_ / (1 - std::min(get_link_loss(), kMaxRandomLoss)));
   }
   const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
   peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
-  const bool has_headroom = !detector_.has_unexplained_loss() && excess_loss < kMinOverflowLoss / 2 &&
-                            get_max_burst_size() > BurstSizer::kMinBurstSize &&
-                            detector_.get_queue_delay() < kSaturationQueueDelay && !detector_.is_contended();
-  proven_rate_ = has_headroom ? std::max(proven_rate_, mean_rate) : DataRate{};
   const bool is_overloaded =
       (burst_sizer_.is_overflowing() && was_lossy && is_lossy_) || severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
@@ -168,9 +164,12 @@ void RateController::update_link_rate(TimePoint now) {
   detector_.set_link_capacity(is_paced_ && has_exact_capacity_ ? std::nullopt : capacity);
   detector_.set_pacing(is_paced_, is_paced_ && has_exact_capacity_);
   detector_.set_jitter(is_paced_ && capacity && !has_exact_capacity_);
-  if (capacity) link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
   const double recovery = get_overflow_recovery(now);
   if (recovery < 2) link_rate_ = std::min(link_rate_, overflow_rate_ + stream_rate_ * (recovery * recovery));
+  pacing_limit_ = link_rate_;
+  if (!capacity) return;
+  link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
+  if (has_exact_capacity_ || *capacity < stream_rate_) pacing_limit_ = link_rate_;
 }
 
 // A viewer whose rate fits no segment receives nothing, and so would never learn that the congestion has ended.

@@ -34,8 +34,10 @@ class RateController {
   [[nodiscard]] bool is_contended() const { return detector_.is_contended(); }
   // What the home link carries when no other flow uses it, as far as that is known.
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
-  // What has been delivered since the link last showed any sign of an overload.
-  [[nodiscard]] DataRate get_proven_rate() const { return proven_rate_; }
+  // The same without an inexact capacity that carries the stream, because pacing measures such a link better.
+  [[nodiscard]] DataRate get_pacing_limit() const { return pacing_limit_; }
+  // Whether the last interval lost clearly more than random loss explains.
+  [[nodiscard]] bool has_lossy_interval() const { return detector_.has_lossy_interval(); }
   // Whether enough has arrived for a narrow link to show in `get_link_rate`.
   [[nodiscard]] bool has_measured_link() const { return has_measured_link_; }
   [[nodiscard]] Duration get_queue_delay() const { return detector_.get_queue_delay(); }
@@ -69,6 +71,7 @@ class RateController {
   CongestionDetector detector_;
   DataRate stream_rate_;
   DataRate link_rate_ = kUnlimitedRate;
+  DataRate pacing_limit_ = kUnlimitedRate;
   LinkCapacityEstimator capacity_;
   DataRate overflow_rate_ = kUnlimitedRate;  // What was delivered when the smallest bursts last overflowed.
   TimePoint overflow_time_ = kDistantPast;
@@ -81,7 +84,6 @@ class RateController {
   TimePoint failure_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
-  DataRate proven_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool has_measured_link_ = false;
   bool has_capacity_ = false;
