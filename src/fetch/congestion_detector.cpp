@@ -150,6 +150,11 @@ void CongestionDetector::discard_evidence(TimePoint end_time) {
   last_burst_time_ = kDistantPast;
 }
 
+void CongestionDetector::clear_verdict() {
+  is_contended_ = false;
+  recent_loss_.clear_packets();
+}
+
 void CongestionDetector::mark_contended() {
   quiet_interval_count_ = 0;
   if (std::exchange(is_contended_, true)) return;

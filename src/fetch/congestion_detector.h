@@ -30,6 +30,8 @@ class CongestionDetector {
   // Whether the bursts are paced, and so small, on a link whose arrival rates disagree.
   void set_jitter(bool may_have_jitter) { may_have_jitter_ = may_have_jitter; }
   void mark_contended();
+  // Ends the verdict, and discards the loss that led to it.
+  void clear_verdict();
   // Discards the loss and excuses the queue that the viewer's own bursts may have caused until `end_time`.
   void discard_evidence(TimePoint end_time);
   // Reports a period without traffic, so that a verdict that stops all fetching expires too.

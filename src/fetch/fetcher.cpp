@@ -268,6 +268,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   schedule_timeout(backfill_scheduler_.update_jobs(now));
   schedule_timeout(repair_planner_.request_repairs(now));
   if (state_.is_paced) schedule_timeout(link_pacer_.request_packets(now));
+  schedule_timeout(link_prober_.request_probe(now));
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
   schedule_timeout(job_monitor_.get_next_timeout());

@@ -6,6 +6,7 @@
 #include "fetch/former_senders.h"
 #include "fetch/job_monitor.h"
 #include "fetch/link_pacer.h"
+#include "fetch/link_prober.h"
 #include "fetch/packet_receiver.h"
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
@@ -122,6 +123,7 @@ class Fetcher {
   RangeAllocator range_allocator_;
   RepairPlanner repair_planner_;
   LinkPacer link_pacer_;
+  LinkProber link_prober_{state_};
   WindowAllocator window_allocator_{state_, load_shedder_};
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.

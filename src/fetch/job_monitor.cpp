@@ -106,6 +106,7 @@ void JobMonitor::record_outcome(TimePoint now, Path& path, const PendingJob& job
   const int received_count = std::popcount(job.received);
   sample.is_train = job.train_interval > 0us;
   sample.is_split = job.is_split;
+  sample.is_probe = find_download(state_.downloads, job.segment)->is_abandoned;
   DataRate arrival_rate = job.last_burst_rate;
   if (!job.is_split && job.queue_delay && received_count >= BurstSizer::kMinBurstSize) {
     const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});

@@ -87,8 +87,8 @@ bool LoadShedder::is_feasible(const Download& download, DataSize size, TimePoint
     return false;
   // When only some segments can be fetched, those that leave time for repairs are the ones to spend the rate on.
   const double rate_factor = compute_max_fetch_rate(state_) / state_.profile.get_rate();
-  const double loss = state_.rate_controller.get_link_loss();
-  int repair_round_count = rate_factor >= kRateLimitFactor ? 0 : loss > 0.05 ? 3 : loss > 0.005 ? 2 : 1;
+  int repair_round_count =
+      rate_factor >= kRateLimitFactor ? 0 : state_.rate_controller.compute_min_repair_round_count() + 1;
   // The delay that a viewer builds up in an overload stays with it afterward, while the pool has little to spare.
   if (has_insufficient_grants(state_))
     repair_round_count = kOverloadRoundCount - (rate_factor > kSlightShortageFactor ? 1 : 0);

@@ -52,8 +52,7 @@ bool PacedBacklog::is_feasible(const Download& download, DataRate delivery_rate)
       std::max<Duration>(scale_duration(segment_duration, 1 - stream_rate / delivery_rate), 0ms);
   const Duration part_interval = std::min(kMaxIpPacketSize * kPacketsPerPart / stream_rate, segment_duration);
   if (end_time < predict_end_time(download) + part_interval + catch_up_time) return true;
-  const double loss = state_.rate_controller.get_link_loss();
-  const int repair_round_count = loss > 0.05 ? 2 : loss > 0.005 ? 1 : 0;
+  const int repair_round_count = state_.rate_controller.compute_min_repair_round_count();
   return end_time + state_.rtt + (state_.rtt + kRepairMargin) * repair_round_count - catch_up_time <= download.deadline;
 }
 

@@ -30,6 +30,10 @@ constexpr Duration kMinRecoveryDuration = 6s;
 constexpr Duration kMaxRecoveryDuration = 120s;
 constexpr Duration kIdleDuration = 1s;
 
+// A segment loses a few packets at the lower ratio. At the higher, one round of copies cannot replace them all.
+constexpr double kOneRoundLoss = 0.005;
+constexpr double kTwoRoundLoss = 0.05;
+
 // In standard errors of independent loss. Runs of four packets make the true error 2.6 times as large.
 constexpr double kHeavyLossErrorCount = 7;
 constexpr Duration kUnpacedJobDuration = 100ms;  // What is left of a plan when pacing begins.
@@ -45,6 +49,10 @@ constexpr double kBreakerGrowth = 1.1;      // Per complete segment, and per idl
 
 int RateController::get_max_burst_size() const {
   return algorithm_ == kTfrc ? kMaxBurstPacketCount : burst_sizer_.get_max_burst_size();
+}
+
+int RateController::compute_min_repair_round_count() const {
+  return get_link_loss() > kTwoRoundLoss ? 2 : get_link_loss() > kOneRoundLoss ? 1 : 0;
 }
 
 bool RateController::has_heavy_loss() const {
@@ -71,6 +79,9 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
+  if (is_limited() && relief_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
+  // A probe may overflow a short queue that paced packets pass.
+  if (sample.is_probe) return;
   activity_time_ = now;
   if (algorithm_ != kTfrc && sample.send_time < overflow_time_ + kPlanningHorizon) return;
   if (sample.is_train) {
@@ -95,6 +106,21 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
         congestive_fraction > 0 && !random_.draw_bernoulli(std::pow(1 - congestive_fraction, lost_count));
   }
   path.get_flow().add_burst(sample.send_time, path.get_rtt(), packet_count, received_count, has_counted_loss);
+}
+
+bool RateController::is_limited() const {
+  return algorithm_ == kExcessLoss && (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
+}
+
+void RateController::clear_limits(TimePoint now) {
+  relief_time_ = now;
+  detector_.clear_verdict();
+  overflow_time_ = kDistantPast;
+  breaker_rate_ = kUnlimitedRate;
+  capacity_ = {};
+  severe_interval_count_ = 0;
+  burst_sizer_.clear_overflow();
+  link_loss_.clear_packets();
 }
 
 void RateController::finish_interval(TimePoint now) {
@@ -139,6 +165,7 @@ void RateController::finish_interval(TimePoint now) {
 // A deep queue can make segments late without dropping a packet, which the equation never sees. As a circuit breaker
 // in the sense of RFC 8084, segments that fail in succession behind such a queue lower the rate.
 void RateController::add_segment(TimePoint now, bool is_complete, Duration lateness) {
+  if (!is_complete && now - relief_time_ < kBreakerMemory) return;  // The segment began under the old limits.
   backlog_ = std::max(detector_.get_queue_delay(), lateness / 4);
   if (is_complete) {
     raise_breaker_rate();

@@ -6,6 +6,7 @@
 #include "fetch/link_capacity_estimator.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
+#include "fetch/relief_detector.h"
 
 namespace braidcast {
 
@@ -31,7 +32,11 @@ class RateController {
   [[nodiscard]] double get_run_loss() const {
     return run_loss_.get_loss(0, 10) > 0.3 ? run_loss_.get_loss() : get_link_loss();
   }
+  // The fewest repair rounds with which a segment is likely to complete at that loss.
+  [[nodiscard]] int compute_min_repair_round_count() const;
   [[nodiscard]] bool is_contended() const { return detector_.is_contended(); }
+  // Whether other flows or the home link itself hold the viewer near or below the stream's rate.
+  [[nodiscard]] bool is_limited() const;
   // What the home link carries when no other flow uses it, as far as that is known.
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
   // The same without an inexact capacity that carries the stream, because pacing measures such a link better.
@@ -58,6 +63,7 @@ class RateController {
   [[nodiscard]] double get_overflow_recovery(TimePoint now) const {
     return to_seconds(now - overflow_time_) / to_seconds(recovery_duration_);
   }
+  void clear_limits(TimePoint now);
   void raise_breaker_rate();
   void update_link_rate(TimePoint now);
   void relax_idle_flows(TimePoint now, const Paths& paths);
@@ -69,6 +75,7 @@ class RateController {
   LossEstimator run_loss_{200};
   BurstSizer burst_sizer_;
   CongestionDetector detector_;
+  ReliefDetector relief_detector_;
   DataRate stream_rate_;
   DataRate link_rate_ = kUnlimitedRate;
   DataRate pacing_limit_ = kUnlimitedRate;
@@ -81,6 +88,7 @@ class RateController {
   TimePoint relaxation_time_ = kDistantPast;
   Duration backlog_{};  // The delay at the home link or at the senders, when the last segment ended.
   DataRate breaker_rate_ = kUnlimitedRate;
+  TimePoint relief_time_ = kDistantPast;
   TimePoint failure_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;

@@ -97,7 +97,8 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   if (max_rate > state_.profile.get_rate() * kAmpleRateFactor) return !download.has_end() || duration <= time_left;
   // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
   const bool is_link_limited = compute_max_link_rate(state_) < state_.profile.get_rate();
-  const int repair_round_count = loss > 0.05 && is_link_limited ? 3 : loss > 0.005 ? 2 : 1;
+  const int repair_round_count =
+      std::min(state_.rate_controller.compute_min_repair_round_count() + 1, is_link_limited ? 3 : 2);
   return duration <= state_.get_remaining_time(download, now, repair_round_count);
 }
 

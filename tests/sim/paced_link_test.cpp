@@ -30,5 +30,13 @@ TEST(PacedLinkTest, JitterDoesNotLowerTheRateBelowTheLinks) {
                                          "downlink_mbps = 6.2, loss_percent = 10, rtt_ms = 280, jitter_ms = 28")));
 }
 
+TEST(PacedLinkTest, LimitsEndWhenTheLinkCarriesTheStreamAgain) {
+  for (const std::string_view link : {"downlink_mbps = 6.5", "downlink_mbps = 30"}) {
+    EXPECT_TRUE(check_report(simulate_link(
+        "", fmt::format("{}, loss_percent = 4, rtt_ms = 200", link),
+        R"({action = "set_link", target = "home", count = "all", at_s = 11, duration_s = 6.5, downlink_mbps = 1.5})")));
+  }
+}
+
 }  // namespace
 }  // namespace braidcast
