@@ -241,3 +241,67 @@ the cause to be a packet that was credited to the wrong one of two copies; that 
 
 The second rule alone skipped 1 of 705,240 on six of those seeds. In two sets of 1,000 searched scenarios, the two rules
 together changed the failures of `recovery` from 54 to 63 and from 66 to 65; the second rule alone had 69 in the latter.
+
+## Narrow links with little time
+
+The pacer was off at live delays of 2 and 3 s, because it waited a round trip for each part's announcement. Narrow links
+then skipped without any fault. Each scenario below has 6 viewers for 35 s, and two of ten ample seeders fail every 8.3 s.
+Four in five links carry 1.27 to 1.6 times the demand, with drawn queue types, jitter, loss runs and size variation. Cells
+give failing scenarios, `recovery` violations and skips, simulated.
+
+| change, 100 scenarios each | 3 s | 2 s, any bitrate | 0.5 to 1.1 Mbit/s at 4 s |
+| --- | --- | --- | --- |
+| before | 23, 128, 772 | 70, 874, 6,905 | 9, 27, 144 |
+| the pacer at every live delay | 15, 67, 265 | 64, 872, 7,094 | 9, 26, 119 |
+| and requests for predicted parts | 10, 52, 287 | 58, 578, 3,926 | 7, 18, 110 |
+| and shorter rounds near a deadline, and attempts that delay no other segment | 8, 40, 266 | 52, 520, 3,502 | 8, 21, 122 |
+| and the rate from arrivals, first version | 9, 37, 128 | | 9, 21, 114 |
+
+The traces showed two errors in the rate. Under jitter, the delivery rate served as the capacity, so random loss was
+deducted twice: 4.4 Mbit/s on a link of 6.1. And a pacer at 98% of an estimate that was 2% too high built a queue, which
+CoDel's drops then turned into a verdict of contention.
+
+| rejected | result |
+| --- | --- |
+| Predicting parts for every paced viewer | No gain, and 2% more requests. |
+| Copies of first transmissions in the last round | 579 violations at 2 s, against 520. |
+| Always pacing 12% above the highest arrival rate | The maximum of noisy windows is already too high: 28% overhead on slow streams, against 23%. |
+| The baseline loss in place of the measured loss in the rate | 45 violations at 3 s, against 30. |
+| One step down of the burst limit starts pacing at 2 s | Random loss causes such a step: 8 skips in 4,314 on the wide `low_delay_worst_link`. |
+
+## A link that recovers
+
+After a link had been too slow for a few seconds, the limits outlasted the cause by 6 s or more. A viewer that skips whole
+segments receives nothing, so no interval ended and nothing was measured. The set has 150 scenarios, half of them with
+wide links, whose downlink falls to 0.25 to 1.6 times the bitrate for 0.5 to 8 s.
+
+| version | failing, violations | `policed` overhead | `crowded_drop_tail` shares |
+| --- | --- | --- | --- |
+| before | 50, 162 | 24% | 0.6 |
+| fast bursts without a queue end the limits, with a queue under 4 ms | 15, 41 | | |
+| and probes while idle | 11, 31 | 59% | 1.3 |
+| under 10 ms, and a backoff by a factor of 4 | 10, 26 | 37 to 59% | 1.5 to 1.8 |
+| only after slow bursts | 31, 85 | 26% | 0.6 to 0.8 |
+| final: once, and then only after slow bursts | 11, 31 | 26 to 29% | 1.0 |
+
+An earlier attempt ended the limits after one quiet interval, or on a change of the capacity. It removed 8 of 66
+violations in another set, because intervals and capacity samples both need traffic. Counting the probes' loss starved a
+viewer behind a queue of two packets for the rest of the run. Accepting 30 ms of delay, for links with jitter, left fewer failures (6
+against 8), and raised the share beside 32 flows under CoDel to 1.9.
+
+Both sections together, on 100 fresh scenarios for each set:
+
+| set | before | after |
+| --- | --- | --- |
+| 4 s | 1, 2, 8 | 1, 4, 10 |
+| 4 s beside 1 to 4 TCP flows | 1, 1, 16 | 1, 3, 17 |
+| 4 s, 0.5 to 1.1 Mbit/s, mostly short queues | 10, 27, 131 | 8, 16, 90 |
+| 3 s | 9, 31, 143 | 5, 7, 55 |
+| 2 s, 4 Mbit/s | 62, 796, 5,081 | 46, 334, 1,029 |
+| a downlink that falls and recovers | 21, 65, 966 | 7, 14, 798 |
+
+A stream under about 700 kbit/s has one part per segment, which exists only after 1 s and then takes 0.8 s on such a link.
+No schedule meets a delay of 2 s then; parts would have to be cut by time.
+
+Policers with TCP flows are unchanged, at 1.0 to 4.0 shares on ten links. The viewer's trains lost 0.2 to 1.2% on the two
+that were traced. At 1% and 200 ms the equation allows eight senders the whole stream, so a verdict would not bind.

@@ -16,8 +16,9 @@ Report simulate_link(std::string_view stream_keys, std::string_view link_keys, s
 }
 
 TEST(PacedLinkTest, ShortQueueIsPacedAtALiveDelayOfThreeSeconds) {
-  EXPECT_TRUE(check_report(simulate_link("size_variation = 0.2, live_delay_ms = 3000",
-                                         "downlink_mbps = 6.2, loss_percent = 4, rtt_ms = 300, queue_ms = 10")));
+  EXPECT_TRUE(check_report(
+      simulate_link("size_variation = 0.2, live_delay_ms = 3000",
+                    "downlink_mbps = 5.9, loss_percent = 4, rtt_ms = 300, path_rtt_ms = 40, queue_ms = 6")));
 }
 
 TEST(PacedLinkTest, PartsAreRequestedBeforeTheirAnnouncementAtALiveDelayOfTwoSeconds) {
@@ -27,7 +28,7 @@ TEST(PacedLinkTest, PartsAreRequestedBeforeTheirAnnouncementAtALiveDelayOfTwoSec
 
 TEST(PacedLinkTest, JitterDoesNotLowerTheRateBelowTheLinks) {
   EXPECT_TRUE(check_report(simulate_link("size_variation = 0.2, live_delay_ms = 3000",
-                                         "downlink_mbps = 6.2, loss_percent = 10, rtt_ms = 280, jitter_ms = 28")));
+                                         "downlink_mbps = 6.1, loss_percent = 10, rtt_ms = 300, jitter_ms = 29")));
 }
 
 TEST(PacedLinkTest, LimitsEndWhenTheLinkCarriesTheStreamAgain) {
