@@ -265,7 +265,8 @@ TimePoint RepairPlanner::request_commit(TimePoint now, Download& download) {
     path.add_job({.segment = download.get_segment(),
                   .part_index = kCommitPartIndex,
                   .send_time = now,
-                  .deadline = now + retry_interval},
+                  // It waits at the sender until the next request has arrived there.
+                  .deadline = now + retry_interval + path.get_rtt()},
                  state_.compute_request_copy_count(0.012));
     if (--copy_count == 0) break;
   }

@@ -30,6 +30,10 @@ inline constexpr Duration kRetentionDuration = 30s + kRetentionMargin;
 inline constexpr Duration kFastHeartbeatInterval = 250ms;
 // The same for the seeders of a large pool that are not fed.
 inline constexpr Duration kSlowHeartbeatInterval = 1s;
+// A seeder repeats its heartbeats at most this often to a publisher that is silent.
+inline constexpr Duration kOutageProbeInterval = 50ms;
+// After a silence this long, a seeder that no publisher has answered yet repeats them at kOutageProbeInterval.
+inline constexpr Duration kLongOutageDuration = 1s;
 // An older reply describes a state that has passed, as after a pause of either process.
 inline constexpr Duration kMaxReplyAge = 2s;
 

@@ -9,6 +9,8 @@ namespace {
 
 // The resolution of failure detection and takeover. Parts, acknowledgements and commits do not wait for it.
 constexpr Duration kUpdateInterval = 50ms;
+// Heartbeats without a fresh cookie do not end a silence, and a large pool sends thousands of them.
+constexpr Duration kMinRenewalInterval = 10ms;
 // An encoder writes at least once a second, even at the lowest frame rates.
 constexpr Duration kInputTimeout = 1s;
 // Seeders that start together with the publisher have registered by then.
@@ -82,6 +84,7 @@ void Publisher::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = now + kUpdateInterval;
     registry_.update_registrations(now, pipeline_.get_stream_rate());
+    keep_connections(now);
     update_epoch(now);
     update_mirror(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
@@ -105,6 +108,7 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
   MessageBuffer buffer;
   if (const auto heartbeat = decode_control_message<Heartbeat>(datagram.payload)) {
     if (!verify_mac(datagram.payload, control_key_)) return refuse_heartbeat(now, datagram.source, *heartbeat);
+    keep_connections(now);
     if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
@@ -172,6 +176,15 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
     // The seeders' commit jobs deliver a second copy, and each reply to a seeder that lacks it another.
     send_notice(now, {.commit = commit});
   }
+}
+
+// While it is cut off, it keeps the fed seeders' connections. The first heartbeat afterward causes a Status to all of
+// them, which saves each the wait for its next probe and two round trips.
+void Publisher::keep_connections(TimePoint now) {
+  const Duration silence = registry_.get_silence(now);
+  if (silence <= kContactTimeout || silence >= kRetentionDuration || now < next_renewal_time_) return;
+  next_renewal_time_ = now + kMinRenewalInterval;
+  server_.renew_connections(now);
 }
 
 void Publisher::send_notice(TimePoint now, const Notice& notice) {
@@ -259,7 +272,8 @@ void Publisher::report_seeder_shortage(TimePoint now) {
 void Publisher::finish_if_done(TimePoint now) {
   if (!has_input_ended_ || is_finished_) return;
   // Seeders that restart may need its copies, and their 2 s begin when there are three of them.
-  const bool lacks_holders = registry_.get_live_count() < kMinHolderCount && get_newest_held_segment() != 0;
+  const int staying_count = registry_.count_live_seeders([](const Heartbeat& each) { return !each.is_draining; });
+  const bool lacks_holders = staying_count < kMinHolderCount && get_newest_held_segment() != 0;
   has_awaited_holders_ |= lacks_holders && finish_deadline_ == kNever;
   if (!pipeline_.get_segment_awaiting_quorum() && !lacks_holders) {
     finish_deadline_ = std::min(finish_deadline_, now + kFinishTimeout);

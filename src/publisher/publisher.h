@@ -61,6 +61,7 @@ class Publisher : public Node {
   void refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat);
   HeartbeatReply handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
   void commit_acknowledged_segments(TimePoint now);
+  void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
   void update_mirror(TimePoint now);
@@ -86,6 +87,7 @@ class Publisher : public Node {
   SegmentWindow served_mirror_window_;
 
   TimePoint next_update_time_ = kDistantPast;
+  TimePoint next_renewal_time_ = kDistantPast;
   TimePoint last_input_time_ = kDistantPast;
   TimePoint next_key_warning_time_ = kDistantPast;
   TimePoint next_shortage_warning_time_ = kNever;  // kNever while there are enough seeders.

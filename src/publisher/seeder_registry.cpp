@@ -11,12 +11,9 @@ constexpr int kMaxQuorum = 5;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
-// Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
-constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
-// Seeders may have started during a silence this long. They register within kDiscoveryDuration after the first: one
-// repetition of their heartbeat, and a difference in round trips.
-constexpr Duration kLongOutageDuration = 1s;
-constexpr Duration kDiscoveryDuration = kFastHeartbeatInterval * 3 / 2;
+// A seeder that started during a silence registers this long after its next heartbeat: a round trip for its cookie, and
+// a difference in delays.
+constexpr Duration kRegistrationDelay = 125ms;
 // How long a heartbeat may be overdue before its seeder leaves the directory, which costs a message to every seeder.
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
@@ -153,10 +150,13 @@ bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const 
 // Silence from every seeder means that the publisher is paused or cut off. That must neither lower the quorum nor empty
 // the seeders' tables afterwards.
 void SeederRegistry::check_contact(TimePoint now) {
-  if (now - last_heartbeat_time_ <= kContactTimeout) return;
+  const Duration silence = get_silence(now);
+  if (silence <= kContactTimeout) return;
   contact_start_time_ = now;
   count_before_contact_ = static_cast<int>(registrations_.size());
-  if (now - last_heartbeat_time_ > kLongOutageDuration) discovery_end_time_ = now + kDiscoveryDuration;
+  if (silence <= kLongOutageDuration) return;
+  const Duration probe_interval = silence < kRetentionDuration ? kOutageProbeInterval : kFastHeartbeatInterval;
+  discovery_end_time_ = now + probe_interval + kRegistrationDelay;
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {

@@ -5,6 +5,9 @@
 
 namespace braidcast {
 
+// Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
+inline constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
+
 struct RegistryConfig {
   Secret entropy{};
   DataRate upload_cap;
@@ -25,6 +28,8 @@ class SeederRegistry {
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate);
 
+  // The time since the last heartbeat that it accepted from any seeder.
+  [[nodiscard]] Duration get_silence(TimePoint now) const { return now - last_heartbeat_time_; }
   [[nodiscard]] int get_live_count() const { return live_count_; }
   [[nodiscard]] int get_fed_count() const { return fed_count_; }
   // The acknowledgements that publish a segment.

@@ -12,7 +12,6 @@ constexpr Duration kQuickRetryDuration = 500ms;
 // Segments wait for the fed seeders when an outage ends, so those keep probing for up to a window. Their probes are
 // about this far apart in all, which is less than the publisher needs to send one segment.
 constexpr Duration kOutageProbeSpacing = 2700us;
-constexpr Duration kMinOutageProbeInterval = 50ms;
 // Directory pages are at least this many queueing delays apart. A pool that asks for more than the publisher can answer
 // then keeps its queue at this fraction of kSlowHeartbeatInterval, or less.
 constexpr int kPageSpacingFactor = 25;
@@ -95,8 +94,10 @@ TimePoint HeartbeatSession::compute_retry_time(TimePoint now) const {
   if (reply_.sequence != 0 && silence < kQuickRetryDuration) {
     return now + std::min(get_retry_timeout(), kFastHeartbeatInterval);
   }
-  if (!reply_.is_fed || is_relayed_ || silence >= kRetentionDuration) return now + kFastHeartbeatInterval;
-  return now + std::clamp(kOutageProbeSpacing * reply_.fed_count, kMinOutageProbeInterval, kFastHeartbeatInterval);
+  // A publisher that returns delays its commits until the seeders that it does not know yet have had time to register.
+  const bool is_awaited = reply_.sequence == 0 ? silence >= kLongOutageDuration : reply_.is_fed;
+  if (!is_awaited || is_relayed_ || silence >= kRetentionDuration) return now + kFastHeartbeatInterval;
+  return now + std::clamp(kOutageProbeSpacing * reply_.fed_count, kOutageProbeInterval, kFastHeartbeatInterval);
 }
 
 TimePoint HeartbeatSession::compute_periodic_time(const HeartbeatReply& reply) const {

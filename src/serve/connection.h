@@ -21,6 +21,7 @@ struct Connection {
   RequestReplayFilter requests;
   TimePoint open_time;
   TimePoint request_time;              // Of the request with the highest sequence number.
+  TimePoint idle_start_time;           // That, or when the server's owner last renewed the connection.
   TimePoint status_time;               // When the latest Status was sent.
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint token_expiry_time;
@@ -40,7 +41,7 @@ struct Connection {
   }
 
   [[nodiscard]] TimePoint get_expiry_time() const {
-    return std::min(token_expiry_time, request_time + kConnectionIdleTimeout);
+    return std::min(token_expiry_time, idle_start_time + kConnectionIdleTimeout);
   }
 };
 

@@ -83,6 +83,15 @@ void Server::process_timeouts(TimePoint now) {
   scheduler_.send_due_messages(now);
 }
 
+void Server::renew_connections(TimePoint now) {
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (connections_[index].id == 0) continue;
+    connections_[index].idle_start_time = now;
+    connections_[index].needs_status = true;
+    scheduler_.schedule_connection(now, index);
+  }
+}
+
 ServerStatistics Server::get_statistics() const {
   ServerStatistics statistics = statistics_;
   statistics.committed_rate = ledger_.get_committed_rate();
@@ -206,7 +215,7 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
 
 void Server::apply_newest_request(TimePoint now, const Request& request, std::uint32_t index) {
   Connection& connection = connections_[index];
-  connection.request_time = now;
+  connection.request_time = connection.idle_start_time = now;
   connection.known_segment = request.known_segment;
   connection.needs_status |= request.needs_status || request.opening.has_value();
   connection.jobs.set_pacing_rate(request.pacing_rate);

@@ -31,6 +31,9 @@ class Server {
   // some get a Welcome.
   void set_cpu_utilization(TimePoint now, double utilization);
 
+  // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
+  void renew_connections(TimePoint now);
+
   // Handles Hello and Request.
   void receive_datagram(TimePoint now, const Datagram& datagram);
   void process_timeouts(TimePoint now);

@@ -52,6 +52,53 @@ TEST(CatchUpTest, BacklogOfAPublisherThatWasCutOffReachesAllSeeders) {
   }
 }
 
+// The time from the end of `fault` until the next publication.
+Duration find_publication_delay(const SimulationResult& result, const Fault& fault) {
+  const TrueTime end_time = from_seconds(fault.at_s + fault.duration_s.value_or(0));
+  for (const auto& [time, event] : result.find_events<PublishedEvent>(0)) {
+    if (time >= end_time) return time - end_time;
+  }
+  return Duration::max();
+}
+
+// One round trip for the first probe and the Statuses, one for the parts, and half of one for the acknowledgements.
+TEST(CatchUpTest, PublisherKeepsItsConnectionsWhileItIsCutOff) {
+  Scenario scenario = make_pool_scenario(10, 14);
+  scenario.seeders[0].rtt_ms = {100};
+  scenario.faults = {make_fault(7.5, FaultAction::kPartition, kPublisherTarget, 4)};
+  EXPECT_LT(find_publication_delay(simulate_scenario(scenario), scenario.faults[0]) / 1ms, 400);
+}
+
+TEST(CatchUpTest, PoolOfThreeWaitsOnlyOneProbeForUnknownSeeders) {
+  Scenario scenario = make_pool_scenario(3, 14);
+  scenario.faults = {make_fault(7.5, FaultAction::kPartition, kPublisherTarget, 4)};
+  EXPECT_LT(find_publication_delay(simulate_scenario(scenario), scenario.faults[0]) / 1ms, 300);
+}
+
+TEST(CatchUpTest, SeedersThatStartedDuringTheOutageRaiseTheQuorum) {
+  for (int step = 0; step < 10; ++step) {
+    Scenario scenario = make_pool_scenario(6, 16);
+    scenario.seeders[0].rtt_ms = {0, 60};
+    scenario.faults = {make_fault(2, FaultAction::kKill, "edge", 7 + step * 0.025, 3),
+                       make_fault(7.5, FaultAction::kPartition, kPublisherTarget, 4)};
+    const SimulationResult result = simulate_scenario(scenario);
+    EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kReplication)], 0) << "step=" << step;
+  }
+}
+
+// The viewers hold the segment's parts, and its commit needs 100 ms of the 350 ms or more that are left.
+TEST(CatchUpTest, CommitReachesViewersAsSoonAsTheThirdSeederReturns) {
+  for (int step = 0; step < 8; ++step) {
+    SCOPED_TRACE(fmt::format("step={}", step));
+    Scenario scenario = make_pool_scenario(3, 14);
+    scenario.seeders[0].upload_cap_mbps = {100};
+    scenario.viewers[0].rtt_ms = {200};
+    scenario.viewers[0].loss_percent = {0};
+    scenario.faults = {make_fault(7.5, FaultAction::kPause, "edge", 3.0 + step * 0.02)};
+    expect_continued_playback(simulate_scenario(scenario), 0);
+  }
+}
+
 // The restarted seeders must keep the delayed segments for 30 s from their publication, not from their ingest.
 TEST(CatchUpTest, ViewersWithALongLiveDelayPlayThroughAnOutage) {
   Scenario scenario = make_pool_scenario(3, 55);

@@ -145,9 +145,9 @@ TEST_F(PublisherTest, WaitsForSeedersThatStartedDuringItsOutage) {
   const SegmentNumber segment = ingest_segment();
   publisher_.process_timeouts(now_ += 1500ms);
   acknowledge_by_all(segment);
-  advance_time(200ms);
+  advance_time(150ms);
   EXPECT_THAT(get_published(), IsEmpty());
-  advance_time(200ms);
+  advance_time(50ms);
   EXPECT_THAT(get_published(), SizeIs(1));
 }
 
@@ -306,6 +306,18 @@ TEST_F(PublisherTest, FinishesOnceTheSeedersHaveTheLastCommit) {
   acknowledge_by_all(segment);
   advance_time(200ms);
   EXPECT_THAT(get_published(), SizeIs(1));
+  EXPECT_THAT(output_.get_events<FinishedEvent>(), SizeIs(1));
+}
+
+TEST_F(PublisherTest, DoesNotFinishWhileItsSeedersAreDraining) {
+  start_pool(3);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.is_draining = true;
+  acknowledge_by_all(ingest_segment({.is_end_of_stream = true}));
+  advance_time(1500ms);
+  EXPECT_THAT(get_published(), SizeIs(1));
+  EXPECT_THAT(output_.get_events<FinishedEvent>(), IsEmpty());
+  for (Heartbeat& heartbeat : seeders_) heartbeat.is_draining = false;
+  advance_time(200ms);
   EXPECT_THAT(output_.get_events<FinishedEvent>(), SizeIs(1));
 }
 
