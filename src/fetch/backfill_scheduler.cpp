@@ -23,7 +23,6 @@ constexpr Duration kExpiringSegmentLag = 1s;
 // The following are in addition to the round trip.
 constexpr Duration kPollDelay = 25ms;
 constexpr Duration kOverdueDelay = 100ms;
-constexpr Duration kSilenceTimeout = 200ms;
 constexpr Duration kJobTimeout = 1500ms;
 // For the jobs that are not urgent, on a link that overflows.
 constexpr Duration kCongestedJobDelay = 200ms;
@@ -164,10 +163,13 @@ bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJ
 }
 
 std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(TimePoint now) const {
-  PathList senders;
-  std::ranges::copy_if(state_.senders, std::back_inserter(senders), [&](const Path* path) {
-    return now - path->get_unanswered_time() < path->get_rtt() + kSilenceTimeout;
-  });
+  PathList senders = state_.senders;
+  // A draining seeder may have the last copies.
+  for (const auto& path : state_.paths) {
+    if (path->is_open() && path->get_status().load.is_draining && !path->is_corrupt()) senders.push_back(path.get());
+  }
+  senders.erase(std::ranges::remove_if(senders, [&](const Path* path) { return is_silent(now, *path); }).begin(),
+                senders.end());
   std::vector<Candidate> candidates;
   for (const BackfillSegment& segment : segments_) {
     const Download* download = find_download(state_.downloads, segment.segment);
@@ -195,6 +197,7 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       const bool is_copied = std::ssize(candidate.sources) > segment.holder_count;
       candidate.priority = is_copied ? segment.shared_priority : segment.holder_only_priority;
       candidate.may_expire = segment.may_expire;
+      candidate.spare_order = segment.spare_order;
       const auto is_reserved = [&](const Path* path) {
         return is_reserved_for_origin(state_, *path, segment.segment, part_index);
       };
@@ -209,7 +212,8 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::pair(candidate.priority, candidate.priority == BackfillPriority::kTakeover ? candidate.segment : 0);
+    return std::tuple(candidate.priority, candidate.priority == BackfillPriority::kTakeover ? candidate.segment : 0,
+                      candidate.priority == BackfillPriority::kSpareCopy ? candidate.spare_order : 0);
   });
   return candidates;
 }

@@ -26,6 +26,7 @@ class BackfillScheduler {
     BackfillPriority priority = BackfillPriority::kSpareCopy;
     PathList sources;
     bool may_expire = false;
+    double spare_order = 0;
   };
 
   Download& add_download(SegmentNumber segment);

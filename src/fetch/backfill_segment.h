@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "protocol/part.h"
 
 namespace braidcast {
@@ -22,6 +24,7 @@ struct BackfillSegment {
   int holder_count = 1;             // The senders that had the segment before the restoration.
   bool may_expire = false;          // It may leave the window before its copies are due.
   bool is_first_at_origin = false;  // If the origin announces it, it is fetched only there, as a kFirstCopy.
+  double spare_order = std::numeric_limits<double>::infinity();  // Spare copies go lowest first, and then newest first.
 };
 
 }  // namespace braidcast

@@ -9,6 +9,7 @@ namespace {
 
 // What is requested beyond one round trip, so that a sender stays busy while a request is delayed or lost.
 constexpr Duration kQueueDuration = 50ms;
+constexpr Duration kSilenceTimeout = 200ms;  // In addition to the round trip.
 constexpr int kMinWindowPacketCount = 2 * kPacketsPerPart;
 // Leaves the other jobs of a request and of a connection to the live edge.
 constexpr int kLiveJobCount = 6;
@@ -38,6 +39,10 @@ double get_link_loss(TimePoint now, const Path& path) {
 bool is_urgent(BackfillPriority priority) { return priority < BackfillPriority::kTakeover; }
 
 }  // namespace
+
+bool is_silent(TimePoint now, const Path& path) {
+  return now - path.get_unanswered_time() >= path.get_rtt() + kSilenceTimeout;
+}
 
 bool has_priority(const PendingJob& job, BackfillPriority min_priority) {
   return job.backfill_priority && *job.backfill_priority <= min_priority;

@@ -5,6 +5,8 @@
 
 namespace braidcast {
 
+// Whether a request to `path` has been unanswered for too long to wait for its jobs.
+[[nodiscard]] bool is_silent(TimePoint now, const Path& path);
 // Whether `job` is a backfill job of at least `min_priority`.
 [[nodiscard]] bool has_priority(const PendingJob& job, BackfillPriority min_priority);
 // The most packets that may be pending in jobs of at least `priority`.

@@ -95,7 +95,8 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   require_type(reader, ControlType::kHeartbeat);
   read_session(reader, heartbeat);
   bool has_version = false;
-  reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version);
+  bool has_origin = false;
+  reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version, heartbeat.is_pool_large, has_origin);
   heartbeat.advertised_endpoint = reader.read_endpoint();
   heartbeat.upload_cap = reader.read_rate();
   heartbeat.rtt = Duration{reader.read_u32()};
@@ -106,6 +107,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   heartbeat.acknowledgements = {reader.read_u64(), reader.read_u64()};
   if (has_version) heartbeat.directory_version = read_version(reader);
   read_evidence(reader, heartbeat.epoch_record, heartbeat.newest_commit);
+  if (has_origin) heartbeat.origin = reader.read_endpoint();
   reader.skip_mac();
 }
 
@@ -223,7 +225,8 @@ MacKey derive_control_key(const SeederKey& key) { return derive_mac_key(key.pool
 ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kHeartbeat, buffer);
   write_session(writer, heartbeat);
-  writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value()));
+  writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value(),
+                             heartbeat.is_pool_large, heartbeat.origin.has_value()));
   writer.write_endpoint(heartbeat.advertised_endpoint);
   writer.write_rate(heartbeat.upload_cap);
   write_interval(writer, heartbeat.rtt);
@@ -235,6 +238,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   writer.write_u64(heartbeat.acknowledgements.mask);
   if (heartbeat.directory_version) write_version(writer, *heartbeat.directory_version);
   write_evidence(writer, heartbeat.epoch_record, heartbeat.newest_commit);
+  if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
   return writer.append_mac(key);
 }
 

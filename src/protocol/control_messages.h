@@ -98,7 +98,8 @@ struct Heartbeat {
   float loss = 0;  // Of heartbeats and their replies, in steps of 1/1000.
   bool is_draining = false;
   bool is_leaving = false;
-  SegmentNumber epoch = 0;                                // The highest known.
+  bool is_pool_large = false;  // Its member table is full, which a new publisher would learn only later.
+  SegmentNumber epoch = 0;     // The highest known.
   PublisherActivity activity = PublisherActivity::kNone;  // Of the publisher of `epoch`.
   SegmentNumber newest_commit_segment = 0;
   Acknowledgements acknowledgements;
@@ -106,6 +107,7 @@ struct Heartbeat {
   // The signed evidence for `epoch` and `newest_commit_segment`. Omitted towards the publisher of `epoch`.
   std::optional<EpochRecord> epoch_record;
   std::optional<Commit> newest_commit;
+  std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
 
   bool operator==(const Heartbeat&) const = default;
 };

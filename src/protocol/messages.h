@@ -99,6 +99,8 @@ inline constexpr int kJobIdWindow = 1024;  // The server ignores an ID that it h
 
 // A seeder's job with a later deadline is a background job, which is ordered by that deadline less this delay.
 inline constexpr Duration kBackgroundDeadlineDelay = 30s;
+// One with a deadline up to this restores three holders, so other background jobs cannot use up its priority.
+inline constexpr Duration kRestorationDeadlineDelay = 36s;
 // One with a later deadline than this also yields to all viewer traffic.
 inline constexpr Duration kSpareDeadlineDelay = 45s;
 

@@ -16,8 +16,6 @@ constexpr Duration kInputTimeout = 1s;
 // Seeders that start together with the publisher have registered by then.
 constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
-// The registrations of this long show whether the pool is large.
-constexpr Duration kMirrorDelay = kLearningDelay;
 // Bounds the wait for seeders that do not confirm the last commit. They can still fetch it from their peers.
 constexpr Duration kFinishTimeout = 2s;
 
@@ -230,10 +228,7 @@ void Publisher::update_mirror(TimePoint now) {
     newest_segment = has_live_predecessor ? record->previous_epoch_last_segment : 0;
   }
   // A large pool keeps three holders by itself, and its registrations need all of a new publisher's processor time.
-  if (registry_.get_live_count() > kDirectoryBucketCount ||
-      registry_.count_seeders_live_since(now - kMirrorDelay) == 0) {
-    newest_segment = 0;
-  }
+  if (registry_.get_live_count() > kDirectoryBucketCount) newest_segment = 0;
   mirror_.update_plan(now, registry_.get_registrations(), newest_segment, pipeline_.get_window());
   if (!mirror_.get_window().shares_all_entries(served_mirror_window_)) update_content(now);
 }

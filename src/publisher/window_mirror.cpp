@@ -3,14 +3,35 @@
 #include <algorithm>
 #include <set>
 
+#include "fetch/backfill_sources.h"
 #include "publisher/feed_selection.h"
 
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kSenderCount = 8;
+// It adds senders until their caps can send a whole window in well under a second.
+constexpr std::size_t kMinSenderCount = 8;
+constexpr std::size_t kMaxSenderCount = 64;
+constexpr DataRate kTargetTotalCap = DataRate::from_mbps(400);
 // After a failure of most of the pool, any seeder may have the only copies. This tries 40 of them in 3 s.
 constexpr Duration kRotationInterval = 100ms;
+constexpr Duration kOriginTimeout = 1s;
+
+bool is_usable(const Registration& registration) {
+  return can_be_fed(registration) && !registration.heartbeat.is_pool_large;
+}
+
+// The active publisher, if most live seeders name the same one. It has the capacity that a full pool lacks.
+std::optional<Endpoint> find_origin(const Registrations& registrations) {
+  std::map<Endpoint, int> vote_counts;
+  int live_count = 0;
+  for (const auto& [endpoint, registration] : registrations) {
+    live_count += registration.is_live;
+    if (registration.is_live && registration.heartbeat.origin) ++vote_counts[*registration.heartbeat.origin];
+  }
+  const auto entry = std::ranges::find_if(vote_counts, [&](const auto& each) { return 2 * each.second > live_count; });
+  return entry == vote_counts.end() ? std::nullopt : std::optional(entry->first);
+}
 
 }  // namespace
 
@@ -39,8 +60,34 @@ void WindowMirror::update_plan(TimePoint now, const Registrations& registrations
   }
   std::vector<BackfillSegment> segments;
   segments.reserve(numbers.size());
-  for (const SegmentNumber number : numbers) segments.push_back({number, get_window().get_part_mask(number)});
+  for (const SegmentNumber number : numbers) {
+    // The seeders' own copies precede these, so a sole holder still sends each part once.
+    const BackfillPriority priority =
+        is_scarce(now, registrations, number) ? BackfillPriority::kTakeover : BackfillPriority::kSpareCopy;
+    segments.push_back({number, get_window().get_part_mask(number), priority, priority});
+  }
   fetcher_.set_backfill_segments(now, std::move(segments));
+}
+
+// A live seeder counts as a holder unless it is draining, silent, or known to lack the segment.
+bool WindowMirror::is_scarce(TimePoint now, const Registrations& registrations, SegmentNumber segment) const {
+  const auto is_origin_source = [&](const auto& path) {
+    return path->is_origin() && path->announces_segment(segment) && !is_silent(now, *path);
+  };
+  if (std::ranges::any_of(fetcher_.get_paths(), is_origin_source)) return false;
+  int holder_count = 0;
+  bool has_heard_pool = false;
+  for (const auto& [endpoint, registration] : registrations) {
+    has_heard_pool |= now - registration.session_start_time >= kFastHeartbeatInterval;
+    if (!registration.is_live || registration.heartbeat.is_draining) continue;
+    const Path* path = fetcher_.find_path(endpoint);
+    if (path != nullptr && path->get_status().holdings &&
+        (!path->announces_segment(segment) || is_silent(now, *path))) {
+      continue;
+    }
+    if (++holder_count == kMinHolderCount) return false;
+  }
+  return has_heard_pool;
 }
 
 void WindowMirror::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -58,31 +105,51 @@ void WindowMirror::handle_commit(TimePoint now, const Commit& commit) {
 }
 
 void WindowMirror::update_senders(TimePoint now, const Registrations& registrations) {
-  const auto is_usable = [&](const Endpoint& endpoint) {
-    const auto entry = registrations.find(endpoint);
-    return entry != registrations.end() && can_be_fed(entry->second);
-  };
-  // The oldest sender without a job makes room for the next seeder.
-  bool rotates = fetcher_.get_paths().size() == kSenderCount && registrations.size() > kSenderCount &&
-                 now - rotation_time_ >= kRotationInterval;
+  const std::optional<Endpoint> origin = find_origin(registrations);
   std::vector<Endpoint> removals;
   for (const auto& path : fetcher_.get_paths()) {
-    if (is_usable(path->get_endpoint()) && !(rotates && path->get_jobs().empty())) continue;
-    removals.push_back(path->get_endpoint());
-    rotates = false;
-    rotation_time_ = now;
+    const auto entry = registrations.find(path->get_endpoint());
+    // A publisher that has just lost its seeders may have the only copies.
+    const bool is_kept = path->is_origin() ? !registrations.empty() &&
+                                                 origin.value_or(path->get_endpoint()) == path->get_endpoint() &&
+                                                 now - path->get_unanswered_time() < kOriginTimeout
+                                           : entry != registrations.end() && is_usable(entry->second);
+    if (!is_kept) removals.push_back(path->get_endpoint());
   }
   for (const Endpoint& endpoint : removals) fetcher_.remove_sender(now, endpoint);
+  if (origin) add_sender(now, *origin, true);
+
+  // The oldest sender without a job makes room for the next seeder.
+  const Paths& paths = fetcher_.get_paths();
+  const auto idle_path =
+      std::ranges::find_if(paths, [](const auto& path) { return !path->is_origin() && path->get_jobs().empty(); });
+  if (idle_path != paths.end() && has_enough_senders(registrations) && registrations.size() > paths.size() &&
+      now - rotation_time_ >= kRotationInterval) {
+    fetcher_.remove_sender(now, Endpoint{(*idle_path)->get_endpoint()});
+    rotation_time_ = now;
+  }
 
   auto entry = registrations.upper_bound(last_added_endpoint_);
-  for (std::size_t step = 0; step < registrations.size() && fetcher_.get_paths().size() < kSenderCount; ++step) {
+  for (std::size_t step = 0; step < registrations.size() && !has_enough_senders(registrations); ++step, ++entry) {
     if (entry == registrations.end()) entry = registrations.begin();
-    const Endpoint& endpoint = (entry++)->first;
-    if (!is_usable(endpoint) || fetcher_.find_path(endpoint) != nullptr) continue;
-    fetcher_.add_sender(now, last_added_endpoint_ = endpoint, DataRate{});
-    // It may have the only copy, and a corrupt packet costs one repair.
-    fetcher_.find_path(endpoint)->mark_last_resort();
+    if (is_usable(entry->second) && fetcher_.find_path(entry->first) == nullptr)
+      add_sender(now, last_added_endpoint_ = entry->first, false);
   }
+}
+
+bool WindowMirror::has_enough_senders(const Registrations& registrations) const {
+  DataRate total_cap;
+  for (const auto& path : fetcher_.get_paths()) {
+    const auto entry = registrations.find(path->get_endpoint());
+    total_cap += entry == registrations.end() ? path->get_upload_cap() : entry->second.heartbeat.upload_cap;
+  }
+  return fetcher_.get_paths().size() >= (total_cap < kTargetTotalCap ? kMaxSenderCount : kMinSenderCount);
+}
+
+void WindowMirror::add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin) {
+  fetcher_.add_sender(now, endpoint, DataRate{}, is_origin);
+  // It may have the only copy, and a corrupt packet costs one repair.
+  fetcher_.find_path(endpoint)->mark_last_resort();
 }
 
 }  // namespace braidcast

@@ -1,5 +1,6 @@
 // Fetches the segments that other publisher processes published, so that a restarted or standby publisher can restore
-// three holders as fast as the original one could. It takes only capacity that the seeders' viewers leave.
+// three holders as fast as the original one could. It precedes the seeders' viewers only for segments
+// that have under three holders, or will once the draining seeders exit.
 #pragma once
 
 #include "fetch/fetcher.h"
@@ -29,6 +30,9 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   void send_burst(const Burst& burst) override { server_.send_message(now_, burst.destination, burst.message); }
   void emit_event(Event /*event*/) override {}
   void update_senders(TimePoint now, const Registrations& registrations);
+  [[nodiscard]] bool has_enough_senders(const Registrations& registrations) const;
+  void add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin);
+  [[nodiscard]] bool is_scarce(TimePoint now, const Registrations& registrations, SegmentNumber segment) const;
 
   Server& server_;
   ReplicaStore store_{*this};

@@ -159,6 +159,11 @@ void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, Backfi
     // Only the origin may have it, which invites no one.
     candidates = *members_.get_members();
   }
+  // The other seeders' spare copies restore holders too, if each takes the scarce segments in its own order.
+  if (!candidates.empty()) {
+    segment.spare_order =
+        compute_copy_score(segment.segment, {monitor_.get_own_endpoint().value_or(Endpoint{}), DataRate::from_mbps(1)});
+  }
   const int rank = compute_own_rank(segment.segment, candidates);
   // With two holders the second seeder needs no copy, but still replaces a slow first one.
   if (rank == 1 && segment.holder_count > 1) {

@@ -35,8 +35,10 @@ void FetchCoordinator::update_plans(TimePoint now, DataRate upload_rate) {
   const bool is_dispensable = !publisher_client_.is_origin_responsive(now) && owner_reply != nullptr &&
                               owner_reply->fed_count >= kMinSufficientFedCount &&
                               upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
-  if (is_dispensable) live_planner_.cancel_fetches(now);
-  const bool fetches_live = has_origin || (!is_dispensable && monitor_.find_invitations(now).empty());
+  const bool is_invited = !monitor_.find_invitations(now).empty();
+  const bool fetches_live = has_origin || (!is_dispensable && !is_invited);
+  // The origin lacks the segments that its predecessor left unpublished.
+  if (is_dispensable || is_invited) live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
   BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
                       position_.get_newest_published_segment()};
   if (owner_reply != nullptr) {

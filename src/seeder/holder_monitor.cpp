@@ -17,7 +17,10 @@ constexpr Duration kLargePoolProbeInterval = 300ms;
 constexpr DataSize kProbeSize{250};
 constexpr double kProbeShare = 0.001;
 constexpr double kSearchShare = 0.01;
-constexpr int kSilentIntervalCount = 4;
+// Without two peers nothing is published or restored, so finding them is worth more.
+constexpr double kUrgentSearchShare = 0.05;
+// An unanswered probe is repeated at kProbeInterval, whatever the cap and the size of the pool.
+constexpr int kRetryCount = 3;
 // Covers a whole member table in under half a second.
 constexpr int kMaxSearchCount = 16;
 // A pool this small also needs the members that return without reaching a publisher, as relays and for its quorum.
@@ -100,7 +103,10 @@ void HolderMonitor::process_timeouts(TimePoint now) {
   next_timeout_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
-    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kRecruitingInterval / 2;
+    const bool is_unanswered = contact.is_witness && contact.exchange_time > contact.report_time;
+    if (is_unanswered) next_timeout_ = std::min(next_timeout_, now + kProbeInterval);
+    const Duration interval = is_unanswered ? kProbeInterval : get_probe_interval(contact.record);
+    const bool is_due = now - contact.exchange_time >= interval - kRecruitingInterval / 2;
     const bool is_needed = contact.is_witness || (!scarce_segments_.is_empty() && is_responsive(now, contact));
     if (!(is_needed && is_due) && !(is_in_group && has_new_group)) continue;
     contact.exchange_time = now;
@@ -212,7 +218,8 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
   for (const MemberRecord* recipient : recipients) {
     size += send_inventory(make_inventory(now, *recipient, Inventory::Kind::kProbe));
   }
-  next_search_time_ = now + size / (upload_cap_ * kSearchShare);
+  next_search_time_ =
+      now + size / (upload_cap_ * (std::ssize(contacts_) < kWitnessCount ? kUrgentSearchShare : kSearchShare));
 }
 
 bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender,
@@ -284,7 +291,9 @@ Duration HolderMonitor::get_probe_interval(const MemberRecord& peer) const {
 }
 
 Duration HolderMonitor::get_silence_timeout(const MemberRecord& peer) const {
-  return kSilentIntervalCount * get_probe_interval(peer);
+  // An interval above the timer's period ends up to one period late.
+  const Duration interval = get_probe_interval(peer);
+  return interval + (interval > kProbeInterval ? get_probe_interval() : 0s) + kRetryCount * kProbeInterval;
 }
 
 bool HolderMonitor::is_responsive(TimePoint now, const Contact& contact) const {

@@ -43,12 +43,14 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owne
   return first_live;
 }
 
-void LivePlanner::cancel_fetches(TimePoint now) {
-  for (const auto& path : fetcher_.get_paths()) {
-    path->cancel_jobs([&](const PendingJob& job) { return fetches_.contains(job.segment); });
+void LivePlanner::cancel_fetches(TimePoint now, SegmentNumber end_segment) {
+  while (!fetches_.empty() && fetches_.begin()->first < end_segment) {
+    const SegmentNumber segment = fetches_.extract(fetches_.begin()).key();
+    for (const auto& path : fetcher_.get_paths()) {
+      path->cancel_jobs([&](const PendingJob& job) { return job.segment == segment; });
+    }
+    fetcher_.remove_segment(now, segment);
   }
-  for (const auto& [segment, fetch] : fetches_) fetcher_.remove_segment(now, segment);
-  fetches_.clear();
 }
 
 void LivePlanner::record_progress(TimePoint now, SegmentNumber segment) {

@@ -17,8 +17,8 @@ class LivePlanner {
 
   // `owner_reply` is the active publisher's latest reply, or null. Returns the first live segment.
   SegmentNumber update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches);
-  // Also withdraws the jobs that wait at its senders.
-  void cancel_fetches(TimePoint now);
+  // Those below `end_segment`. Also withdraws the jobs that wait at its senders.
+  void cancel_fetches(TimePoint now, SegmentNumber end_segment = UINT64_MAX);
   void record_progress(TimePoint now, SegmentNumber segment);
 
  private:

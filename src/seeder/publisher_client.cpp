@@ -208,6 +208,8 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   if (!is_owner(route)) {
     heartbeat.epoch_record = position_.epoch_record;
     heartbeat.newest_commit = position_.newest_commit;
+    heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
+    if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);
   }
   MessageBuffer buffer;
   const ByteView message = encode_message(heartbeat, control_key_, buffer);

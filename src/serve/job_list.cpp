@@ -158,6 +158,7 @@ int JobList::count_due_packets(TimePoint now, const PendingJob& job) {
 JobKind JobList::get_kind(const PendingJob& job) {
   const Duration delay = job.deadline - job.due_time;
   if (delay <= kBackgroundDeadlineDelay) return JobKind::kForeground;
+  if (delay <= kRestorationDeadlineDelay) return JobKind::kRestoration;
   return delay <= kSpareDeadlineDelay ? JobKind::kBackground : JobKind::kSpare;
 }
 

@@ -9,7 +9,7 @@
 namespace braidcast {
 
 // By the time from when a job is due until its deadline, in descending order of priority.
-enum class JobKind : std::uint8_t { kForeground, kBackground, kSpare };
+enum class JobKind : std::uint8_t { kForeground, kRestoration, kBackground, kSpare };
 
 struct JobSchedule {
   TimePoint due_deadline = kNever;     // Of the most urgent due job. Orders the connections.

@@ -106,7 +106,8 @@ TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
   const TimePoint refill_time =
       connection.job_kind == JobKind::kForeground ? connection.committed_bucket.get_refill_time({1}) : kNever;
   if (connection.role != Claims::Role::kSeeder) return refill_time;
-  return std::min(refill_time, replication_bucket_.get_refill_time({1}));
+  const TokenBucket& bucket = connection.job_kind == JobKind::kRestoration ? restoration_bucket_ : replication_bucket_;
+  return std::min(refill_time, bucket.get_refill_time({1}));
 }
 
 DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) {
@@ -115,7 +116,9 @@ DataSize SendScheduler::get_allowance(TimePoint now, Connection& connection) {
 }
 
 void SendScheduler::set_capacity(TimePoint now, DataRate capacity) {
-  replication_bucket_.set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
+  for (TokenBucket* bucket : {&replication_bucket_, &restoration_bucket_}) {
+    bucket->set_rate(now, capacity * kReplicationShare, capacity * kReplicationBurstDuration);
+  }
 }
 
 ReplicationBacklog SendScheduler::get_replication_backlog(TimePoint now) const {
@@ -191,6 +194,9 @@ void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize
     connection.committed_bucket.consume_tokens(now, size);
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
     replication_bucket_.consume_tokens(now, size);
+  }
+  if (connection.job_kind == JobKind::kRestoration && restoration_bucket_.has_tokens(now, {1})) {
+    restoration_bucket_.consume_tokens(now, size);
   }
 }
 

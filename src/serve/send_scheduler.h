@@ -69,6 +69,7 @@ class SendScheduler {
   Holdings holdings_;
   ServerLoad load_;
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
+  TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
 
   IndexedHeap timers_;       // All connections.
   IndexedHeap ready_;        // Those with a due job, by priority.

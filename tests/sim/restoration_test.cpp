@@ -166,6 +166,53 @@ TEST(RestorationTest, RestartedOrStandbyPublisherRestoresTheWindowOfItsPredecess
   }
 }
 
+// The pool can send the window in 0.8 s, and eight of its seeders would need 4 s.
+TEST(RestorationTest, RestartedPublisherFetchesTheWindowFromManySmallSeedersAtOnce) {
+  Scenario scenario = make_sole_holder_scenario(4, 39, 4);
+  scenario.faults = {make_fault(29.3, FaultAction::kKill, kPublisherTarget, 0.5),
+                     make_fault(31.3, FaultAction::kKill, "edge", 0.5, 39)};
+  expect_restoration(scenario);
+}
+
+TEST(RestorationTest, RestartedPublisherFetchesTheWindowFromDrainingSeeders) {
+  Scenario scenario = make_sole_holder_scenario(10, 11, 10);
+  scenario.faults = {make_fault(30.3, FaultAction::kKill, kPublisherTarget, 0.5),
+                     make_fault(30.6, FaultAction::kStop, "edge", 2.5, 11)};
+  expect_restoration(scenario);
+}
+
+TEST(RestorationTest, StandbyHasTheWindowOfAPoolWithoutSpareCapacity) {
+  Scenario scenario = make_sole_holder_scenario(7, 3, 7);
+  scenario.has_standby_publisher = true;
+  scenario.viewers = {{.name = "home", .count = 12, .join_s = {0, 2}, .loss_percent = {5}, .rtt_ms = {20, 100}}};
+  expect_restoration(scenario);
+}
+
+// One of the three survivors was cut off for the last four segments, and there is no publisher.
+TEST(RestorationTest, SurvivorsOfALargePoolOfSmallSeedersFindEachOther) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario = make_sole_holder_scenario(7, 46, 7);
+    scenario.seed = seed;
+    scenario.duration_s = 16;
+    scenario.seeders[0].count = 2;
+    scenario.seeders.push_back({.name = "late", .count = 1, .upload_cap_mbps = {7}});
+    scenario.faults = {make_fault(7.3, FaultAction::kPartition, "late", 4.2),
+                       make_fault(11.3, FaultAction::kKill, kPublisherTarget, std::nullopt),
+                       make_fault(11.3, FaultAction::kKill, "edge", std::nullopt, 46)};
+    expect_restoration(scenario);
+  }
+}
+
+// Each restarted seeder would fetch the same unpublished segment from the holder, as its live one.
+TEST(RestorationTest, RestartedSeedersLeaveTheOpenSegmentOfAFailedPublisher) {
+  Scenario scenario = make_sole_holder_scenario(20, 8, 20);
+  scenario.duration_s = 12;
+  scenario.faults = {make_fault(7.95, FaultAction::kKill, kPublisherTarget, std::nullopt),
+                     make_fault(7.95, FaultAction::kKill, "edge", 0.5, 8)};
+  expect_restoration(scenario);
+}
+
 TEST(RestorationTest, StandbyOutlastsTheStreamWhileFewerThanThreeSeedersAreLive) {
   Scenario scenario = make_sole_holder_scenario(10, 2, 10);
   scenario.has_standby_publisher = true;

@@ -65,13 +65,15 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             0.25F,
                                             true,
                                             true,
+                                            true,
                                             8,
                                             PublisherActivity::kIngesting,
                                             9,
                                             {10, 11},
                                             DirectoryVersion{12, 13},
                                             kEpochRecord,
-                                            commit});
+                                            commit,
+                                            kMember.endpoint});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());
   expect_authenticated_round_trip(Notice{kEpochRecord, commit});

@@ -89,6 +89,26 @@ TEST(ServerBudgetTest, ReplicationKeepsItsPriorityAfterItsThreadsBudgetRises) {
   EXPECT_GT(sum_sizes(harness.get_bursts(seeder)) / sum_sizes(harness.sent), 0.9);
 }
 
+TEST(ServerReplicationTest, OtherBackgroundJobsDoNotUseUpThePriorityOfRestoration) {
+  ServerHarness harness(20);
+  harness.add_all_parts();
+  TestClient viewer = harness.connect_client(10);
+  std::array seeders{harness.connect_client(0.1, kSeederClaims), harness.connect_client(0.1, kSeederClaims)};
+  const auto measure_seeder_share = [&](TestClient& seeder, Duration deadline) {
+    harness.sent.clear();
+    for (int step = 0; step < 15; ++step) {
+      for (TestClient& each : seeders) harness.send_request(each);
+      request_rate(harness, seeder, DataRate::from_mbps(18), 100ms, deadline);
+      request_rate(harness, viewer, DataRate::from_mbps(10), 100ms, 200ms);
+      harness.advance_time(100ms);
+    }
+    return sum_sizes(harness.get_bursts(seeder)) / sum_sizes(harness.sent);
+  };
+  EXPECT_GT(measure_seeder_share(seeders[0], kRestorationDeadlineDelay + 4s), 0.85);
+  EXPECT_LT(measure_seeder_share(seeders[0], kRestorationDeadlineDelay + 4s), 0.8);
+  EXPECT_GT(measure_seeder_share(seeders[1], kRestorationDeadlineDelay), 0.85);
+}
+
 TEST_F(ServerRatesTest, ViewerCannotExceedItsBurstRate) {
   add_all_parts();
   TestClient client = connect_client();
