@@ -7,6 +7,8 @@ namespace {
 
 // Differences below this are not measurable in a minute, and the equation diverges at 0.
 constexpr double kLossFloor = 0.005;
+// The largest ratio between the losses that an overflowing home link causes on two paths.
+constexpr double kMaxLossSpread = 1.5;
 
 // Rises steeply near a full seeder, whose queue delays bursts, and falls near an empty one, so that it attracts load.
 double compute_load_penalty(double utilization) {
@@ -21,7 +23,8 @@ SenderRanking::SenderRanking(const FetchState& state, DataRate share_rate) : sta
   for (const auto& path : state.paths) losses.push_back(state.estimate_loss(*path));
   if (losses.empty()) return;
   std::ranges::sort(losses);
-  home_loss_ = losses[(losses.size() - 1) / 2];
+  // The home link's loss is on every path, so one much better path shows that a lossy majority has loss of its own.
+  home_loss_ = std::min(losses[(losses.size() - 1) / 2], std::max(losses.front() * kMaxLossSpread, kMaxRandomLoss));
 }
 
 double SenderRanking::get_excess_loss(const Path& path) const { return state_.estimate_loss(path) - home_loss_; }

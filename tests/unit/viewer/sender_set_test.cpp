@@ -60,6 +60,12 @@ TEST_F(SenderSetTest, BlockedSeederIsNotTakenEvenByAStarvedViewer) {
   EXPECT_EQ(find_best_candidate(kStartTime), nullptr);
 }
 
+TEST_F(SenderSetTest, OneBetterSenderExposesALossyMajority) {
+  for (const int index : {1, 2, 3}) add_sender(kStartTime, index).get_estimates().add_packets(kStartTime, 1000, 280);
+  add_sender(kStartTime, 4).get_estimates().add_packets(kStartTime, 1000, 90);
+  EXPECT_GT(SenderRanking(fetcher.get_state(), kShareRate).get_excess_loss(*fetcher.get_paths().front()), 0.1);
+}
+
 TEST_F(SenderSetTest, OneCorruptPacketIsConclusive) {
   Path& path = add_sender(kStartTime, 1);
   path.add_corrupt_packet(kStartTime + 10s);
