@@ -213,3 +213,73 @@ Inventories on connections would have validated addresses too, but a search prob
 them dead, and each would have needed a handshake first. The echo is now a stateless cookie. Ignoring the first probe's
 invitation would cost a round trip, so the challenge is followed by one Hello, whose Welcome arrives with the valid
 invitation. A node that sees the traffic to a holder and has the seeder key can still answer in its name.
+
+## A holder with several threads
+
+Each thread had its own queue and a budget that followed its grants, so replication outranked only the viewers of its own
+thread. In the audit's `tight_restoration`, a sole holder of 90 Mbit/s with two threads took up to 2.8 s; promise-check.md
+has the trace.
+
+Moving budget to whichever thread has waiting peers was not built: the priorities of different seeders' jobs mean
+something only in one queue. A seeder's nonce now selects the first thread, and the other threads lend it their send rates
+while it has a backlog. The grants keep their own budgets, or lending would make those threads shed viewers. A lender
+keeps 3% of its grants for Statuses, because its viewers take silence for a failure. A change of the backlog renews all
+budgets at once; the periodic renewals would take a tenth of the 2 s. The cost is that one core bounds a seeder's
+replication.
+
+Real processes on one machine that also ran simulations, seed 304, with the same `--threads` for all five seeders. The
+figures are the longest deficits of the run's two restorations, sampled every 50 ms. The window alone takes 1.46 s.
+
+| threads | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| deficit, s | 1.50, 1.55 | 1.55, 1.55 | 1.60, 1.60 | 1.65, 1.60 |
+
+## Mass failures around a publisher's restart
+
+The search finds a violation in only 5 of 2,500 scenarios, so this section and the next use two denser families of its
+scenarios.
+
+| family | scenarios |
+| --- | --- |
+| mass | All but 0 to 3 seeders fail for 0.2 to 4 s. In 70%, the publisher fails between 7 s before and 1 s after that. |
+| small | 12 to 60 seeders of 0.35 to 2 times the stream's rate, at 20 to 70% utilization. Three quarters or more restart after 0.2 to 4 s. |
+
+Most failures of *mass* followed a publisher's restart by a few seconds, when it had not yet fetched the window. These
+changes were measured only together:
+
+- A restarted publisher fetches at once, from up to 64 seeders and from draining ones, and ahead of viewers if a segment
+  is scarce. A flag in the Heartbeat tells it that the pool is large, which it used to learn by waiting.
+- A standby fetches from the active publisher, because a full pool has no spare capacity.
+- Restoration has its own budget at a server. The jobs of joining seeders had often just used up the shared one.
+- Survivors repeat an unanswered Inventory after 100 ms, and search five times as fast while they have under two peers.
+- Invited seeders stop fetching the open segment of a failed publisher, and take spare copies in their own order.
+
+On 600 scenarios of *mass*, the failures of `replication` that the checker cannot prove impossible fell from 21 to 8. Those of
+`recovery` rose from 76 to 85 scenarios, with 1,590 and 1,600 violations. The next section lowers them to 65.
+
+`repair_storm` then skipped 3 of 6,058 segments, for an unrelated reason. Three of one viewer's four senders had 25% loss.
+It took their median for its home link's loss, so none had any excess, and their low load kept them ranked first. The
+estimate is now at most 1.5 times the best path's loss, or 12%. The best path's loss plus 12 points was tried first, and
+left a viewer in that state whose best path had 9%.
+
+## A restart of many small seeders
+
+A restart of most of a pool of small seeders broke `recovery` even at 30% utilization. In one pool of 58 seeders of
+2.5 Mbit/s, the first seeders to fetch an old segment from the publisher found it scarce, and invited the others. Groups
+changed with every answer, and former members stayed connected. Each seeder soon served 37 peers, whose reservations and
+Statuses (11% of the caps) displaced viewers, although the peers fetched nearly everything from the publisher. The seeders
+also refused viewers for about 1.2 s, until the publisher had sent three segments to all of them. A viewer that is refused
+drops its sender, and needs several round trips to find another.
+
+| change, on 400 scenarios of *small* | failing `recovery` | violations | skips |
+| --- | --- | --- | --- |
+| none | 64 | 947 | 5,731 |
+| viewers are accepted with the newest segment, not three | 55 | 762 | 4,910 |
+| **that, and no connection to a small peer for segments that the publisher has** | 14 | 169 | 4,304 |
+| not kept: also no minimum reservation at a fed seeder's peers | 15 | 171 | 4,303 |
+| not kept: nor at any peer | 16 | 178 | 4,298 |
+| not kept: that, and viewers are accepted before any segment | 12 | 128 | 3,748 |
+
+The second change alone lowered the failures of another 150 scenarios from 19 to 13. The guess that the reservation of
+100 kbit/s was too large was wrong: the number of connections was. The last row would let a seeder answer before it has
+caught up. Ignoring invitations during the handshake with the publisher changed nothing (19 failures against 17).

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fetch/origin_preference.h"
+
 namespace braidcast {
 namespace {
 
@@ -65,14 +67,18 @@ void FetchCoordinator::update_sources(TimePoint now, const Endpoint& own_endpoin
   const bool is_starved = is_stream_running && now - std::max(part_time_, epoch_time_) > kStarvationTimeout;
   // Peers that have evicted the last segments of a stream that stopped are not lagging.
   const SegmentNumber newest_segment = position_.get_newest_published_segment();
+  std::vector<Endpoint> invited_peers = find_invited_peers(now);
+  const bool has_invitations = !invited_peers.empty();
+  // A publisher that is not active has the window too.
+  if (const auto publisher = publisher_client_.find_former_owner(now)) invited_peers.push_back(*publisher);
   selector_.update_sources(
       now, {.origin = publisher_client_.get_origin(now),
             .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
             .own_endpoint = own_endpoint,
-            .invited_peers = find_invited_peers(now),
-            .has_invitations = !monitor_.find_invitations(now).empty()});
+            .invited_peers = std::move(invited_peers),
+            .has_invitations = has_invitations});
 }
 
 std::vector<Endpoint> FetchCoordinator::find_invited_peers(TimePoint now) const {
@@ -84,12 +90,27 @@ std::vector<Endpoint> FetchCoordinator::find_invited_peers(TimePoint now) const 
     }
   };
   for (const Invitation* invitation : monitor_.find_invitations(now)) {
-    add_peer(invitation->holder);
-    for (const MemberRecord& member : invitation->group) add_peer(member.endpoint);
+    // A peer that would get no job still spends its cap on the connection's reservation and Statuses.
+    const Path* origin = find_origin_with_segments(now, invitation->segments);
+    const auto is_needed = [&](const MemberRecord* member) {
+      return origin == nullptr || member == nullptr || !is_far_faster(*origin, member->upload_cap);
+    };
+    if (is_needed(members_.find_record(invitation->holder))) add_peer(invitation->holder);
+    for (const MemberRecord& member : invitation->group) {
+      if (is_needed(&member)) add_peer(member.endpoint);
+    }
   }
-  // A publisher that is not active has the window too.
-  if (const std::optional<Endpoint> publisher = publisher_client_.find_former_owner(now)) add_peer(*publisher);
   return peers;
+}
+
+const Path* FetchCoordinator::find_origin_with_segments(TimePoint now, const SegmentSet& segments) const {
+  const std::optional<Endpoint> endpoint = publisher_client_.get_origin(now);
+  const Path* origin =
+      endpoint && publisher_client_.is_origin_responsive(now) ? fetcher_.find_path(*endpoint) : nullptr;
+  const auto is_available = [&](SegmentNumber segment) {
+    return store_.has_stored_segment(segment) || origin->holds_part(segment, 0);
+  };
+  return origin != nullptr && std::ranges::all_of(segments.list_segments(), is_available) ? origin : nullptr;
 }
 
 }  // namespace braidcast

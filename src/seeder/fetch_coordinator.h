@@ -16,6 +16,7 @@ class FetchCoordinator {
                    Fetcher& fetcher)
       : position_(position),
         store_(store),
+        members_(members),
         publisher_client_(publisher_client),
         monitor_(monitor),
         selector_(selector),
@@ -38,9 +39,12 @@ class FetchCoordinator {
 
  private:
   [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now) const;
+  // The responsive origin, if it holds all of `segments` that this seeder lacks; otherwise null.
+  [[nodiscard]] const Path* find_origin_with_segments(TimePoint now, const SegmentSet& segments) const;
 
   const StreamPosition& position_;
   const ReplicaStore& store_;
+  const MemberTable& members_;
   const PublisherClient& publisher_client_;
   const HolderMonitor& monitor_;
   SourceSelector& selector_;

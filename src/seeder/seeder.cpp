@@ -211,14 +211,12 @@ void Seeder::apply_changes(TimePoint now) {
 
 void Seeder::update_currency(TimePoint now) {
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
-  const SegmentNumber missing_segment = coordinator_.get_newest_missing_segment();
   // Without a publisher, a second of contact with peers has shown whatever they hold.
   const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ ||
                            (now - resume_time_ > kPauseThreshold && newest_segment != 0);
-  if (is_informed && store_.is_settled(newest_segment) &&
-      (missing_segment == 0 || missing_segment + kJoinSegmentCount <= newest_segment)) {
-    current_time_ = now;
-  }
+  // The segments before the newest are on their way, and a viewer's job waits for its part.
+  const SegmentNumber missing_segment = coordinator_.get_newest_missing_segment();
+  if (is_informed && store_.is_settled(newest_segment) && missing_segment <= newest_segment) current_time_ = now;
   is_accepting_ = now - current_time_ < kStaleTimeout;
 }
 
