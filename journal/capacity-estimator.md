@@ -123,8 +123,31 @@ so gaps had a deviation of 0.6 ms and were 0.3 to 0.7 ms too wide. One run of ni
 | Three samples count as exact only if most recent ones were | 4, 30, 200 | 12.2 to 34.3 |
 
 Wrong guess: that three rounded gaps do not fit one rate by chance. One triple fitted within 3 us. The estimate now errs
-high on real hosts, and the loss trials must find the rest. Kernel receive timestamps would remove the rounding; they
-were not tried.
+high on real hosts, and the loss trials must find the rest.
+
+### Receive timestamps
+
+A seeder's first socket now has `SO_TIMESTAMP`, and an answer states that time. Viewers' sockets and a seeder's other
+threads do not have it. Nine seeders and no viewers, each in its own network namespace, on a machine with more runnable
+threads than cores. Each figure is the range of the estimate over the link's rate, from 5 to 25 s, in three runs.
+
+| link, cap in Mbit/s | `--emulate-link`: before | after | `tc tbf` with a bucket of one packet: before | after |
+| --- | --- | --- | --- | --- |
+| 3, 60 | 1.55 to 2.92 | 1.06 to 1.13 | 1.36 to 1.42 | **1.27 to 1.63** |
+| 9, 60 (two seeders) | 1.42 to 2.05 | 1.03 to 1.12 | 1.62 to 1.94 | 0.99 to 1.15 |
+| 30, 100 | 1.32 to 1.63 | 1.04 to 1.07 | 1.48 to 1.56 | 1.02 to 1.03 |
+| 100, 400 | 1.41 to 2.09 | 1.04 to 1.13 | 1.44 to 1.66 | 0.89 to 0.93 |
+
+Honest caps of 4, 30, 200 and 1,000 Mbit/s were never lowered. With the emulated link, 10 of 15 estimates were within 10%
+after 2.1 s, and four more after 4 to 10 s: one delayed probe widens the interval until it leaves the window.
+
+- **Timestamps alone gained nothing** (1.37 to 1.68 with the emulated link). The estimator still assumed a bias of 1.1 ms,
+  and the emulated link still sent on the millisecond. The bias is now twice the gaps' deviation, and the link sleeps
+  until a timed probe is due.
+- **A slow host looks like a link.** Without the fixed bias, the kernel's time to send 32 probes could limit a seeder of
+  20 Gbit/s to 200 Mbit/s. The 1.1 ms therefore still decide whether a link is measurable at all.
+- **A token bucket passes short trains.** At 3 Mbit/s, two probes of 700 bytes nearly fit the bucket. At 100 Mbit/s, the
+  gaps behind it showed about 80 Mbit/s, probably because it waits for a timer after each packet.
 
 ### Lying viewers
 

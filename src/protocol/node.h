@@ -8,8 +8,9 @@ namespace braidcast {
 
 struct Datagram {
   Endpoint source;
-  ByteView payload;              // Valid during the call only.
-  const Part* origin = nullptr;  // If not null, `payload` is one of its packets, passed by reference.
+  ByteView payload;                 // Valid during the call only.
+  const Part* origin = nullptr;     // If not null, `payload` is one of its packets, passed by reference.
+  TimePoint arrival_time = kNever;  // If it is before the call's `now`, the datagram has waited since then.
 };
 
 struct PacketSelection {

@@ -2,6 +2,8 @@
 
 #include <netinet/udp.h>
 
+#include "runtime/clock.h"
+
 namespace braidcast {
 namespace {
 
@@ -37,6 +39,7 @@ std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socke
   }
   message_count_ = std::max(0, recvmmsg(socket.get_descriptor(), messages_.data(), kMessageCapacity, 0, nullptr));
   datagrams_.clear();
+  unix_time_offset_.reset();
   for (int index = 0; index < message_count_; ++index) {
     split_message(messages_[index], slots_[index], socket.get_local_address_table());
   }
@@ -47,9 +50,14 @@ void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, LocalAddres
   const Endpoint source = to_endpoint(slot.source);
   const ByteView payload(static_cast<const std::uint8_t*>(slot.buffer.iov_base), message.msg_len);
   std::size_t datagram_size = payload.size();
+  TimePoint arrival_time = kNever;
   for (cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr); control; control = CMSG_NXTHDR(&message.msg_hdr, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       datagram_size = read_control_value<int>(control);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMP) {
+      const auto unix_time = read_control_value<timeval>(control);
+      if (!unix_time_offset_) unix_time_offset_ = read_unix_time_offset();
+      arrival_time = TimePoint{unix_time.tv_sec * 1s + Duration{unix_time.tv_usec} - *unix_time_offset_};
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_PKTINFO) {
       const in_addr address = read_control_value<in_pktinfo>(control).ipi_spec_dst;
       local_addresses->set_local_address(source, Endpoint::from_ipv4(ntohl(address.s_addr), 0).address);
@@ -59,7 +67,8 @@ void ReceiveBatch::split_message(mmsghdr& message, const Slot& slot, LocalAddres
     }
   }
   for (std::size_t offset = 0; offset < payload.size(); offset += datagram_size) {
-    datagrams_.push_back({source, payload.subspan(offset, std::min(datagram_size, payload.size() - offset))});
+    datagrams_.push_back(
+        {source, payload.subspan(offset, std::min(datagram_size, payload.size() - offset)), nullptr, arrival_time});
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -28,7 +29,8 @@ class ReceiveBatch {
   struct Slot {
     SocketAddress source;
     iovec buffer;
-    alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
+    alignas(cmsghdr)
+        ByteArray<CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
   void split_message(mmsghdr& message, const Slot& slot, LocalAddressTable* local_addresses);
@@ -38,6 +40,7 @@ class ReceiveBatch {
   std::vector<mmsghdr> messages_;
   int message_count_ = kMessageCapacity;
   std::vector<Datagram> datagrams_;
+  std::optional<Duration> unix_time_offset_;  // Read once per batch that has timestamps.
 };
 
 }  // namespace braidcast

@@ -53,6 +53,7 @@ UdpSocket::UdpSocket(const SocketConfig& config)
   }
   if (family_ == AF_INET6) set_option(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   if (config.reuses_port) set_option(descriptor, SOL_SOCKET, SO_REUSEPORT, 1);
+  if (config.uses_timestamps) set_option(descriptor, SOL_SOCKET, SO_TIMESTAMP, 1);
   if (config.uses_gro) set_option(descriptor, SOL_UDP, UDP_GRO, 1);
   // A kernel without UDP_SEGMENT rejects the option, but would ignore the control message and send one large datagram.
   uses_gso_ = config.uses_gso && set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);

@@ -18,7 +18,8 @@ struct SocketConfig {
   DataSize buffer_size = kClientBufferSize;  // Each direction. Without CAP_NET_ADMIN, sysctl limits it.
   bool uses_gro = true;
   bool uses_gso = true;
-  bool reuses_port = false;  // SO_REUSEPORT.
+  bool reuses_port = false;      // SO_REUSEPORT.
+  bool uses_timestamps = false;  // SO_TIMESTAMP, for the `arrival_time` of each Datagram.
 };
 
 // A bound, non-blocking UDP socket. SendBatch and ReceiveBatch perform its I/O.

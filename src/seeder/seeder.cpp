@@ -152,7 +152,7 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
     receive_inventory(now, *inventory, datagram.payload.size());
   } else if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
-    prober_.receive_probe(now, datagram.source, *probe);
+    prober_.receive_probe(now, datagram, *probe);
     publisher_client_.set_upload_cap(prober_.get_rate());
     monitor_.set_upload_cap(prober_.get_rate());
     update_content(now);

@@ -28,8 +28,10 @@ constexpr double kRateTolerance = 0.025;
 // Gaps that fit one rate this closely are exact, if they usually do. Rounded gaps sometimes fit by chance.
 constexpr Duration kExactDeviation = 5us;
 constexpr double kExactShareGain = 0.125;
-// Any other gap is taken to have at least this deviation, and to be too wide by up to one poll interval.
-constexpr Duration kMinDeviation = 100us;
+// Any other gap is taken to have at least this deviation. Delays only widen a gap, by up to one poll interval on a host
+// without receive timestamps, and gaps that agree closely have had none.
+constexpr Duration kMinDeviation = 30us;
+constexpr double kBiasPerDeviation = 2;
 constexpr Duration kMaxBias = 1100us;
 
 // Student's t for an error probability of about 1e-4. Exact samples decide in the first window.
@@ -53,14 +55,16 @@ void UplinkEstimator::add_sample(DataSize size, Duration gap) {
     if (sample_count == kWindows.front().sample_count)
       exact_share_ += kExactShareGain * ((is_exact ? 1 : 0) - exact_share_);
     const double deviation = std::max(fit.deviation, to_seconds(kMinDeviation));
-    const double error = is_exact && exact_share_ > 0.5
-                             ? 0
-                             : deviation * error_factor * fit.noise_gain + to_seconds(kMaxBias) * fit.bias_gain;
+    const double bias = std::min(deviation * kBiasPerDeviation, to_seconds(kMaxBias));
+    const bool has_error = !is_exact || exact_share_ <= 0.5;
+    const double error = has_error ? deviation * error_factor * fit.noise_gain + bias * fit.bias_gain : 0;
+    // The time that a slow host takes to send the longest train is as regular as a link's.
+    const double host_error = has_error ? to_seconds(kMaxBias) * fit.bias_gain : 0;
+    const bool is_measurable = fit.byte_duration > std::max(error, host_error + 1 / kMaxRate.bytes_per_second);
     const DataRate low = limit_rate({1 / (fit.byte_duration + error)});
     // A lying peer supplies up to half of the samples, so it moves the fit but not this median.
-    const DataRate high = error < fit.byte_duration
-                              ? limit_rate(std::max(DataRate{1 / (fit.byte_duration - error)}, fit.median_rate))
-                              : upload_cap_;
+    const DataRate high =
+        is_measurable ? limit_rate(std::max(DataRate{1 / (fit.byte_duration - error)}, fit.median_rate)) : upload_cap_;
     const bool has_risen = low > rate_ * (1 + kRateTolerance) || (low == upload_cap_ && rate_ < upload_cap_);
     const bool has_fallen = high < rate_ * (1 - kRateTolerance) && gap >= kMinGap && size >= kMinSampleSize;
     if (has_risen || has_fallen) {

@@ -1,8 +1,8 @@
 // Estimates the rate of a seeder's link from the dispersion of packet trains.
 //
-// A peer reads its socket about once a millisecond, which rounds each gap up or down. The estimate therefore changes
-// only when it is outside a confidence interval, and then to that interval's upper end. Successive trains must differ
-// in size, or equal rounding would pass for precision. See journal/capacity-estimator.md.
+// The timers and queues of real hosts widen or narrow each gap. The estimate therefore changes only when it is outside
+// a confidence interval, and then to that interval's upper end. Successive trains must differ in size, or equal
+// rounding by a peer without receive timestamps would pass for precision. See journal/capacity-estimator.md.
 #pragma once
 
 #include <vector>

@@ -28,7 +28,7 @@ class UplinkProber {
   void send_train(TimePoint now, std::span<const MemberRecord> members, const Endpoint& own_endpoint);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_train_time_; }
   // Answers a peer's probe, or takes the answer to one of its own. Requires an authentic `probe`.
-  void receive_probe(TimePoint now, const Endpoint& source, const UplinkProbe& probe);
+  void receive_probe(TimePoint now, const Datagram& datagram, const UplinkProbe& probe);
 
   // At most the upload cap.
   [[nodiscard]] DataRate get_rate() const { return estimator_.get_rate(); }
@@ -46,7 +46,7 @@ class UplinkProber {
     [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
   };
 
-  void send_answer(TimePoint now, const Endpoint& destination, std::uint64_t id);
+  void send_answer(TimePoint now, const Datagram& request, std::uint64_t id);
   void charge_budget(TimePoint now, DataSize size);
   void schedule_train(TimePoint time);
 

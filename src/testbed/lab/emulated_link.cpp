@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <thread>
 
+#include "protocol/control_messages.h"
 #include "runtime/clock.h"
 #include "testbed/check/server_recorders.h"
 
@@ -12,12 +14,19 @@ namespace {
 // Packets that leave the uplink this close together share one message, and a shorter delay is not applied. A finer
 // resolution would cost a timer and a system call per packet.
 constexpr LinkTime kTimeResolution = 1ms;
+// The driver's sleep may last this much longer than its poll interval.
+constexpr LinkTime kWakeupMargin = 250us;
 
 LinkTime to_link_time(TimePoint time) { return time.time_since_epoch(); }
 TimePoint to_time_point(LinkTime time) { return TimePoint{std::chrono::ceil<Duration>(time)}; }
 
 DataSize compute_ip_size(const Endpoint& peer, std::size_t payload_size) {
   return DataSize{static_cast<std::int64_t>(payload_size)} + peer.get_header_size();
+}
+
+bool is_timed_probe(ByteView message) {
+  const auto probe = is_control_message(message) ? decode_control_message<UplinkProbe>(message) : std::nullopt;
+  return probe && probe->kind == UplinkProbe::Kind::kRequest;
 }
 
 }  // namespace
@@ -53,7 +62,10 @@ class EmulatedLink::BurstSplitter {
         last_exit_time_ +
         std::max((link_.config_.condition.link.rtt + path_.rtt) / 2 - link_.config_.polling_delay, Duration{0});
     const auto& queue = link_.outbound_bursts_;
-    if (!link_.is_replaying_ && send_time - now_ < resolution_ && (queue.empty() || queue.begin()->first > send_time)) {
+    const bool is_timed = is_timed_probe(message);
+    if (is_timed) link_.probe_times_.insert(send_time);
+    if (!is_timed && !link_.is_replaying_ && send_time - now_ < link_.resolution_ &&
+        (queue.empty() || queue.begin()->first > send_time)) {
       link_.send_to_socket({destination_, selections_, message});
     } else {
       OutboundBurst burst{destination_, {selections_.begin(), selections_.end()}, {}, {message.begin(), message.end()}};
@@ -68,7 +80,7 @@ class EmulatedLink::BurstSplitter {
   int transmit_packet(std::size_t payload_size) {
     const Transit transit = link_.uplink_.transmit_packet(now_, compute_ip_size(destination_, payload_size));
     if (transit.copy_count == 0 || (path_.loss_ratio > 0 && link_.random_.draw_bernoulli(path_.loss_ratio))) return 0;
-    if (std::chrono::abs(transit.exit_time - first_exit_time_) > 2 * resolution_) flush_group({});
+    if (std::chrono::abs(transit.exit_time - first_exit_time_) > 2 * link_.resolution_) flush_group({});
     if (selections_.empty()) first_exit_time_ = transit.exit_time;
     last_exit_time_ = transit.exit_time;
     return transit.copy_count;
@@ -77,7 +89,6 @@ class EmulatedLink::BurstSplitter {
   EmulatedLink& link_;
   Endpoint destination_;
   PathProfile path_;
-  LinkTime resolution_ = std::max<LinkTime>(kTimeResolution, 2 * link_.config_.polling_delay);
   LinkTime now_ = to_link_time(link_.is_replaying_ ? link_.node_time_ : read_clock());
   LinkTime first_exit_time_{};
   LinkTime last_exit_time_{};
@@ -88,6 +99,7 @@ EmulatedLink::EmulatedLink(NodeOutput& output, EmulatedLinkConfig config)
     : NodeDecorator(output),
       config_(std::move(config)),
       random_(config_.seed),
+      resolution_(std::max<LinkTime>(kTimeResolution, 2 * config_.polling_delay)),
       uplink_(LinkDirection::Kind::kUplink, config_.condition.link, random_.draw_bits()),
       downlink_(LinkDirection::Kind::kDownlink, config_.condition.link, random_.draw_bits()) {}
 
@@ -134,6 +146,7 @@ void EmulatedLink::receive_datagram(TimePoint now, const Datagram& datagram) {
   free_packets_.pop_back();
   packet->source = datagram.source;
   packet->size = static_cast<std::uint16_t>(datagram.payload.size());
+  packet->socket_delay = now - std::min(datagram.arrival_time, now);
   // GCC 12 compiles std::ranges::copy from const bytes to a byte loop.
   std::copy(datagram.payload.begin(), datagram.payload.end(), packet->payload.begin());
   // The driver was late to read the packet, and will be late to deliver it.
@@ -172,7 +185,10 @@ void EmulatedLink::deliver_inbound_packets(TimePoint now) {
       }
     }
     for (; step.copy_count > 0 && !is_blocked(packet.source); --step.copy_count) {
-      NodeDecorator::receive_datagram(now, {packet.source, {packet.payload.data(), packet.size}});
+      NodeDecorator::receive_datagram(now, {packet.source,
+                                            {packet.payload.data(), packet.size},
+                                            nullptr,
+                                            to_time_point(step.time) - packet.socket_delay});
     }
     free_packets_.push_back(step.packet);
   }
@@ -182,19 +198,31 @@ void EmulatedLink::process_timeouts(TimePoint now) {
   sent_parts_.clear();
   replay_timeouts(now);
   deliver_inbound_packets(now);
-  while (!outbound_bursts_.empty() && outbound_bursts_.begin()->first <= to_link_time(now)) {
+  send_due_bursts(to_link_time(now));
+  if (NodeDecorator::get_next_timeout() <= now) NodeDecorator::process_timeouts(now);
+  // The gap between two probes measures this link, so one that is due before the driver's next poll is awaited here.
+  if (!probe_times_.empty() && *probe_times_.begin() - resolution_ - kWakeupMargin <= to_link_time(now)) {
+    std::this_thread::sleep_for(*probe_times_.begin() - to_link_time(read_clock()));
+    send_due_bursts(*probe_times_.begin());
+  }
+  if (finished_event_ && outbound_bursts_.empty()) NodeDecorator::emit_event(*std::exchange(finished_event_, {}));
+}
+
+void EmulatedLink::send_due_bursts(LinkTime time) {
+  probe_times_.erase(probe_times_.begin(), probe_times_.upper_bound(time));
+  while (!outbound_bursts_.empty() && outbound_bursts_.begin()->first <= time) {
     OutboundBurst burst = std::move(outbound_bursts_.extract(outbound_bursts_.begin()).mapped());
     send_to_socket({burst.destination, burst.selections, burst.message});
     std::ranges::move(burst.parts, std::back_inserter(sent_parts_));
   }
-  if (NodeDecorator::get_next_timeout() <= now) NodeDecorator::process_timeouts(now);
-  if (finished_event_ && outbound_bursts_.empty()) NodeDecorator::emit_event(*std::exchange(finished_event_, {}));
 }
 
 TimePoint EmulatedLink::get_next_timeout() const {
   TimePoint timeout = NodeDecorator::get_next_timeout();
   if (!inbound_steps_.empty()) timeout = std::min(timeout, to_time_point(inbound_steps_.top().time));
   if (!outbound_bursts_.empty()) timeout = std::min(timeout, to_time_point(outbound_bursts_.begin()->first));
+  if (!probe_times_.empty())
+    timeout = std::min(timeout, to_time_point(*probe_times_.begin() - resolution_ - kWakeupMargin));
   return timeout;
 }
 

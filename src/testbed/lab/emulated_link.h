@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <queue>
+#include <set>
 
 #include "runtime/node_decorator.h"
 #include "testbed/link/reno_flows.h"
@@ -48,6 +49,7 @@ class EmulatedLink : public NodeDecorator {
   struct InboundPacket {
     Endpoint source;
     std::uint16_t size = 0;
+    Duration socket_delay{};  // How long it waited in the socket, if the driver knows that.
     ByteArray<kPacketSize> payload;
   };
   struct InboundStep {
@@ -73,10 +75,12 @@ class EmulatedLink : public NodeDecorator {
   [[nodiscard]] PathProfile get_path(const Endpoint& peer);
   void replay_timeouts(TimePoint now);
   void deliver_inbound_packets(TimePoint now);
+  void send_due_bursts(LinkTime time);
   void send_to_socket(const Burst& burst);
 
   EmulatedLinkConfig config_;
   Random random_;
+  LinkTime resolution_;  // At least the driver's poll interval.
   LinkDirection uplink_;
   LinkDirection downlink_;
   std::optional<RenoFlows> tcp_flows_;
@@ -89,6 +93,7 @@ class EmulatedLink : public NodeDecorator {
   std::deque<InboundPacket> packet_storage_;
   std::vector<InboundPacket*> free_packets_;
   std::multimap<LinkTime, OutboundBurst> outbound_bursts_;
+  std::set<LinkTime> probe_times_;       // The keys in `outbound_bursts_` of the UplinkProbes that a peer times.
   std::vector<PartPointer> sent_parts_;  // The driver sends them after the current call.
   std::optional<FinishedEvent> finished_event_;
   DataSize sent_size_;

@@ -17,7 +17,8 @@ struct ServerSocket {
   ServerSocket(WorkerContext& context, const WorkerCommand& command)
       : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_local_endpoint(
                                                  context.get_layout().get_server_endpoint(command.node).port),
-                                             .buffer_size = kServerBufferSize},
+                                             .buffer_size = kServerBufferSize,
+                                             .uses_timestamps = true},
                                   .handle_event =
                                       [&context, node = command.node](const Event& event) {
                                         context.log_event(node, event);

@@ -20,6 +20,7 @@ struct RecordingNode : Node {
     payloads.emplace_back(datagram.payload.begin(), datagram.payload.end());
     sources.push_back(datagram.source);
     receive_times.push_back(now);
+    arrival_times.push_back(datagram.arrival_time);
     if (receive_action) receive_action();
   }
   void process_timeouts(TimePoint /*now*/) override {
@@ -32,6 +33,7 @@ struct RecordingNode : Node {
   std::vector<Bytes> payloads;
   std::vector<Endpoint> sources;
   std::vector<TimePoint> receive_times;
+  std::vector<TimePoint> arrival_times;
   TimePoint timeout = kNever;
   Callback timeout_action;
   Callback receive_action;
@@ -199,6 +201,22 @@ TEST(NodeHostTest, SendsNothingWhileClosedAndUsesAnotherPortAfterARebind) {
   EXPECT_NE(receiver.get_node().sources[0], receiver.get_node().sources[1]);
   send_byte(receiver, get_endpoint(sender), 5);
   run_until_received(sender, 1);
+}
+
+TEST(NodeHostTest, TimestampIsTheTimeOfArrivalAndNotOfReading) {
+  EventLoop loop;
+  Host host(loop, {.socket = {.local_endpoint = kLoopback, .uses_timestamps = true}}, 0);
+  const RecordingNode& node = host.get_node();
+  // The kernel enables timestamps asynchronously, and until then stamps a datagram when it is read.
+  bool has_early_timestamp = false;
+  for (std::size_t count = 1; count <= 100 && !has_early_timestamp; ++count) {
+    const TimePoint send_time = read_clock();
+    send_byte(host, get_endpoint(host), 1);
+    std::this_thread::sleep_for(20ms);
+    run_until_received(host, count);
+    has_early_timestamp = std::chrono::abs(node.arrival_times.back() - send_time) < 5ms;
+  }
+  EXPECT_TRUE(has_early_timestamp);
 }
 
 TEST(NodeHostTest, PassesBothDirectionsThroughTheDecorator) {

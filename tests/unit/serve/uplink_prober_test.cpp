@@ -22,7 +22,10 @@ class ProbedLink : public NodeOutput {
 
   void send_burst(const Burst& burst) override {
     const DataSize size = DataSize{std::ssize(burst.message)} + burst.destination.get_header_size();
-    sent.push_back({.time = now_, .destination = burst.destination, .size = size});
+    sent.push_back({.time = now_,
+                    .destination = burst.destination,
+                    .message = {burst.message.begin(), burst.message.end()},
+                    .size = size});
     if (uplink_time_ - now_ > queue_duration) return;
     uplink_time_ = std::max(uplink_time_, now_) + size / DataRate::from_mbps(uplink_mbps);
     if (!is_control_message(burst.message)) return;
@@ -52,7 +55,10 @@ class ProbedLink : public NodeOutput {
     return prober_.get_rate().to_mbps();
   }
 
-  void receive_request() { prober_.receive_probe(now_, kOwnEndpoint, {UplinkProbe::Kind::kRequest, 1}); }
+  void receive_request(TimePoint arrival_time = kNever) {
+    prober_.receive_probe(now_, {.source = kOwnEndpoint, .arrival_time = arrival_time},
+                          {UplinkProbe::Kind::kRequest, 1});
+  }
   [[nodiscard]] bool has_recent_loss() const { return prober_.has_recent_loss(now_); }
 
   double uplink_mbps = 0;
@@ -146,6 +152,32 @@ TEST(UplinkProberTest, RoundedArrivalTimesDoNotLowerTheEstimateBelowTheLinksRate
       EXPECT_LT(link.advance_time(0s), uplink_mbps * 2.5) << "cap_mbps=" << cap_mbps;
     }
   }
+}
+
+TEST(UplinkProberTest, TimestampsWithSmallErrorsGiveTheRateWithinATenthInThreeSeconds) {
+  for (const double uplink_mbps : {4, 9, 30, 100}) {
+    ProbedLink link(uplink_mbps * 4);
+    link.uplink_mbps = uplink_mbps;
+    link.poll_interval = 97us;
+    const double estimate_mbps = link.advance_time(3s);
+    EXPECT_GT(estimate_mbps, uplink_mbps * 0.97);
+    EXPECT_LT(estimate_mbps, uplink_mbps * 1.1);
+  }
+}
+
+TEST(UplinkProberTest, HostThatTakesTwoMillisecondsForTheLongestTrainKeepsItsCap) {
+  ProbedLink link(1000);
+  link.uplink_mbps = 160;
+  link.poll_interval = 97us;
+  for (int second = 0; second < 20; ++second) EXPECT_EQ(link.advance_time(1s), 1000);
+}
+
+TEST(UplinkProberTest, AnswerStatesWhenTheRequestArrivedAndNotWhenItWasRead) {
+  ProbedLink link(10);
+  link.uplink_mbps = 11;
+  link.advance_time(1s);
+  link.receive_request(TimePoint{999'123us});
+  EXPECT_EQ(decode_control_message<UplinkProbe>(link.sent.back().message).value().arrival_time, TimePoint{999'123us});
 }
 
 TEST(UplinkProberTest, OneLyingPeerDoesNotLowerTheEstimate) {

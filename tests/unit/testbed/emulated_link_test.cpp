@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "common/error.h"
+#include "protocol/control_messages.h"
 #include "runtime/clock.h"
 #include "support/sample_segment.h"
 #include "testbed/lab/link_option.h"
@@ -17,7 +18,10 @@ constexpr Endpoint kPeer = Endpoint::from_ipv4(1, 1);
 // Stands on both sides of a link, and counts what reaches it.
 class LinkProbe : public Node, public NodeOutput {
  public:
-  void receive_datagram(TimePoint now, const Datagram& /*datagram*/) override { arrival_times.push_back(now); }
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    arrival_times.push_back(now);
+    timestamps.push_back(datagram.arrival_time);
+  }
   void process_timeouts(TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_next_timeout() const override { return kNever; }
   void begin_shutdown(TimePoint /*now*/) override {}
@@ -29,6 +33,7 @@ class LinkProbe : public Node, public NodeOutput {
   void emit_event(Event /*event*/) override { ++event_count; }
 
   std::vector<TimePoint> arrival_times;
+  std::vector<TimePoint> timestamps;
   int burst_count = 0;
   int packet_count = 0;
   int message_count = 0;
@@ -61,6 +66,28 @@ TEST_F(EmulatedLinkTest, DropsSinglePacketsAndKeepsBurstsWhole) {
   run_timers(lossy_link);
   EXPECT_EQ(probe.burst_count, 500);
   EXPECT_NEAR(probe.packet_count, 18'000, 200);
+}
+
+TEST_F(EmulatedLinkTest, KeepsTheGapBetweenTimestampsOfPacketsThatAreReadTogether) {
+  EmulatedLink& long_link = create_link({.link = {.rtt = 60ms}});
+  for (const Duration wait_duration : {900us, 200us}) {
+    datagram.arrival_time = TimePoint{1s} - wait_duration;
+    long_link.receive_datagram(TimePoint{1s}, datagram);
+  }
+  long_link.process_timeouts(TimePoint{2s});
+  ASSERT_EQ(probe.timestamps.size(), 2);
+  EXPECT_NEAR((probe.timestamps[1] - probe.timestamps[0]) / 1us, 700, 1);
+}
+
+TEST_F(EmulatedLinkTest, WakesAPollIntervalEarlyToSendAnUplinkProbeOnTime) {
+  EmulatedLink& long_link = create_link({.link = {.rtt = 20ms}});
+  MessageBuffer buffer;
+  const TimePoint start_time = read_clock();
+  long_link.send_message(kPeer, encode_message(UplinkProbe{UplinkProbe::Kind::kRequest}, MacKey{}, buffer));
+  EXPECT_LT(long_link.get_next_timeout(), read_clock() + 9ms);
+  long_link.process_timeouts(long_link.get_next_timeout());
+  EXPECT_EQ(probe.message_count, 1);
+  EXPECT_GE(read_clock(), start_time + 10ms);
 }
 
 TEST_F(EmulatedLinkTest, DelaysAndSerializesInboundPackets) {
