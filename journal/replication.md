@@ -283,3 +283,18 @@ drops its sender, and needs several round trips to find another.
 The second change alone lowered the failures of another 150 scenarios from 19 to 13. The guess that the reservation of
 100 kbit/s was too large was wrong: the number of connections was. The last row would let a seeder answer before it has
 caught up. Ignoring invitations during the handshake with the publisher changed nothing (19 failures against 17).
+
+When the publisher restarts too, the newest published segment is the old epoch's last, which only the few survivors have.
+The pool then refused viewers until the new epoch's first commit, and they connected too late for that segment. A fed
+seeder now accepts them after 1 s. On *mass*, the scenarios that fail `recovery` fell from 65 to 60, and the violations
+from 1,145 to 1,049.
+
+Two more guesses gained nothing on the 400 scenarios of *small*, where 17 failed with 178 violations:
+
+- Inventories take up to half of the caps for about 0.5 s, while the first seeders invite the others. With no invitation
+  at all, 15 failed with 168 violations, and two broke `replication`. A budget for Inventories was therefore not built.
+- The publisher serves one seeder's three newest segments before the next seeder's. Delaying each older one by 0.4 s in
+  its queue left 18 failures.
+
+In the pools that still fail, most seeders accept viewers 0.5 to 1 s after their return. The publisher's link is full
+during that time, and the viewers then need another second to collect their senders.

@@ -211,12 +211,16 @@ void Seeder::apply_changes(TimePoint now) {
 
 void Seeder::update_currency(TimePoint now) {
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
-  // Without a publisher, a second of contact with peers has shown whatever they hold.
-  const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ ||
-                           (now - resume_time_ > kPauseThreshold && newest_segment != 0);
+  // A second of contact with peers has shown whatever they hold.
+  const bool has_asked_peers = now - resume_time_ > kPauseThreshold && newest_segment != 0;
+  const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ || has_asked_peers;
   // The segments before the newest are on their way, and a viewer's job waits for its part.
   const SegmentNumber missing_segment = coordinator_.get_newest_missing_segment();
   if (is_informed && store_.is_settled(newest_segment) && missing_segment <= newest_segment) current_time_ = now;
+  // The previous epoch's last segment may be scarce or lost, and viewers need senders before the new one's first
+  // commit.
+  if (has_asked_peers && newest_segment < position_.epoch && publisher_client_.is_origin_responsive(now))
+    current_time_ = now;
   is_accepting_ = now - current_time_ < kStaleTimeout;
 }
 

@@ -33,13 +33,16 @@ class SeederTest : public testing::Test {
     return heartbeats.at(heartbeats.size() - 1).second;
   }
 
-  void answer_heartbeat() {
+  // A `feeding_epoch` other than 0 makes the publisher this seeder's origin.
+  void answer_heartbeat(SegmentNumber feeding_epoch = 0) {
     const Heartbeat heartbeat = wait_for_heartbeat();
     deliver_message(HeartbeatReply{.session_id = heartbeat.session_id,
                                    .sequence = heartbeat.sequence,
                                    .send_time = heartbeat.send_time,
                                    .is_registered = true,
-                                   .heartbeat_interval = kFastHeartbeatInterval},
+                                   .is_fed = feeding_epoch != 0,
+                                   .heartbeat_interval = kFastHeartbeatInterval,
+                                   .clock = {feeding_epoch}},
                     control_key_);
   }
 
@@ -101,6 +104,17 @@ TEST_F(SeederTest, TakesNoViewersWhileItLacksThePublishedEdge) {
   deliver_message(Notice{.commit = sample::seal_segment({}).commit}, control_key_);
   advance_time(2s);
   EXPECT_FALSE(seeder_.get_content()->is_accepting);
+}
+
+TEST_F(SeederTest, TakesViewersWithoutThePreviousEpochsLastSegmentAfterASecond) {
+  const Commit commit = sample::seal_segment({}).commit;
+  EpochRecord record{commit.descriptor.segment + 1'000'000, commit.descriptor.segment};
+  sign_record(record, derive_signer(sample::kPublisherKey));
+  deliver_message(Notice{record, commit}, control_key_);
+  answer_heartbeat(record.epoch);
+  EXPECT_FALSE(seeder_.get_content()->is_accepting);
+  for (int count = 0; count < 3; ++count) answer_heartbeat(record.epoch);
+  EXPECT_TRUE(seeder_.get_content()->is_accepting);
 }
 
 TEST_F(SeederTest, DrainsBeforeItLeaves) {
