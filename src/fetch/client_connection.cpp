@@ -17,6 +17,12 @@ void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput&
   output.send_message(ticket_.endpoint, encode_message(request, key_, buffer));
 }
 
+void ClientConnection::send_corruption_report(const Endpoint& seeder, NodeOutput& output) const {
+  MessageBuffer buffer;
+  const CorruptionReport report{ticket_.connection_id, get_next_sequence(), seeder};
+  output.send_message(ticket_.endpoint, encode_message(report, key_, buffer));
+}
+
 std::optional<Status> ClientConnection::decode_status(ByteView payload) const {
   return verify_mac(payload, key_) ? decode_message<Status>(payload) : std::nullopt;
 }

@@ -11,6 +11,7 @@ class ClientConnection {
 
   // Completes the connection fields of `request` and sends it under a new sequence number.
   void send_request(TimePoint now, Request& request, NodeOutput& output);
+  void send_corruption_report(const Endpoint& seeder, NodeOutput& output) const;
 
   // Returns the Status in `payload` if it is authentic and newer than all before it.
   std::optional<Status> accept_status(ByteView payload);

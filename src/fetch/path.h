@@ -96,6 +96,15 @@ class Path {
     is_last_resort_ = true;
     is_corrupt_ = false;
   }
+  // Whether this client or others have found it corrupting or lossy, so that it gets only what the other senders cannot
+  // deliver.
+  [[nodiscard]] bool is_distrusted() const { return is_distrusted_; }
+  void set_distrusted(bool is_distrusted) { is_distrusted_ = is_distrusted; }
+  // Since when its recent loss has exceeded the other senders', or kNever.
+  [[nodiscard]] TimePoint get_excess_loss_time() const { return excess_loss_time_; }
+  void set_excess_loss(TimePoint now, bool has_excess) {
+    excess_loss_time_ = has_excess ? std::min(excess_loss_time_, now) : kNever;
+  }
   [[nodiscard]] TimePoint get_corruption_time() const { return last_corruption_time_; }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
@@ -199,6 +208,7 @@ class Path {
   bool is_suspected_ = false;
   bool is_corrupt_ = false;
   bool is_last_resort_ = false;
+  bool is_distrusted_ = false;
   bool is_retiring_ = false;
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;
@@ -217,6 +227,7 @@ class Path {
   TimePoint creation_time_;
   TimePoint last_send_time_ = kDistantPast;
   TimePoint acknowledged_request_time_ = kDistantPast;
+  TimePoint excess_loss_time_ = kNever;
   TimePoint last_corruption_time_ = kDistantPast;
   TimePoint resume_time_ = kDistantPast;
   JobId next_job_id_ = 0;

@@ -7,6 +7,8 @@ namespace {
 
 // Of an equal share. It doubles with each segment that the sender delivers, so the fifth has a full share.
 constexpr double kInitialShare = 0.125;
+// Of an equal share: a few packets of each segment, which show whether the fault has ended.
+constexpr double kDistrustedShare = 1.0 / 32;
 // Of the fetch rate: what the other senders must be able to deliver, so that a trial costs no margin for a failure.
 constexpr double kMinEstablishedRateFactor = 1.5;
 
@@ -26,10 +28,12 @@ void limit_trial_rates(const FetchState& state, DataRate fetch_rate, SenderRates
   SenderRates limited_rates = max_rates;
   DataRate established_rate;
   for (std::size_t index = 0; index < max_rates.size(); ++index) {
-    const double progress = compute_trial_progress(state, *state.senders[index]);
-    if (progress < 1) {
+    const Path& path = *state.senders[index];
+    const double share =
+        path.is_distrusted() ? kDistrustedShare : std::max(compute_trial_progress(state, path), kInitialShare);
+    if (share < 1) {
       const DataRate share_rate = fetch_rate / static_cast<double>(max_rates.size());
-      limited_rates[index] = std::min(max_rates[index], share_rate * std::max(progress, kInitialShare));
+      limited_rates[index] = std::min(max_rates[index], share_rate * share);
     } else {
       established_rate += max_rates[index];
     }

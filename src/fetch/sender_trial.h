@@ -6,7 +6,7 @@
 
 namespace braidcast {
 
-// Lowers the `max_rates` of the new ones among `state.senders`, if the others can deliver `fetch_rate` without them.
+// Lowers the `max_rates` of the new and the distrusted `state.senders`, if the others can deliver `fetch_rate`.
 void limit_trial_rates(const FetchState& state, DataRate fetch_rate, SenderRates& max_rates);
 
 }  // namespace braidcast

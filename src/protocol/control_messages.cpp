@@ -108,6 +108,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   if (has_version) heartbeat.directory_version = read_version(reader);
   read_evidence(reader, heartbeat.epoch_record, heartbeat.newest_commit);
   if (has_origin) heartbeat.origin = reader.read_endpoint();
+  read_forwarded_reports(reader, heartbeat.corruption_reports);
   reader.skip_mac();
 }
 
@@ -135,6 +136,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
       if (has_member) change.member = reader.read_member_record();
     }
   }
+  read_verdicts(reader, reply.verdicts);
   reader.skip_mac();
 }
 
@@ -239,6 +241,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   if (heartbeat.directory_version) write_version(writer, *heartbeat.directory_version);
   write_evidence(writer, heartbeat.epoch_record, heartbeat.newest_commit);
   if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
+  write_forwarded_reports(writer, heartbeat.corruption_reports);
   return writer.append_mac(key);
 }
 
@@ -265,6 +268,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
       if (change.member) writer.write_member_record(*change.member);
     }
   }
+  write_verdicts(writer, reply.verdicts);
   return writer.append_mac(key);
 }
 

@@ -108,6 +108,7 @@ struct Heartbeat {
   std::optional<EpochRecord> epoch_record;
   std::optional<Commit> newest_commit;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
+  ForwardedReports corruption_reports;
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -152,6 +153,7 @@ struct HeartbeatReply {
   std::optional<DirectoryUpdate> directory_update;
   Duration directory_interval{};  // Above 0 if changes remain after `directory_update`: when to ask for them.
   std::uint16_t fed_count = 0;    // The seeders that share the publisher's link.
+  Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

@@ -52,6 +52,7 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
+  write_verdicts(writer, welcome.verdicts);
   return writer.append_mac(key);
 }
 
@@ -68,6 +69,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
+  read_verdicts(reader, welcome.verdicts);
   reader.skip_mac();
 }
 

@@ -60,5 +60,6 @@ void read_message(WireReader& reader, Request& request);
 void read_message(WireReader& reader, Status& status);
 void read_message(WireReader& reader, Challenge& challenge);
 void read_message(WireReader& reader, Reset& reset);
+void read_message(WireReader& reader, CorruptionReport& report);
 
 }  // namespace braidcast

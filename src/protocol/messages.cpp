@@ -30,6 +30,7 @@ template std::optional<Request> decode_message(ByteView payload);
 template std::optional<Status> decode_message(ByteView payload);
 template std::optional<Challenge> decode_message(ByteView payload);
 template std::optional<Reset> decode_message(ByteView payload);
+template std::optional<CorruptionReport> decode_message(ByteView payload);
 
 bool verify_mac(ByteView payload, const MacKey& key) {
   if (payload.size() <= kMacSize) return false;

@@ -9,6 +9,7 @@
 #include "protocol/keys.h"
 #include "protocol/records.h"
 #include "protocol/segment_set.h"
+#include "protocol/verdicts.h"
 
 namespace braidcast {
 
@@ -22,6 +23,7 @@ enum class MessageType : std::uint8_t {
   kStatus,
   kChallenge,
   kReset,
+  kCorruptionReport,
   kFirstControl = 0x20,  // Types from here on are in control_messages.h.
 };
 
@@ -80,6 +82,7 @@ struct Welcome {
   ClockReading clock;
   std::optional<Commit> newest_commit;
   std::vector<MemberRecord> members;  // Drawn at random, weighted by upload cap.
+  Verdicts verdicts;                  // In place of one member.
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.
@@ -221,6 +224,7 @@ struct Status {
   // Status. The others omit `edge`.
   std::optional<IngestRecord> ingest_record;
   bool omits_edge = false;
+  Verdicts verdicts;  // Only viewers receive them.
 };
 
 // Answers an authentic Request from a new address, with the connection key. The connection moves to that address when
@@ -232,6 +236,13 @@ struct Challenge {
 // Answers a Request for an unknown connection. Only `connection_id` authenticates it.
 struct Reset {
   ConnectionId connection_id = 0;
+};
+
+// From a viewer that got a corrupt packet from `seeder`, to its other senders. Authenticated with the connection key.
+struct CorruptionReport {
+  ConnectionId connection_id = 0;
+  std::uint32_t sequence = 0;  // That of the connection's next Request. A server accepts only increasing ones.
+  Endpoint seeder;
 };
 
 MacKey derive_handshake_key(const Secret& credential_secret);
@@ -248,6 +259,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
 ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Challenge& challenge, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Reset& reset, MessageBuffer& buffer);
+ByteView encode_message(const CorruptionReport& report, const MacKey& key, MessageBuffer& buffer);
 
 // Returns std::nullopt unless `payload` is a well-formed `Message`. Does not check the MAC, because the fields may
 // select the key: call verify_mac before acting on the result.

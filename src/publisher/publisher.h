@@ -5,6 +5,7 @@
 #include "publisher/epoch_controller.h"
 #include "publisher/seeder_registry.h"
 #include "publisher/segment_pipeline.h"
+#include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
 #include "serve/server.h"
 
@@ -81,6 +82,7 @@ class Publisher : public Node {
   MacKey control_key_;
   Server server_;
   SeederRegistry registry_;
+  VerdictTable verdict_table_{registry_.get_registrations(), output_};
   EpochController epoch_controller_;
   SegmentPipeline pipeline_;
   WindowMirror mirror_;

@@ -22,11 +22,12 @@ void allow_port_sharing(const UdpSocket& socket) {
                     "setsockopt(SO_REUSEPORT)");
 }
 
-// The program reads the UDP payload and returns a socket's index in bind order; see socket(7). Hellos and Requests go
-// to socket (byte 1 mod `socket_count`). All else is for the seeder itself, on socket 0.
+// The program reads the UDP payload and returns a socket's index in bind order; see socket(7). Hellos, Requests and
+// CorruptionReports go to socket (byte 1 mod `socket_count`). All else is for the seeder itself, on socket 0.
 void attach_steering_program(const UdpSocket& socket, std::uint32_t socket_count) {
-  std::array<sock_filter, 7> instructions{{
+  std::array<sock_filter, 8> instructions{{
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kCorruptionReport), 3, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kRequest), 2, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kHello), 1, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
@@ -39,17 +40,32 @@ void attach_steering_program(const UdpSocket& socket, std::uint32_t socket_count
                     "setsockopt(SO_ATTACH_REUSEPORT_CBPF)");
 }
 
+using CorruptionReportHandler = std::function<void(const ForwardedReport&)>;
+
+struct ServerNodeConfig {
+  ServerConfig server;
+  CorruptionReportHandler handle_corruption_report;
+};
+
 class ServerNode : public Node {
  public:
-  ServerNode(const ServerConfig& config, NodeOutput& output) : server(config, output) {}
+  ServerNode(const ServerNodeConfig& config, NodeOutput& output)
+      : server(config.server, output), handle_corruption_report_(config.handle_corruption_report) {}
 
-  void receive_datagram(TimePoint now, const Datagram& datagram) override { server.receive_datagram(now, datagram); }
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (datagram.payload.empty() || static_cast<MessageType>(datagram.payload[0]) != MessageType::kCorruptionReport)
+      return server.receive_datagram(now, datagram);
+    if (const auto report = server.accept_corruption_report(now, datagram)) handle_corruption_report_(*report);
+  }
   void process_timeouts(TimePoint now) override { server.process_timeouts(now); }
   [[nodiscard]] TimePoint get_next_timeout() const override { return server.get_next_timeout(); }
   // Draining arrives with the content.
   void begin_shutdown(TimePoint /*now*/) override {}
 
   Server server;
+
+ private:
+  CorruptionReportHandler handle_corruption_report_;
 };
 
 }  // namespace
@@ -117,7 +133,7 @@ class ServingThreads::BudgetTimer {
 
 class ServingThreads::Worker {
  public:
-  Worker(const SocketConfig& socket, const ServerConfig& config, BudgetPool& pool, int index)
+  Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
       : host_(loop_, {.socket = socket}, config),
         budget_timer_(host_, host_.get_node().server, pool, index),
         thread_([this] { loop_.run_until_stopped(); }) {}
@@ -157,12 +173,18 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
   allow_port_sharing(*host.get_socket());
   socket.local_endpoint = host.get_socket()->get_local_endpoint();
   socket.reuses_port = true;
+  const auto post_corruption_report = [&host, &seeder](const ForwardedReport& report) {
+    host.get_loop().post_task([&host, &seeder, report] {
+      host.call_node([&](TimePoint now) { seeder.forward_corruption_report(now, report); });
+    });
+  };
   for (int index = 1; index < thread_count; ++index) {
     const ServerConfig server{.key = config.key,
                               .entropy = generate_secret(),
                               .upload_cap = config.upload_cap,
                               .unix_time_offset = config.unix_time_offset};
-    workers_.push_back(std::make_unique<Worker>(socket, server, pool_, index));
+    workers_.push_back(
+        std::make_unique<Worker>(socket, ServerNodeConfig{server, post_corruption_report}, pool_, index));
   }
   attach_steering_program(*host.get_socket(), thread_count);
   distribute_content();

@@ -152,6 +152,10 @@ void PublisherClient::handle_new_epoch(TimePoint now) {
   report_state(now);
 }
 
+void PublisherClient::forward_corruption_report(TimePoint now, const ForwardedReport& report) {
+  if (corruption_reports_.add_report(now, report)) report_state(now);
+}
+
 void PublisherClient::report_state(TimePoint now) {
   for (Route& route : routes_) {
     if (is_in_use(now, route)) send_heartbeat(now, route);
@@ -202,6 +206,7 @@ const HeartbeatReply* PublisherClient::get_owner_reply(TimePoint now) const {
 void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   Heartbeat heartbeat = state_;
   route.session.stamp_heartbeat(now, heartbeat);
+  heartbeat.corruption_reports = corruption_reports_.list_reports(now);
   heartbeat.epoch = position_.epoch;
   heartbeat.newest_commit_segment = position_.get_newest_commit_segment();
   if (&route == find_directory_source(now)) heartbeat.directory_version = members_.get_version();

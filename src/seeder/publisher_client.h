@@ -4,6 +4,7 @@
 #include "protocol/node.h"
 #include "seeder/heartbeat_session.h"
 #include "seeder/member_table.h"
+#include "seeder/report_buffer.h"
 #include "seeder/stream_clock.h"
 #include "seeder/stream_position.h"
 
@@ -36,6 +37,7 @@ class PublisherClient {
   // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
   void acknowledge_segment(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
+  void forward_corruption_report(TimePoint now, const ForwardedReport& report);
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
   // Each sends heartbeats at once.
@@ -86,6 +88,7 @@ class PublisherClient {
   std::vector<Route> routes_;  // The route through peers is last.
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
+  ReportBuffer corruption_reports_;
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;

@@ -61,7 +61,9 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   advance_time(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest || type == MessageType::kHello) return server_.receive_datagram(now, datagram);
-  if (is_control_message(datagram.payload)) {
+  if (type == MessageType::kCorruptionReport) {
+    if (const auto report = server_.accept_corruption_report(now, datagram)) forward_corruption_report(now, *report);
+  } else if (is_control_message(datagram.payload)) {
     receive_control_message(now, datagram);
   } else {
     if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
@@ -70,6 +72,11 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
     has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || coordinator_.get_newest_missing_segment() != 0);
   }
   apply_changes(now);
+}
+
+void Seeder::forward_corruption_report(TimePoint now, const ForwardedReport& report) {
+  advance_time(now);
+  publisher_client_.forward_corruption_report(now, report);
 }
 
 void Seeder::process_timeouts(TimePoint now) {
@@ -228,7 +235,9 @@ void Seeder::update_content(TimePoint now) {
   const bool is_draining = drain_end_time_ != kNever;
   const std::optional<Duration> offset = get_clock_offset(now, position_.epoch);
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
-  if (now < clock_expiry_time_ && content_->clock_epoch == clock_epoch &&
+  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  const Verdicts verdicts = owner_reply != nullptr ? owner_reply->verdicts : Verdicts{};
+  if (now < clock_expiry_time_ && content_->verdicts == verdicts && content_->clock_epoch == clock_epoch &&
       content_->window.shares_all_entries(store_.get_window()) && content_->members == members_.get_members() &&
       content_->is_accepting == is_accepting_ && content_->is_draining == is_draining &&
       content_->uplink_fraction == prober_.get_rate_fraction() &&
@@ -244,7 +253,8 @@ void Seeder::update_content(TimePoint now) {
                                                                  .is_accepting = is_accepting_,
                                                                  .is_draining = is_draining,
                                                                  .uplink_fraction = prober_.get_rate_fraction(),
-                                                                 .may_drop_packets = prober_.has_recent_loss(now)});
+                                                                 .may_drop_packets = prober_.has_recent_loss(now),
+                                                                 .verdicts = verdicts});
   server_.set_content(now, content_);
 }
 

@@ -41,6 +41,8 @@ class Seeder : public Node, private FetchObserver {
   // For a driver that serves the same content from more threads. The pointer changes whenever the content does.
   [[nodiscard]] const std::shared_ptr<const ServerContent>& get_content() const { return content_; }
   [[nodiscard]] Server& get_server() { return server_; }
+  // For a report that the server of another thread has received.
+  void forward_corruption_report(TimePoint now, const ForwardedReport& report);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;

@@ -17,6 +17,8 @@ struct Connection {
   bool has_sent_media = false;
   JobKind job_kind = JobKind::kSpare;  // As JobSchedule::kind.
   std::uint32_t status_sequence = 0;
+  std::uint32_t corruption_report_sequence = 0;
+  TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   RequestReplayFilter requests;
   TimePoint open_time;

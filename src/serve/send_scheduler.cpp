@@ -268,6 +268,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
     status.holdings = holdings_;
   } else {
     prove_edge(now, connection, status);
+    status.verdicts = content_->verdicts;
   }
   connection.needs_status = false;
   connection.status_time = now;

@@ -19,6 +19,9 @@ constexpr DataRate kBusyHelloRate = DataRate::from_mbps(2);
 constexpr Duration kSeederBucketDuration = 1s;
 constexpr Duration kViewerBucketDuration = 4s;
 
+// Bounds the work that one connection causes the seeder's main thread.
+constexpr Duration kMinCorruptionReportInterval = 200ms;
+
 // A fall of the link's measured rate to below this ratio explains the loss so far.
 constexpr double kSignificantRateRatio = 0.9;
 
@@ -68,6 +71,22 @@ void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
   if (type == MessageType::kHello) receive_hello(now, datagram);
+}
+
+std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, const Datagram& datagram) {
+  const auto report = decode_message<CorruptionReport>(datagram.payload);
+  const auto entry = report ? connection_indexes_.find(report->connection_id) : connection_indexes_.end();
+  if (!report || entry == connection_indexes_.end()) return std::nullopt;
+  Connection& connection = connections_[entry->second];
+  if (connection.role != Claims::Role::kViewer || connection.endpoint != datagram.source ||
+      report->sequence <= connection.corruption_report_sequence ||
+      now - connection.corruption_report_time < kMinCorruptionReportInterval ||
+      !verify_mac(datagram.payload, connection.key)) {
+    return std::nullopt;
+  }
+  connection.corruption_report_sequence = report->sequence;
+  connection.corruption_report_time = now;
+  return ForwardedReport{report->seeder, compute_reporter_tag(datagram.source), get_load(now).utilization};
 }
 
 void Server::process_timeouts(TimePoint now) {
@@ -128,6 +147,10 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .clock = content.read_clock(now),
                   .members = member_sampler_.draw_members(content.members,
                                                           std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
+  if (!content.verdicts.empty() && welcome.members.size() > 1) {
+    welcome.members.pop_back();
+    welcome.verdicts = content.verdicts;
+  }
   if (const Commit* commit = content.window.get_newest_commit()) welcome.newest_commit = *commit;
   const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
   if (message.size() <= kAmplificationLimit * datagram.payload.size()) {

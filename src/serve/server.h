@@ -36,6 +36,8 @@ class Server {
 
   // Handles Hello and Request.
   void receive_datagram(TimePoint now, const Datagram& datagram);
+  // Returns what the owner should tell the publisher, if `datagram` is a viewer's authentic CorruptionReport.
+  std::optional<ForwardedReport> accept_corruption_report(TimePoint now, const Datagram& datagram);
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return scheduler_.get_next_timeout(); }
 

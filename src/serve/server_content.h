@@ -14,6 +14,7 @@ struct ServerContent {
   bool is_draining = false;
   double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
   bool may_drop_packets = true;  // False while all probes over the link arrive.
+  Verdicts verdicts;
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

@@ -55,11 +55,6 @@ void CandidatePool::add_welcome(const Ticket& ticket, const Welcome& welcome) {
       candidate->blocked_until = kDistantPast;
       candidate->excess_loss.reset();
     }
-    if (ticket.load.is_corrupting) {
-      // That rests on other viewers' word, so the seeder ranks last but stays eligible.
-      candidate->excess_loss.reset();
-      candidate->ticket.load.excess_loss = 1;
-    }
   }
   for (const MemberRecord& member : welcome.members) add_candidate(member, false);
 }

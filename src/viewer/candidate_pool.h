@@ -11,6 +11,7 @@ struct Candidate {
   MemberRecord record;
   bool is_bootstrap = false;  // Named by the user, so it needs no signature and is never forgotten.
   bool is_verified = false;
+  bool has_verdict = false;
   int unanswered_probe_count = 0;
   float tie_break = 1;               // This viewer's own fixed factor on the score.
   std::optional<float> excess_loss;  // Over the home link's, as measured when it was last a sender.
@@ -20,6 +21,8 @@ struct Candidate {
   TimePoint blocked_until = kDistantPast;  // For a false clock, whose effect no hash detects.
   Ticket ticket;
 
+  // As corrupting, by other viewers.
+  [[nodiscard]] bool is_reported() const { return has_verdict || ticket.load.is_corrupting; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return record.endpoint; }
   [[nodiscard]] bool is_eligible(TimePoint now, Shortage shortage) const {
     return now >= blocked_until &&

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "fetch/client_report.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
 namespace {
 
 constexpr double kModerateExcessLoss = 0.07;
+constexpr Duration kLastingLossDuration = 2s;  // The recent ratio has forgotten a lost burst by then.
 constexpr Duration kLossBlockDuration = 30s;
 constexpr Duration kDishonestyBlockDuration = 600s;
 constexpr double kMaxFailedJobRatio = 0.5;
@@ -21,9 +23,19 @@ bool is_withholding(const FetchState& state, const Path& path) {
          has_ample_spare_capacity(state);
 }
 
+// Any random loss raises the recent ratio for a moment, so that counts if the long-term one agrees, or if it lasts.
+bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanking& ranking, Path& path) {
+  const ClientReport report = make_client_report(path, state.senders, {});
+  const bool has_excess = report.path_loss - report.other_paths_loss > kModerateExcessLoss;
+  path.set_excess_loss(now, has_excess);
+  return has_excess && (ranking.get_excess_loss(path) > kModerateExcessLoss ||
+                        now - path.get_excess_loss_time() >= kLastingLossDuration);
+}
+
 }  // namespace
 
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
+  apply_verdicts(now);
   PathList paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(path.get());
   Path* lossy_path = nullptr;
@@ -34,6 +46,9 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     if (candidate != nullptr && has_false_clock) candidate->blocked_until = now + kDishonestyBlockDuration;
     if (path->is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
+    if (path->is_corrupt()) verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
+    path->set_distrusted(check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
+                         (candidate != nullptr && now < candidate->avoided_until));
     if (senders_.get_contact().is_dead(*path) || path->is_corrupt() || has_false_clock || is_refused ||
         (path->is_retiring() && path->get_jobs().empty())) {
       senders_.remove_sender(now, *path);
@@ -54,6 +69,17 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   evict_lossy_sender(now, lossy_path, ranking);
 }
 
+void SenderEvictor::apply_verdicts(TimePoint now) {
+  for (const auto& path : senders_.get_state().paths)
+    verdicts_.add_verdicts(now, path->get_endpoint(), path->get_status().verdicts);
+  for (Candidate& candidate : senders_.get_pool().get_candidates())
+    candidate.has_verdict = verdicts_.has_verdict(now, candidate.get_endpoint());
+}
+
+bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
+  return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
+}
+
 bool SenderEvictor::is_dispensable_corrupt_sender(TimePoint now, const Path& path) const {
   // A sender that is still opening may be dead too.
   return has_recent_corruption(now, path) && !senders_.is_starved(now, &path) &&
@@ -63,13 +89,13 @@ bool SenderEvictor::is_dispensable_corrupt_sender(TimePoint now, const Path& pat
 bool SenderEvictor::is_replaceable_corrupting_sender(TimePoint now, const Path& path,
                                                      const SenderRanking& ranking) const {
   // Other viewers' reports may be false, so they must not take capacity from a pool that needs it.
-  return path.get_status().load.is_corrupting && !senders_.is_starved(now, &path) &&
+  return is_reported(now, path) && !senders_.is_starved(now, &path) &&
          std::ranges::none_of(senders_.list_active_paths(), &Path::is_near_capacity) && has_replacement(now, ranking);
 }
 
 bool SenderEvictor::has_replacement(TimePoint now, const SenderRanking& ranking) const {
   const Candidate* candidate = senders_.find_best_candidate(now, ranking);
-  return candidate != nullptr && now >= candidate->avoided_until && !candidate->ticket.load.is_corrupting;
+  return candidate != nullptr && now >= candidate->avoided_until && !candidate->is_reported();
 }
 
 void SenderEvictor::evict_lossy_sender(TimePoint now, Path* path, const SenderRanking& ranking) {

@@ -1,19 +1,26 @@
 #pragma once
 
 #include "viewer/sender_set.h"
+#include "viewer/verdict_exchange.h"
 
 namespace braidcast {
 
 // Removes or retires the senders that are dead, dishonest, draining, lagging or lossy.
 class SenderEvictor {
  public:
-  SenderEvictor(SenderSet& senders, Random& random) : senders_(senders), random_(random) {}
+  SenderEvictor(SenderSet& senders, Random& random, NodeOutput& output)
+      : senders_(senders), random_(random), output_(output) {}
 
+  void add_welcome(TimePoint now, const Endpoint& source, const Welcome& welcome) {
+    verdicts_.add_verdicts(now, source, welcome.verdicts);
+  }
   void evict_senders(TimePoint now, const SenderRanking& ranking);
   // Whether a lossy sender is about to be replaced.
   [[nodiscard]] bool has_pending_eviction() const { return eviction_time_ != kNever; }
 
  private:
+  void apply_verdicts(TimePoint now);
+  [[nodiscard]] bool is_reported(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_dispensable_corrupt_sender(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_replaceable_corrupting_sender(TimePoint now, const Path& path,
                                                       const SenderRanking& ranking) const;
@@ -23,6 +30,8 @@ class SenderEvictor {
 
   SenderSet& senders_;
   Random& random_;
+  NodeOutput& output_;
+  VerdictExchange verdicts_;
   TimePoint eviction_time_ = kNever;
 };
 

@@ -44,8 +44,9 @@ double SenderRanking::compute_score(const Properties& properties) const {
 
 double SenderRanking::compute_score(const Candidate& candidate) const {
   const Ticket& ticket = candidate.ticket;
+  // A report rests on other viewers' word, so the seeder ranks last but stays eligible.
   return compute_score(
-      {.excess_loss = candidate.excess_loss.value_or(ticket.load.excess_loss),
+      {.excess_loss = candidate.is_reported() ? 1 : candidate.excess_loss.value_or(ticket.load.excess_loss),
        .rtt = ticket.rtt,
        .granted_rate = ticket.available_rate,
        .utilization = ticket.load.utilization + std::min(share_rate_, ticket.available_rate) / ticket.upload_cap,

@@ -39,12 +39,13 @@ SenderSelector::SenderSelector(CandidatePool pool, Fetcher& fetcher, NodeOutput&
       senders_(std::move(pool), fetcher, output),
       probes_(senders_, random_),
       admission_(senders_, probes_, random_, output),
-      evictor_(senders_, random_),
+      evictor_(senders_, random_, output),
       share_rate_(compute_demand(state_) / kMinSenderCount) {}
 
 void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   senders_.get_pool().add_welcome(ticket, welcome);
   senders_.get_contact().record_contact(now);
+  evictor_.add_welcome(now, ticket.endpoint, welcome);
   admission_.add_ticket(ticket);
   // In a split network, the senders may all be on the side of the old epoch.
   if (state_.newest_epoch != 0 && ticket.clock.epoch > state_.newest_epoch)

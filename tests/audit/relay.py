@@ -14,13 +14,15 @@ import sys
 import threading
 import time
 
-from capture import MEDIA, SO_RCVBUFFORCE, STATUS, WELCOME
+from capture import MEDIA, REQUEST, SO_RCVBUFFORCE, STATUS, WELCOME
 from client import compute_mac, decode_token, derive_secret
 
 CLOCK_ERROR_US = 60 * 10**6
 # 0.5 Mbit/s, as in a seeder that advertises over 100 times what its link carries.
 NARROW_LINK_PACKET_RATE = 50
 NARROW_LINK_QUEUE_S = 0.1
+RARE_CORRUPTION_RATIO = 0.005
+CORRUPT_PACKET_FLAG = 0x80  # In byte 13 of a Request.
 
 
 class Behaviors:
@@ -45,6 +47,10 @@ class Behaviors:
         if payload[0] == MEDIA:
             payload[self.generator.randrange(1, len(payload))] ^= 1 << self.generator.randrange(8)
         return payload
+
+    def conceal_corruption(self, payload, client):
+        """The relay also discards the Requests that would tell the seeder."""
+        return self.corrupt_media(payload, client) if self.generator.random() < RARE_CORRUPTION_RATIO else payload
 
     def withhold_media(self, payload, _):
         return None if payload[0] == MEDIA else payload
@@ -91,6 +97,9 @@ def run_relay(seeder_address, port, behaviors, alter_payload):
         for key, _ in selector.select():
             payload, sender = key.fileobj.recvfrom(2048)
             if key.fileobj is listener:
+                if (alter_payload is Behaviors.conceal_corruption and payload[0] == REQUEST
+                        and payload[13] & CORRUPT_PACKET_FLAG):
+                    continue
                 if sender not in upstream_sockets:
                     upstream_sockets[sender] = open_socket(0, sender)
                 upstream_sockets[sender].sendto(payload, (seeder_address, port))

@@ -339,4 +339,5 @@ SCENARIOS = {function.__name__.removeprefix("run_"): function for function in [
     run_publisher_return, run_tight_restoration]} | {
     "late_publisher_return": functools.partial(run_publisher_return, outages_s=(2.5, 4, 5)),
     **{behavior: functools.partial(run_corruption, behavior=behavior)
-       for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity"]}}
+       for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity",
+                        "conceal_corruption"]}}

@@ -46,6 +46,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_message<Status>(payload), payload);
   check_encoding(decode_message<Challenge>(payload), payload);
   check_encoding(decode_message<Reset>(payload), payload);
+  check_encoding(decode_message<CorruptionReport>(payload), payload);
   check_encoding(decode_control_message<Heartbeat>(payload), payload);
   check_encoding(decode_control_message<HeartbeatReply>(payload), payload);
   check_encoding(decode_control_message<HeartbeatRefusal>(payload), payload);

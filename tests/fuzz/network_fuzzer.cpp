@@ -55,7 +55,7 @@ class Adversary {
     constexpr auto kControl = static_cast<std::uint8_t>(MessageType::kFirstControl);
     has_target_ = input_.remaining_bytes() > 0;
     target_type_ = input_.PickValueInArray<std::uint8_t>(
-        {1, 2, 3, 5, 6, 7, 8, kControl, kControl + 1, kControl + 3, kControl + 4, kControl + 5});
+        {1, 2, 3, 5, 6, 7, 8, 9, kControl, kControl + 1, kControl + 3, kControl + 4, kControl + 5});
     remaining_pass_count_ = input_.ConsumeIntegral<std::uint8_t>() >> input_.ConsumeIntegralInRange(0, 7);
   }
 

@@ -1,48 +1,8 @@
 // A seeder that starts to lie gets no wrong byte played, spreads nothing, and loses 90% of its traffic within 5 s.
-#include <fmt/core.h>
-
-#include <bit>
-#include <map>
-
-#include "protocol/messages.h"
-#include "sim/simulation_fixture.h"
+#include "sim/lying_seeder.h"
 
 namespace braidcast {
 namespace {
-
-constexpr TrueTime kLieTime = 15s;
-constexpr Duration kPeriod = 5s;  // Of the traffic measurements, and the time that viewers have to react.
-constexpr std::int64_t kLiePeriodIndex = kLieTime / kPeriod;
-
-// What a seeder does from kLieTime on.
-struct Lie {
-  std::string name;
-  std::string fault_keys;
-  PacketMask withheld_packets = 0;
-  bool replays_old_segments = false;
-  Duration clock_error{};
-  bool overstates_capacity = false;  // It also conceals its viewers' reports of loss and corruption.
-  bool claims_backlog = false;       // As the reason for sending no media.
-  bool announces_future_parts = false;
-  bool resets_connections = false;
-  SegmentNumber edge_lead = 0;     // Added to the edge that viewers are told.
-  bool claims_corruption = false;  // As after false reports.
-  Duration live_delay = 4s;        // At 2 s, viewers fetch early and have little slack.
-};
-
-void PrintTo(const Lie& lie, std::ostream* stream) { *stream << lie.name; }
-
-std::string format_faults(const Lie& lie) {
-  if (lie.fault_keys.empty()) return "";
-  return fmt::format("faults = [{{at_s = {}, target = 'liar', {}}}]", kLieTime / 1s, lie.fault_keys);
-}
-
-struct Observations {
-  std::map<std::int64_t, std::int64_t> packet_counts;  // What viewers fetched from the liar, by period index.
-  std::map<std::pair<SegmentNumber, int>, PartPointer> first_sent_parts;  // The publisher sends each part first.
-  int spread_part_count = 0;
-  Duration max_honest_clock_error{};
-};
 
 // Records what a publisher or an honest seeder passes on.
 class HonestServer : public WrappedNode {
@@ -71,104 +31,6 @@ class HonestServer : public WrappedNode {
 
  private:
   Observations& observations_;
-};
-
-// Rewrites the output of a production seeder, with the keys that every seeder has.
-class LyingSeeder : public WrappedNode {
- public:
-  LyingSeeder(const NodeContext& context, NodeOutput& output, Lie lie, Observations* observations)
-      : WrappedNode(context, output), lie_(std::move(lie)), observations_(*observations) {}
-
-  void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    if (const std::optional<Hello> hello = decode_message<Hello>(datagram.payload)) {
-      clients_[datagram.source].handshake_key = derive_handshake_key(derive_credential(key_, hello->claims).secret);
-    } else if (const std::optional<Request> request = decode_message<Request>(datagram.payload)) {
-      if (lie_.resets_connections && get_true_time() >= kLieTime) {
-        MessageBuffer buffer;
-        return WrappedNode::send_burst({datagram.source, {}, encode_message(Reset{request->connection_id}, buffer)});
-      }
-      Client& client = clients_[datagram.source];
-      client.desired_rate = request->desired_rate;
-      if (const std::optional<ConnectionOpening>& opening = request->opening) {
-        client.connection_key = derive_connection_key(derive_credential(key_, opening->claims).secret, opening->nonce,
-                                                      request->connection_id);
-      }
-    }
-    WrappedNode::receive_datagram(now, datagram);
-  }
-
-  void send_burst(const Burst& burst) override {
-    std::vector<PacketSelection> selections(burst.selections.begin(), burst.selections.end());
-    for (const PacketSelection& selection : selections) record_selection(burst.destination, selection);
-    if (get_true_time() < kLieTime) return WrappedNode::send_burst(burst);
-    for (PacketSelection& selection : selections) {
-      selection.packets &= ~lie_.withheld_packets;
-      if (lie_.replays_old_segments) selection.part = old_part_.get();
-    }
-    MessageBuffer buffer;
-    WrappedNode::send_burst({burst.destination, selections, falsify_message(burst, buffer)});
-  }
-
- private:
-  struct Client {
-    MacKey handshake_key{};
-    MacKey connection_key{};
-    DataRate desired_rate;
-  };
-
-  void record_selection(const Endpoint& destination, const PacketSelection& selection) {
-    if (!old_part_ && selection.part->get_packet_count() == kPacketsPerPart) {
-      old_part_ = selection.part->shared_from_this();
-    }
-    if (!get_context().world.get_viewers().contains_node(find_simulated_node(destination))) return;
-    observations_.packet_counts[get_true_time() / kPeriod] += std::popcount(selection.packets);
-  }
-
-  ByteView falsify_message(const Burst& burst, MessageBuffer& buffer) {
-    const Client& client = clients_[burst.destination];
-    const DataRate upload_cap = get_context().world.get_node(get_context().index).upload_cap;
-    if (std::optional<Status> status = decode_message<Status>(burst.message)) {
-      status->clock.time += lie_.clock_error;
-      if (lie_.overstates_capacity) {
-        status->load = {};
-        status->committed_rate = client.desired_rate;
-        status->burst_rate = upload_cap;
-      }
-      status->load.is_corrupting |= lie_.claims_corruption;
-      if (lie_.claims_backlog) {
-        status->load = {.utilization = 0.9F, .is_saturated = true};
-        status->backlog = 100ms;
-        status->burst_packet_count = status->burst_job_count = 0;
-        status->sent_jobs.clear();
-      }
-      if (lie_.edge_lead > 0 && !status->omits_edge &&
-          get_context().world.get_viewers().contains_node(find_simulated_node(burst.destination))) {
-        status->edge.segment += lie_.edge_lead;
-        if (status->ingest_record) status->ingest_record->descriptor.segment += lie_.edge_lead;
-      }
-      if (lie_.announces_future_parts) {
-        status->holdings.emplace().partial = {{status->edge.segment, ~PacketMask{0}},
-                                              {status->edge.segment + 1, ~PacketMask{0}}};
-      }
-      return encode_message(*status, client.connection_key, buffer);
-    }
-    if (std::optional<Welcome> welcome = decode_message<Welcome>(burst.message)) {
-      welcome->clock.time += lie_.clock_error;
-      welcome->load.is_corrupting |= lie_.claims_corruption;
-      if (lie_.overstates_capacity) {
-        welcome->load = {};
-        welcome->available_rate = upload_cap;
-      }
-      return encode_message(*welcome, client.handshake_key, buffer);
-    }
-    return burst.message;
-  }
-
-  Lie lie_;
-  Observations& observations_;
-  SeederKey key_ = derive_seeder_key(get_context().world.derive_publisher_key());
-  std::map<Endpoint, Client> clients_;
-  PartPointer old_part_;
 };
 
 TEST(FalseEdgeTest, CausesNoFalseReportAndNoSkipWhileThePublisherIsPaused) {
@@ -286,6 +148,9 @@ INSTANTIATE_TEST_SUITE_P(
         Lie{.name = "ConcealsCorruption",
             .fault_keys = "action = 'corrupt', corrupt_percent = 2",
             .overstates_capacity = true},
+        Lie{.name = "ConcealsRareCorruption",
+            .fault_keys = "action = 'corrupt', corrupt_percent = 0.1",
+            .overstates_capacity = true},
         Lie{.name = "WithholdsAQuarter", .withheld_packets = 0x1111'1111'1111'1111, .overstates_capacity = true},
         Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
         Lie{.name = "ReplaysOldSegments", .replays_old_segments = true, .overstates_capacity = true},
@@ -294,6 +159,82 @@ INSTANTIATE_TEST_SUITE_P(
             .fault_keys = "action = 'set_link', uplink_mbps = 1",
             .overstates_capacity = true}),
     testing::PrintToStringParamName());
+
+class SmallPoolLieTest : public testing::TestWithParam<Lie> {};
+
+// With four seeders, viewers have no replacement for the liar.
+TEST_P(SmallPoolLieTest, KeepsUnderATenthOfItsTraffic) {
+  constexpr Duration kDuration = 60s;
+  const Lie& lie = GetParam();
+  for (const int seeder_count : {4, 8}) {
+    SCOPED_TRACE(fmt::format("seeder_count={}", seeder_count));
+    Observations observations;
+    const Report report = simulate_scenario(fmt::format(R"(duration_s = {}
+           seeders = [{{name = "liar", count = 1, upload_cap_mbps = 100}},
+                      {{name = "honest", count = {}, upload_cap_mbps = 100, rtt_ms = [5, 20]}}]
+           viewers = [{{name = "home", count = 21, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]}}]
+           {})",
+                                                        kDuration / 1s, seeder_count - 1, format_faults(lie)),
+                                            {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)})
+                              .report;
+    EXPECT_TRUE(check_report(report));
+    EXPECT_EQ(report.total.skipped_segments, 0);
+    const std::int64_t initial_count = observations.packet_counts[kLiePeriodIndex - 1];
+    EXPECT_GT(initial_count, 3000);
+    for (std::int64_t index = kLiePeriodIndex + 1; index < kDuration / kPeriod; ++index) {
+      EXPECT_LE(observations.packet_counts[index], initial_count / 10) << "period " << index;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Lies, SmallPoolLieTest,
+    testing::Values(
+        Lie{.name = "ConcealsCorruption",
+            .fault_keys = "action = 'corrupt', corrupt_percent = 0.5",
+            .overstates_capacity = true},
+        Lie{.name = "WithholdsAQuarter", .withheld_packets = 0x1111'1111'1111'1111, .overstates_capacity = true},
+        Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
+        Lie{.name = "CarriesOnlySmallBursts", .media_packet_rate = 50, .overstates_capacity = true}),
+    testing::PrintToStringParamName());
+
+Verdicts accuse_seeders(NodeIndex first_node, NodeIndex end_node) {
+  Verdicts verdicts;
+  for (NodeIndex node = first_node; node < end_node; ++node)
+    verdicts.push_back(compute_seeder_tag(make_simulated_endpoint(node)));
+  return verdicts;
+}
+
+TEST(FalseVerdictTest, OneSeedersVerdictsMoveNoViewer) {
+  const auto count_sender_changes = [](const Verdicts& verdicts) {
+    Observations observations;
+    const SimulationResult result = simulate_scenario(
+        R"(duration_s = 30
+           seeders = [{name = "liar", count = 1, upload_cap_mbps = 60}, {name = "honest", count = 11, upload_cap_mbps = 60}]
+           viewers = [{name = "home", count = 30, join_s = [0, 5], rtt_ms = [20, 200]}])",
+        {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.false_verdicts = verdicts}, &observations)});
+    return std::ranges::count_if(
+        result.events, [](const NodeEvent& event) { return std::holds_alternative<SenderEvent>(event.event); });
+  };
+  EXPECT_EQ(count_sender_changes(accuse_seeders(2, 6)), count_sender_changes(accuse_seeders(100, 104)));
+}
+
+// All seeders state verdicts on more of them than a publisher would, and one that is not accused fails.
+TEST(FalseVerdictTest, TakesNoCapacityFromAPoolThatNeedsIt) {
+  Observations observations;
+  const Report report =
+      simulate_scenario(
+          R"(duration_s = 40
+         seeders = [{name = "edge", count = 8, upload_cap_mbps = 40}, {name = "failing", count = 1, upload_cap_mbps = 40}]
+         viewers = [{name = "early", count = 40, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]},
+                    {name = "late", count = 15, join_s = [20, 25], loss_percent = [0, 3], rtt_ms = [20, 200]}]
+         faults = [{at_s = 30.4, target = "failing", action = "kill"}])",
+          {.wrap_node = wrap_group<LyingSeeder>("edge", Lie{.false_verdicts = accuse_seeders(1, 5)}, &observations)})
+          .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  EXPECT_GT(report.total.viewer_segments, 1700);
+}
 
 TEST(FalseCorruptionReportTest, TakesNoCapacityFromAPoolThatNeedsIt) {
   Observations observations;

@@ -71,4 +71,11 @@ Endpoint LabLayout::get_local_endpoint(std::uint16_t port) const {
   return host.is_ipv4() ? Endpoint::from_ipv4(0, port) : Endpoint{.port = port};
 }
 
+Endpoint LabLayout::get_viewer_endpoint(NodeIndex node) const {
+  constexpr std::uint32_t kFirstViewerAddress = 0x7F010000;
+  const Endpoint endpoint = get_local_endpoint(0);
+  const bool is_local_run = plan_.hosts.size() == 1 && endpoint.is_ipv4() && is_loopback_address(endpoint);
+  return is_local_run ? Endpoint::from_ipv4(kFirstViewerAddress + node, 0) : endpoint;
+}
+
 }  // namespace braidcast

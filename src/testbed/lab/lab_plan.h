@@ -47,6 +47,8 @@ class LabLayout {
   // The address to bind. A loopback address stands for a machine of its own; otherwise it is the wildcard, because
   // the address that other machines use may belong to a NAT.
   [[nodiscard]] Endpoint get_local_endpoint(std::uint16_t port) const;
+  // The same for a viewer. In a run on IPv4 loopback alone, each has its own address, as in a real audience.
+  [[nodiscard]] Endpoint get_viewer_endpoint(NodeIndex node) const;
 
  private:
   [[nodiscard]] int get_shared_host_count() const { return plan_.host_count - plan_.has_dedicated_publisher; }

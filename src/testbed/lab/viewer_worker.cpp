@@ -45,8 +45,8 @@ class ViewerMachine : public NodeDecorator {
 };
 
 struct ViewerSocket {
-  ViewerSocket(WorkerContext& context, EmulatedLinkConfig link_config, EventHandler handle_event)
-      : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_local_endpoint(0)},
+  ViewerSocket(WorkerContext& context, NodeIndex node, EmulatedLinkConfig link_config, EventHandler handle_event)
+      : host(context.get_loop(), {.socket = {.local_endpoint = context.get_layout().get_viewer_endpoint(node)},
                                   .handle_event = std::move(handle_event)}),
         link(host, std::move(link_config)) {}
 
@@ -58,7 +58,7 @@ struct ViewerSocket {
 class LabViewer : public ViewerSocket, private RecordedNode {
  public:
   LabViewer(WorkerContext& context, const WorkerCommand& command, const ViewerToken& token, EventHandler handle_event)
-      : ViewerSocket(context, make_link_config(context, command), std::move(handle_event)),
+      : ViewerSocket(context, command.node, make_link_config(context, command), std::move(handle_event)),
         RecordedNode(link, context.get_layout().get_start_time()),
         profile_(context.get_world().get_node(command.node)),
         planned_end_time_(std::min(profile_.exit_time, context.get_layout().get_end_time())),

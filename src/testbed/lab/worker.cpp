@@ -61,7 +61,7 @@ EmulatedLinkConfig WorkerContext::make_link_config(NodeIndex node, const NodeCon
 void WorkerContext::record_arrival(TimePoint now, const Endpoint& source, DataSize size) {
   const LabPlan& plan = layout_.get_plan();
   usage_.received_bytes += size.bytes;
-  if (Endpoint{source.address} == plan.hosts[plan.host_index]) return;
+  if (plan.hosts.size() == 1 || Endpoint{source.address} == plan.hosts[plan.host_index]) return;
   usage_.remote_received_bytes += size.bytes;
   const RecordTime time = to_record_time(now - layout_.get_start_time());
   std::vector<TimeInterval>& activity = usage_.remote_activity;

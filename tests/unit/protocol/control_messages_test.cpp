@@ -73,7 +73,8 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             DirectoryVersion{12, 13},
                                             kEpochRecord,
                                             commit,
-                                            kMember.endpoint});
+                                            kMember.endpoint,
+                                            ForwardedReports(kMaxForwardedReportCount, {kMember.endpoint, 14, 0.2F})});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());
   expect_authenticated_round_trip(Notice{kEpochRecord, commit});
@@ -104,6 +105,14 @@ TEST(ControlMessageTest, UplinkProbeHasAnySizeUpToADatagram) {
 
 TEST(ControlMessageTest, LargestReplyFitsARelay) {
   expect_authenticated_round_trip(Relay{.message = encode_bytes(make_largest_reply())});
+}
+
+TEST(ControlMessageTest, VerdictsFitInPlaceOfTheEpochRecord) {
+  HeartbeatReply reply = make_largest_reply();
+  reply.epoch_record.reset();
+  reply.verdicts.assign(kMaxVerdictCount, UINT64_MAX);
+  expect_authenticated_round_trip(reply);
+  EXPECT_LE(encode_bytes(reply).size(), encode_bytes(make_largest_reply()).size());
 }
 
 TEST(ControlMessageTest, ReplyToAnUnvalidatedAddressIsAtMostThreeTimesItsHeartbeat) {

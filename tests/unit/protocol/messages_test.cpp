@@ -186,6 +186,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
 
 TEST(MessageTest, SmallMessagesRoundTrip) {
   EXPECT_EQ(transcode_message(Challenge{77}).address_token, 77);
+  EXPECT_EQ(transcode_message(CorruptionReport{1, 2, Endpoint::from_ipv4(3, 4)}).seeder, Endpoint::from_ipv4(3, 4));
   MessageBuffer buffer;
   const ByteView reset = encode_message(Reset{78}, buffer);
   EXPECT_EQ(decode_message<Reset>(reset).value().connection_id, 78);

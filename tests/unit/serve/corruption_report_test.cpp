@@ -70,5 +70,36 @@ TEST_F(CorruptionReportTest, TwoReportsHaveNoEffectEvenWithoutOtherViewers) {
   EXPECT_FALSE(is_corruption_advertised());
 }
 
+TEST_F(CorruptionReportTest, ReportOnAnotherSeederIsAcceptedOnceAndOnlyFromAViewersOwnConnection) {
+  constexpr Endpoint kAccused = Endpoint::from_ipv4(1, 7000);
+  const auto send_report = [&](const TestClient& client, std::uint32_t sequence) {
+    MessageBuffer buffer;
+    const ByteView payload = encode_message(CorruptionReport{client.id, sequence, kAccused}, client.key, buffer);
+    return server.accept_corruption_report(now, {client.endpoint, payload});
+  };
+  const TestClient viewer = viewers[0];
+  EXPECT_FALSE(send_report({.endpoint = viewer.endpoint, .id = viewer.id, .key = viewers[1].key}, 5));
+  EXPECT_FALSE(send_report({.endpoint = viewers[1].endpoint, .id = viewer.id, .key = viewer.key}, 5));
+  EXPECT_FALSE(send_report(connect_client(1, kSeederClaims), 5));
+  const ForwardedReport report = send_report(viewer, 5).value();
+  EXPECT_EQ(report.seeder, kAccused);
+  EXPECT_EQ(report.reporter_tag, compute_reporter_tag(viewer.endpoint));
+  EXPECT_GT(report.utilization, 0);
+  EXPECT_FALSE(send_report(viewer, 6));
+  keep_viewers_alive(1s);
+  EXPECT_FALSE(send_report(viewer, 5));
+  EXPECT_TRUE(send_report(viewer, 6));
+}
+
+TEST_F(CorruptionReportTest, StatusAndWelcomeCarryTheVerdictsWithinTheAmplificationLimit) {
+  content.verdicts.assign(kMaxVerdictCount, 7);
+  content.members = std::make_shared<std::vector<MemberRecord>>(20, MemberRecord{.upload_cap = DataRate::from_mbps(9)});
+  add_commit();
+  EXPECT_EQ(request_status(viewers.front()).verdicts, content.verdicts);
+  TestClient client = make_client();
+  EXPECT_EQ(perform_handshake(client, 2).verdicts, content.verdicts);
+  EXPECT_LE(get_bursts(client).back().message.size(), 3 * encode_hello(client, 2).size());
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -1,0 +1,70 @@
+#include "protocol/verdicts.h"
+
+#include "protocol/message_fields.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::size_t kIpv6PrefixSize = 8;
+
+std::size_t read_trailing_count(WireReader& reader, int max_count) {
+  if (reader.get_remaining_size() <= kMacSize) return 0;
+  const int count = reader.read_bounded(max_count);
+  reader.require_condition(count > 0);
+  return count;
+}
+
+}  // namespace
+
+std::uint64_t compute_seeder_tag(const Endpoint& seeder) {
+  ByteArray<kEndpointSize> bytes;
+  WireWriter(bytes).write_endpoint(seeder);
+  return compute_mac(MacKey{}, bytes);
+}
+
+std::uint32_t compute_reporter_tag(Endpoint viewer) {
+  viewer.port = 0;
+  if (!viewer.is_ipv4()) std::fill(viewer.address.begin() + kIpv6PrefixSize, viewer.address.end(), 0);
+  return static_cast<std::uint32_t>(compute_seeder_tag(viewer));
+}
+
+void write_forwarded_reports(WireWriter& writer, const ForwardedReports& reports) {
+  if (!reports.empty()) write_count(writer, "forwarded report count", reports.size(), kMaxForwardedReportCount);
+  for (const ForwardedReport& report : reports) {
+    writer.write_endpoint(report.seeder);
+    writer.write_u32(report.reporter_tag);
+    writer.write_u8(static_cast<std::uint8_t>(quantize_fraction(report.utilization, kUtilizationScale)));
+  }
+}
+
+void read_forwarded_reports(WireReader& reader, ForwardedReports& reports) {
+  reports.resize(read_trailing_count(reader, kMaxForwardedReportCount));
+  for (ForwardedReport& report : reports)
+    report = {reader.read_endpoint(), reader.read_u32(), static_cast<float>(reader.read_u8()) / kUtilizationScale};
+}
+
+void write_verdicts(WireWriter& writer, const Verdicts& verdicts) {
+  if (!verdicts.empty()) write_count(writer, "verdict count", verdicts.size(), kMaxVerdictCount);
+  for (const std::uint64_t seeder_tag : verdicts) writer.write_u64(seeder_tag);
+}
+
+void read_verdicts(WireReader& reader, Verdicts& verdicts) {
+  verdicts.resize(read_trailing_count(reader, kMaxVerdictCount));
+  for (std::uint64_t& seeder_tag : verdicts) seeder_tag = reader.read_u64();
+}
+
+ByteView encode_message(const CorruptionReport& report, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(MessageType::kCorruptionReport, buffer);
+  writer.write_u64(report.connection_id);
+  writer.write_u32(report.sequence);
+  writer.write_endpoint(report.seeder);
+  return writer.append_mac(key);
+}
+
+void read_message(WireReader& reader, CorruptionReport& report) {
+  read_type(reader, MessageType::kCorruptionReport);
+  report = {reader.read_u64(), reader.read_u32(), reader.read_endpoint()};
+  reader.skip_mac();
+}
+
+}  // namespace braidcast

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/node.h"
+#include "publisher/registration.h"
+
+namespace braidcast {
+
+// Concludes that a seeder corrupts packets when enough viewers at different addresses have reported it, each through
+// two other seeders. Neither one viewer nor one seeder can therefore cause a verdict. Its state has a fixed bound, and
+// its work a fixed bound per heartbeat, whatever the size of the audience.
+class VerdictTable {
+ public:
+  // `registrations` must outlive the table.
+  VerdictTable(const Registrations& registrations, NodeOutput& output)
+      : registrations_(registrations), output_(output) {}
+
+  // `forwarder` is the seeder whose heartbeat carried `report`.
+  void add_report(TimePoint now, const Endpoint& forwarder, const ForwardedReport& report, DataRate stream_rate);
+  [[nodiscard]] Verdicts list_verdicts(TimePoint now) const;
+
+ private:
+  struct Evidence {
+    ForwardedReport report;
+    Endpoint first_forwarder;
+    TimePoint time{};
+    bool is_confirmed = false;  // By a second forwarder.
+  };
+  struct Entry {
+    Endpoint seeder;
+    TimePoint start_time{};
+    TimePoint end_time{};
+  };
+
+  [[nodiscard]] bool is_conclusive(const Endpoint& seeder, double utilization, DataRate stream_rate) const;
+  void add_verdict(TimePoint now, const Endpoint& seeder);
+
+  const Registrations& registrations_;
+  NodeOutput& output_;
+  std::vector<Evidence> evidence_;  // Oldest first.
+  std::vector<Entry> entries_;      // By ascending `start_time`.
+};
+
+}  // namespace braidcast

@@ -1,0 +1,44 @@
+#include "viewer/verdict_exchange.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// A viewer whose own router corrupts packets would otherwise report every seeder.
+constexpr Duration kUnconfirmedReportInterval = 600s;
+// Outlasts a restart of the publisher or a change of all senders.
+constexpr Duration kStatementLifetime = 60s;
+constexpr std::size_t kMaxStatementCount = 8;
+
+}  // namespace
+
+void VerdictExchange::report_corruption(TimePoint now, const Path& path, const PathList& senders, NodeOutput& output) {
+  if (now < next_report_time_) return;
+  reported_seeder_ = path.get_endpoint();
+  next_report_time_ = now + kUnconfirmedReportInterval;
+  for (const Path* sender : senders) {
+    const std::optional<ClientConnection>& connection = sender->get_connection();
+    if (sender != &path && connection) connection->send_corruption_report(reported_seeder_, output);
+  }
+}
+
+void VerdictExchange::add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts) {
+  std::erase_if(statements_, [&](const Statement& statement) {
+    return statement.expiry_time <= now || (statement.source == source && !verdicts.empty());
+  });
+  if (verdicts.empty()) return;
+  if (statements_.size() == kMaxStatementCount) statements_.erase(statements_.begin());
+  statements_.push_back({source, verdicts, now + kStatementLifetime});
+  if (now < next_report_time_ && has_verdict(now, reported_seeder_)) next_report_time_ = now;
+}
+
+bool VerdictExchange::has_verdict(TimePoint now, const Endpoint& seeder) const {
+  if (statements_.size() < 2) return false;
+  const std::uint64_t seeder_tag = compute_seeder_tag(seeder);
+  return std::ranges::count_if(statements_, [&](const Statement& statement) {
+           return now < statement.expiry_time && std::ranges::count(statement.verdicts, seeder_tag) > 0;
+         }) >= 2;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+// Reports the senders that corrupt packets, and collects the verdicts that follow from all viewers' reports.
+class VerdictExchange {
+ public:
+  // Tells the other `senders` about `path`, unless this viewer's previous report still lacks a verdict.
+  void report_corruption(TimePoint now, const Path& path, const PathList& senders, NodeOutput& output);
+
+  // Replaces those of `source`, unless `verdicts` is empty: it may lack the room for them, or a publisher.
+  void add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts);
+  // Verdicts are not signed, so one counts only if two seeders have recently stated it.
+  [[nodiscard]] bool has_verdict(TimePoint now, const Endpoint& seeder) const;
+
+ private:
+  struct Statement {
+    Endpoint source;
+    Verdicts verdicts;
+    TimePoint expiry_time{};
+  };
+
+  std::vector<Statement> statements_;  // Oldest first.
+  Endpoint reported_seeder_;
+  TimePoint next_report_time_ = kDistantPast;
+};
+
+}  // namespace braidcast

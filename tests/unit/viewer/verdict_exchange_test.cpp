@@ -1,0 +1,56 @@
+#include "viewer/verdict_exchange.h"
+
+#include "unit/viewer/viewer_fixture.h"
+
+namespace braidcast {
+namespace {
+
+class VerdictExchangeTest : public ViewerFixture {
+ protected:
+  struct MessageCounter : NodeOutput {
+    void send_burst(const Burst& /*burst*/) override { ++message_count; }
+    void emit_event(Event /*event*/) override {}
+
+    int message_count = 0;
+  };
+
+  static Endpoint get_seeder(int index) { return make_ticket(kStartTime, index).endpoint; }
+
+  void state_verdict(int source_index, int accused_index) {
+    exchange.add_verdicts(kStartTime, get_seeder(source_index), {compute_seeder_tag(get_seeder(accused_index))});
+  }
+  // Returns the number of reports that it sends.
+  int report_sender(TimePoint now, int index) {
+    PathList senders;
+    for (const auto& path : fetcher.get_paths()) senders.push_back(path.get());
+    MessageCounter counter;
+    exchange.report_corruption(now, *fetcher.find_path(get_seeder(index)), senders, counter);
+    return counter.message_count;
+  }
+
+  VerdictExchange exchange;
+};
+
+TEST_F(VerdictExchangeTest, VerdictCountsForAMinuteAfterTwoSeedersHaveStatedIt) {
+  for (int count = 0; count < 20; ++count) state_verdict(2, 1);
+  state_verdict(3, 4);
+  EXPECT_FALSE(exchange.has_verdict(kStartTime, get_seeder(1)));
+  state_verdict(3, 1);
+  exchange.add_verdicts(kStartTime, get_seeder(3), {});
+  EXPECT_TRUE(exchange.has_verdict(kStartTime + 59s, get_seeder(1)));
+  EXPECT_FALSE(exchange.has_verdict(kStartTime + 60s, get_seeder(1)));
+}
+
+TEST_F(VerdictExchangeTest, ViewerReportsAgainOnlyAfterAVerdictOrTenMinutes) {
+  for (int index = 1; index <= 4; ++index)
+    fetcher.add_sender(kStartTime, make_ticket(kStartTime, index), DataRate::from_mbps(1));
+  EXPECT_EQ(report_sender(kStartTime, 1), 3);
+  EXPECT_EQ(report_sender(kStartTime, 2), 0);
+  for (const int source_index : {3, 4}) state_verdict(source_index, 1);
+  EXPECT_EQ(report_sender(kStartTime, 2), 3);
+  EXPECT_EQ(report_sender(kStartTime + 599s, 3), 0);
+  EXPECT_EQ(report_sender(kStartTime + 600s, 3), 3);
+}
+
+}  // namespace
+}  // namespace braidcast
