@@ -84,6 +84,13 @@ Statuses. The record was shortened by about 15 bytes after these runs.
 The search then found one `deadline` violation (seed 900060): the Status with the record was overtaken by one that omitted
 the edge, and was discarded as old, just before a partition. An overtaken Status now yields its edge too.
 
+## Reasons after a pause
+
+A viewer that resumed gave the reason for the state in which it had left each download. Simulated, with 20 viewers paused
+for 2.5 s, 21 of 57 skips were `incomplete`, and after 6 s, 45 of 143 were `incomplete` and 20 `unpublished`. Those point
+the operator to the seeders and the publisher. Playout runs at least every 300 ms, so an interval of over 500 ms shows a
+pause, and for one live delay after it both reasons become `late`.
+
 ## `live_edge` in a starved viewer
 
 Thirty `watch` processes were each stopped for 10 to 350 ms, about four times a second. A stop during decryption made

@@ -63,6 +63,7 @@ void Playout::process_timeouts(TimePoint now) {
     next_timeout_ = timeline_.get_newest().segment == 0 ? kNever : now + 10ms;
     return;
   }
+  reporter_.detect_pause(now);
   while (!is_finished_ && !timeline_.update_entries(now)) skip_first_entry(now, SkipReason::kLate);
   mark_superseded_entries(now);
   next_timeout_ = release_entries(now);

@@ -10,11 +10,19 @@ namespace {
 constexpr Duration kRecordTimeout = 700ms;
 // More changes of publisher than fit in the seeders' window, at the usual 2 s or more for each.
 constexpr std::size_t kMaxGapCount = 16;
+constexpr Duration kMinPauseDuration = 500ms;
 
 }  // namespace
 
+void SkipReporter::detect_pause(TimePoint now) {
+  if (now - std::exchange(run_time_, now) > kMinPauseDuration) resume_time_ = now;
+}
+
 void SkipReporter::report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason) {
   if (!is_enabled_ || std::exchange(is_reported, true)) return;
+  // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
+  const bool is_missing = reason == SkipReason::kIncomplete || reason == SkipReason::kUnpublished;
+  if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
   ++skipped_count_;
   fetcher_.report_segment(false);
   output_.emit_event(SkippedEvent{segment, reason});

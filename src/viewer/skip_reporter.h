@@ -26,6 +26,8 @@ class SkipReporter {
 
   // Nothing is reported before this is called.
   void enable_reports() { is_enabled_ = true; }
+  // Requires a call at least every 300 ms while the viewer runs, so that a longer interval shows a pause.
+  void detect_pause(TimePoint now);
   // Does nothing if `is_reported`, and sets it otherwise.
   void report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason);
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
@@ -59,6 +61,8 @@ class SkipReporter {
   Fetcher& fetcher_;
   NodeOutput& output_;
   bool is_enabled_ = false;
+  TimePoint run_time_ = kNever;  // Of the latest call of detect_pause.
+  TimePoint resume_time_ = kDistantPast;
   std::uint64_t skipped_count_ = 0;
   std::vector<Announcement> announcements_;  // In ascending order of segment number.
   std::vector<Gap> gaps_;                    // The latest few.

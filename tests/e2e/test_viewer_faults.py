@@ -37,6 +37,7 @@ def test_suspended_viewer_reports_what_it_missed_and_returns_to_the_live_edge(de
     stop_viewer(viewer)
 
     assert 6 <= len(viewer.read_events("skipped")) <= 11
+    assert {event["reason"] for event in viewer.read_events("skipped")} == {"late"}
     assert_consistent_output(viewer, [publisher])
     assert_played_by_deadline(viewer, publisher)
 

@@ -64,6 +64,17 @@ TEST(ViewerFaultTest, ReturnsToTheLiveEdgeAfterASuspension) {
   expect_return_to_live_edge(simulate_viewer_fault("pause", 40), 40);
 }
 
+TEST(ViewerFaultTest, GivesTheReasonLateForAllThatASuspensionCosts) {
+  for (const int pause_duration_s : {2, 6}) {
+    const SimulationResult result = simulate_viewer_fault("pause", pause_duration_s);
+    EXPECT_GT(result.report.total.skipped_segments, 20);
+    for (const NodeEvent& event : result.events) {
+      const auto* skip = std::get_if<SkippedEvent>(&event.event);
+      ASSERT_STREQ(format_skip_reason(skip != nullptr ? skip->reason : SkipReason::kLate), "late");
+    }
+  }
+}
+
 TEST(ViewerFaultTest, ReturnsToTheLiveEdgeAfterAMinuteWithoutALink) {
   expect_return_to_live_edge(simulate_viewer_fault("partition", 60), 60);
 }
