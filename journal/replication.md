@@ -298,3 +298,25 @@ Two more guesses gained nothing on the 400 scenarios of *small*, where 17 failed
 
 In the pools that still fail, most seeders accept viewers 0.5 to 1 s after their return. The publisher's link is full
 during that time, and the viewers then need another second to collect their senders.
+
+## Both sections on fresh seeds
+
+Before is a709028. After is fdfc2ac, which also has caf04fa and 6708f95 from other work. Counts are of failing scenarios.
+
+| set | `replication`, not proved impossible | `recovery` | its violations |
+| --- | --- | --- | --- |
+| *small*, 400 | 0 and 0 | 65 and 15 | 921 and 134 |
+| *mass*, 600 | 21 and 8 | 81 and 63 | 1,488 and 890 |
+| search, 956,001 to 956,600 | 1 and 0 | 35 and 39 | 915 and 695 |
+
+Eight search scenarios fail only afterwards. With ten other seeds each, they fail 34 of 80 runs before and 29 after, so
+that rise is noise. On seeds 11 to 30 of `repair_storm` at scale 0.12, skips fell from 72 to 16 of 242,785, which is still
+above its limit. `every_fault`, `small_caps` and `match` have the same skips and overhead as before.
+
+All eight failures of `replication` that remain in *mass* have no publisher with the window. In three it is down. In five
+it restarted between 5 s before and 2 s after the seeders' failure, and had only a part. In one of those the viewers left it almost
+no capacity; fetching ahead of them after every restart would cost skips to prevent a rare second failure.
+
+Five failures of the search (950067, 950276, 950593, 950599, 951421) also remain. In the three that were traced, the
+holders sent first copies at a constant rate for nearly all of the 2 s. In the other two, a seeder that is cut off from the
+publisher needs 97% or more of the two holders' caps.
