@@ -276,9 +276,11 @@ void Fetcher::process_timeouts(TimePoint now) {
 }
 
 void Fetcher::send_requests(TimePoint now) {
-  const bool needs_announcements =
-      state_.is_replica || state_.is_paced || now - packet_receiver_.get_last_packet_time() > kIdleDuration;
-  if (!needs_announcements) schedule_timeout(packet_receiver_.get_last_packet_time() + kIdleDuration + 1ms);
+  // While commits are overdue, only announcements show the segments that can be fetched ahead of them.
+  const TimePoint announcement_time = std::min(packet_receiver_.get_last_packet_time() + kIdleDuration,
+                                               newest_commit_time_ + state_.profile.get_segment_duration() * 3 / 2);
+  const bool needs_announcements = state_.is_replica || state_.is_paced || now > announcement_time;
+  if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate =
       state_.rate_controller.has_shallow_queue() && !state_.is_paced ? state_.profile.get_rate() * 0.6 : DataRate{};

@@ -16,6 +16,8 @@ constexpr double kCatchUpFactor = 1.35;   // Of the stream's rate, while there i
 constexpr double kMaxRateFactor = 4;      // Of the stream's rate, when the deadline requires it.
 constexpr int kSufficientRoundCount = 6;  // Repair rounds with which duplicate requests are rarely needed.
 constexpr int kStandingPartCount = 8;     // How far a seeder's jobs at the origin run ahead.
+constexpr int kProbedPartCount = 3;
+constexpr int kProbePacketCount = 2;  // Any packet of a part shows that it exists.
 
 // Among many small senders one always has a backlog. Waiting for it would idle the others, and delay every segment.
 constexpr std::size_t kAwaitedSenderCount = 4;
@@ -26,6 +28,13 @@ Duration compute_awaited_backlog(const PathList& senders) {
   for (const Path* path : senders) backlogs.push_back(path->get_backlog());
   std::ranges::sort(backlogs);
   return backlogs.empty() ? 0ms : backlogs[std::min(backlogs.size(), kAwaitedSenderCount) - 1];
+}
+
+// A sender that announces a segment after `download`, or null.
+Path* find_later_sender(const PathList& senders, const Download& download) {
+  const auto* sender = std::ranges::find_if(
+      senders, [&](const Path* path) { return path->get_status().edge.segment > download.get_segment(); });
+  return sender == senders.end() ? nullptr : *sender;
 }
 
 }  // namespace
@@ -61,10 +70,7 @@ bool RangeAllocator::needs_early_fetch(const Download& download) const {
     return state_.policy.early_fetch == FetchPolicy::EarlyFetch::kOn;
   }
   // The next segment has begun, so the commit is overdue. If it still comes, little time will be left.
-  const auto has_later_segment = [&](const Path* path) {
-    return path->get_status().edge.segment > download.get_segment();
-  };
-  if (std::ranges::any_of(state_.senders, has_later_segment)) return true;
+  if (find_later_sender(state_.senders, download) != nullptr) return true;
   // A rate that can hardly make up a delay needs all the time that there is.
   if (max_rate_ < state_.profile.get_rate() * kAmpleRateFactor) return true;
   // Ingest and transfer each take a segment's duration; the commit and the request take two round trips between them.
@@ -143,6 +149,7 @@ TimePoint RangeAllocator::allocate_downloads(TimePoint now) {
     if (download.planned_count > 0) {
       // The repair planner fetches what exceeds the predicted size.
       if (download.has_end()) download.planned_count = kMaxPacketCount;
+      if (!download.has_end() && !download.is_abandoned && now < download.deadline) probe_unknown_parts(now, download);
       continue;
     }
     const bool is_ingested = download.has_commit() || download.get_segment() < state_.newest_segment;
@@ -219,6 +226,19 @@ void RangeAllocator::request_range(Path& path, Download& download, int first_pos
     if (packets == 0) continue;
     state_.request_packets(path, download, part_index, packets, send_time, state_.compute_request_copy_count(0.012));
   }
+}
+
+// Parts beyond the predicted size, or whose jobs failed with all senders, are otherwise unknown until the commit. If
+// that is overdue, it may come too late to fetch them.
+void RangeAllocator::probe_unknown_parts(TimePoint now, Download& download) {
+  Path* path = find_later_sender(state_.senders, download);
+  if (path == nullptr) return;
+  download.planned_count = kMaxPacketCount;
+  int first_index = 0;
+  while (download.get_known_time(first_index) != kNever) ++first_index;
+  if (first_index == kMaxPartCount || download.get_part(first_index).pending != 0) return;
+  for (int index = first_index; index < std::min(first_index + kProbedPartCount, kMaxPartCount); ++index)
+    request_range(*path, download, index * kPacketsPerPart, index * kPacketsPerPart + kProbePacketCount, now);
 }
 
 void RangeAllocator::request_standing_jobs(TimePoint now, Path& origin, Download& download) {

@@ -37,6 +37,7 @@ class RangeAllocator {
   [[nodiscard]] Schedule schedule_early_fetch(TimePoint now, const Download& download) const;
   void allocate_ranges(TimePoint now, Download& download, const Schedule& schedule);
   void request_range(Path& path, Download& download, int first_position, int end_position, TimePoint send_time);
+  void probe_unknown_parts(TimePoint now, Download& download);
   void request_standing_jobs(TimePoint now, Path& origin, Download& download);
 
   FetchState& state_;

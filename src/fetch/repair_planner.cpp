@@ -9,6 +9,7 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxCopyCount = 9;
+constexpr std::size_t kMaxCommitJobCount = 3;  // For one commit at one sender.
 constexpr int kMaxBatchPacketCount = 240;
 constexpr int kSaturatedBatchDivisor = 8;   // Of a segment's size: the limit of a batch while the pool is saturated.
 constexpr int kMaxSaturatedHedgeCount = 8;  // What a seeder serves ahead of its queue.
@@ -259,8 +260,10 @@ TimePoint RepairPlanner::request_commit(TimePoint now, Download& download) {
 
   download.commit_request_time = now;
   int copy_count = compute_repair_copy_count(state_.rate_controller.get_link_loss(), round_count - 1, true);
-  for (const Choice& choice : rank_senders(now, download, round_count)) {
-    Path& path = *choice.path;
+  const Ranking ranking = rank_senders(now, download, round_count);
+  // After an outage of the pool, a viewer may have a single sender.
+  for (std::size_t step = 0; step < ranking.size() * (state_.is_replica ? 1 : kMaxCommitJobCount); ++step) {
+    Path& path = *ranking[step % ranking.size()].path;
     if (!path.holds_part(download.get_segment(), kCommitPartIndex) || path.get_available_count(now) == 0) continue;
     path.add_job({.segment = download.get_segment(),
                   .part_index = kCommitPartIndex,

@@ -179,11 +179,10 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
   }
 }
 
-// While it is cut off, it keeps the fed seeders' connections. The first heartbeat afterward causes a Status to all of
-// them, which saves each the wait for its next probe and two round trips.
+// While it is cut off or lacks seeders, it keeps the fed seeders' connections. Each heartbeat then causes a Status to
+// all of them, which saves one that returns the wait for its next probe and two round trips.
 void Publisher::keep_connections(TimePoint now) {
-  const Duration silence = registry_.get_silence(now);
-  if (silence <= kContactTimeout || silence >= kRetentionDuration || now < next_renewal_time_) return;
+  if (!registry_.is_awaiting_seeders(now) || now < next_renewal_time_) return;
   next_renewal_time_ = now + kMinRenewalInterval;
   server_.renew_connections(now);
 }

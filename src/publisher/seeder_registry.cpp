@@ -11,6 +11,8 @@ constexpr int kMaxQuorum = 5;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
+// Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
+constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
 // A seeder that started during a silence registers this long after its next heartbeat: a round trip for its cookie, and
 // a difference in delays.
 constexpr Duration kRegistrationDelay = 125ms;
@@ -54,6 +56,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   registration.is_relayed = is_relayed;
   registration.member_endpoint = resolve_member_endpoint(heartbeat.advertised_endpoint, source);
   set_live(registration, !heartbeat.is_leaving);
+  if (live_count_ >= kMinHolderCount) sufficiency_time_ = now;
   update_record(now, registration);
   const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
   const bool can_start_feed = fed_count_ < feed_limit_ && (was_preferred || !is_regaining_contact());
@@ -112,6 +115,11 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
   fed_count_ = select_fed_seeders(registrations_, limit);
 }
 
+bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {
+  const Duration duration = now - sufficiency_time_;
+  return duration > kContactTimeout && duration < kRetentionDuration;
+}
+
 int SeederRegistry::get_quorum() const {
   if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
   return std::clamp(std::max(live_count_, count_before_contact_) - 1, kMinHolderCount, kMaxQuorum);
@@ -150,7 +158,7 @@ bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const 
 // Silence from every seeder means that the publisher is paused or cut off. That must neither lower the quorum nor empty
 // the seeders' tables afterwards.
 void SeederRegistry::check_contact(TimePoint now) {
-  const Duration silence = get_silence(now);
+  const Duration silence = now - last_heartbeat_time_;
   if (silence <= kContactTimeout) return;
   contact_start_time_ = now;
   count_before_contact_ = static_cast<int>(registrations_.size());

@@ -5,9 +5,6 @@
 
 namespace braidcast {
 
-// Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
-inline constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
-
 struct RegistryConfig {
   Secret entropy{};
   DataRate upload_cap;
@@ -28,8 +25,8 @@ class SeederRegistry {
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate);
 
-  // The time since the last heartbeat that it accepted from any seeder.
-  [[nodiscard]] Duration get_silence(TimePoint now) const { return now - last_heartbeat_time_; }
+  // Whether it hears no seeder or has too few, and had enough within the last kRetentionDuration.
+  [[nodiscard]] bool is_awaiting_seeders(TimePoint now) const;
   [[nodiscard]] int get_live_count() const { return live_count_; }
   [[nodiscard]] int get_fed_count() const { return fed_count_; }
   // The acknowledgements that publish a segment.
@@ -66,7 +63,8 @@ class SeederRegistry {
   int fed_count_ = 0;
   int feed_limit_ = 0;
   TimePoint last_heartbeat_time_ = kDistantPast;
-  TimePoint contact_start_time_{};  // The end of the last silence from every seeder.
+  TimePoint sufficiency_time_ = kDistantPast;  // Of the last heartbeat that found kMinHolderCount seeders live.
+  TimePoint contact_start_time_{};             // The end of the last silence from every seeder.
   // The seeders known then. Until they have had time to return, the first few must not form a quorum by themselves.
   int count_before_contact_ = 0;
   TimePoint discovery_end_time_ = kDistantPast;  // Set while the size of the pool is unknown.

@@ -38,12 +38,12 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
   add_route(std::nullopt);
 }
 
-void PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply) {
+bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply) {
   const auto route =
       std::ranges::find(routes_, reply.session_id, [](const Route& each) { return each.session.get_session_id(); });
-  if (route == routes_.end()) return;
+  if (route == routes_.end()) return false;
   const bool was_responsive = route->session.is_responsive(now);
-  if (!route->session.accept_reply(now, reply)) return;
+  if (!route->session.accept_reply(now, reply)) return false;
   route->reply_source = source;
   route->is_refused = false;
   if (reply.is_registered) {
@@ -72,6 +72,8 @@ void PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
     }
   }
   update_next_timeout(now);
+  return route->publisher == source && !reply.is_registered && reply.clock.epoch != 0 &&
+         reply.activity == PublisherActivity::kNone;
 }
 
 void PublisherClient::receive_refusal(TimePoint now, const HeartbeatRefusal& refusal) {

@@ -26,8 +26,9 @@ class PublisherClient {
   PublisherClient(const PublisherClientConfig& config, const StreamPosition& position, MemberTable& members,
                   NodeOutput& output);
 
-  // Call it after `position` has taken in the records of `reply`, which is authenticated.
-  void receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
+  // Call it after `position` has taken in the records of `reply`, which is authenticated. Returns whether `source`
+  // is an active publisher that lacks seeders and has yet to register this one.
+  bool receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
   void receive_refusal(TimePoint now, const HeartbeatRefusal& refusal);
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
   // Returns whether it repeated a heartbeat to an owner that is silent.

@@ -145,7 +145,11 @@ void Seeder::handle_commit(TimePoint now, const Commit& commit) {
 void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   if (const auto reply = authenticate_control_message<HeartbeatReply>(datagram.payload, control_key_)) {
     receive_records(now, reply->epoch_record, reply->newest_commit);
-    publisher_client_.receive_reply(now, datagram.source, *reply);
+    if (publisher_client_.receive_reply(now, datagram.source, *reply)) {
+      // The Welcome follows the registration, and opens the connection a round trip sooner.
+      publisher_client_.process_timeouts(now);
+      fetcher_.send_probe(now, datagram.source, 0);
+    }
     if (const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now)) {
       store_.retain_pending_segments(now, owner_reply->first_pending_segment);
     }

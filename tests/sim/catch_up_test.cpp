@@ -99,6 +99,48 @@ TEST(CatchUpTest, CommitReachesViewersAsSoonAsTheThirdSeederReturns) {
   }
 }
 
+// Half of a round trip for a Status, one for the cookie and one to register, while the parts arrive.
+TEST(CatchUpTest, PublisherKeepsItsConnectionsWhileItLacksSeeders) {
+  Scenario scenario = make_pool_scenario(3, 14);
+  scenario.seeders[0].rtt_ms = {100};
+  scenario.faults = {make_fault(7.5, FaultAction::kPartition, "edge", 4)};
+  EXPECT_LT(find_publication_delay(simulate_scenario(scenario), scenario.faults[0]) / 1ms, 400);
+}
+
+// Two round trips to register and to connect, one for the holdings, one for the parts, and half for the
+// acknowledgement.
+TEST(CatchUpTest, RestartedThirdSeederConnectsWhileItRegisters) {
+  Scenario scenario = make_pool_scenario(3, 14);
+  scenario.seeders[0].rtt_ms = {100};
+  scenario.faults = {make_fault(7.5, FaultAction::kKill, "edge", 4)};
+  EXPECT_LT(find_publication_delay(simulate_scenario(scenario), scenario.faults[0]) / 1ms, 520);
+}
+
+// There is no time to ask again for the oldest segment's commit, or for parts whose jobs failed with the other senders.
+TEST(CatchUpTest, LossyViewersWithOneSenderNeedNoRequestAfterTheOutage) {
+  Scenario scenario = make_pool_scenario(3, 16);
+  scenario.seeders[0].upload_cap_mbps = {400};
+  scenario.viewers[0].count = 40;
+  scenario.viewers[0].rtt_ms = {200};
+  scenario.viewers[0].loss_percent = {10};
+  scenario.faults = {make_fault(9.5, FaultAction::kKill, "edge", 3.1, 2)};
+  expect_continued_playback(simulate_scenario(scenario), 0);
+}
+
+// Each outage ends 400 ms before a deadline, which leaves time for a commit but not for the segment's parts.
+TEST(CatchUpTest, ViewersFetchAheadOfTheCommitsWhileThePoolLacksItsThirdSeeder) {
+  for (const int expired_count : {0, 1, 2}) {
+    SCOPED_TRACE(fmt::format("expired_count={}", expired_count));
+    Scenario scenario = make_pool_scenario(3, 18);
+    scenario.stream.size_variation = 0.3;
+    scenario.stream.bitrate_kbps = 1000;
+    scenario.seeders[0].upload_cap_mbps = {12};
+    scenario.viewers[0].rtt_ms = {100};
+    scenario.faults = {make_fault(7.9, FaultAction::kKill, "edge", 2.7 + expired_count)};
+    expect_continued_playback(simulate_scenario(scenario), expired_count);
+  }
+}
+
 // The restarted seeders must keep the delayed segments for 30 s from their publication, not from their ingest.
 TEST(CatchUpTest, ViewersWithALongLiveDelayPlayThroughAnOutage) {
   Scenario scenario = make_pool_scenario(3, 55);
