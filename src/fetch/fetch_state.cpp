@@ -16,6 +16,7 @@ constexpr double kMaxRequestRatio = 1.4;  // More than this is a failover, not a
 constexpr double kSufficientRateFactor = 1.5;
 // Allows for jitter and for the time that the answer takes to cross the home link.
 constexpr Duration kAnswerMargin = 20ms;
+constexpr int kLargeRepairDivisor = 12;  // Of a segment's size.
 
 // The upper median. Requires a path.
 template <typename Projection>
@@ -88,6 +89,16 @@ int FetchState::compute_request_copy_count(double failure_probability, bool is_l
 int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
   const Duration slack = std::min<Duration>(deadline - now, 60s) - rtt - kAnswerMargin;
   return slack < 0ms ? 0 : 1 + static_cast<int>(slack / std::max<Duration>(round_duration, 1ms));
+}
+
+int FetchState::count_live_rounds() const {
+  const Download& newest = downloads.back();
+  return compute_round_count(newest.ingest_time + profile.get_segment_duration() + rtt, newest.deadline);
+}
+
+bool FetchState::needs_windowed_repair(const Download& download) const {
+  return is_windowed && download.get_missing_count() >
+                            std::max(kMaxPriorityRepairCount, profile.get_high_packet_count() / kLargeRepairDivisor);
 }
 
 Duration FetchState::get_remaining_time(const Download& download, TimePoint start_time, int repair_round_count) const {

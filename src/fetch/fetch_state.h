@@ -11,6 +11,8 @@ using PathList = absl::InlinedVector<Path*, 12>;
 
 // The timeout margin of a repair at a sender near its capacity, which serves repairs ahead of its queue.
 inline constexpr Duration kRepairMargin = 60ms;
+// The largest repair that a seeder serves ahead of its queue, in packets.
+inline constexpr int kMaxPriorityRepairCount = 8;
 
 // What the fetcher's components share: the range allocator, the repair planner and the job monitor.
 struct FetchState {
@@ -26,6 +28,10 @@ struct FetchState {
   [[nodiscard]] int compute_request_copy_count(double failure_probability, bool is_last_round = false) const;
   // How many requests in succession can still be answered by `deadline`.
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
+  // The repair rounds of a segment that is fetched as it is ingested. Requires a download.
+  [[nodiscard]] int count_live_rounds() const;
+  // Whether `download` misses more than random loss takes, so that the windows request it like a first transmission.
+  [[nodiscard]] bool needs_windowed_repair(const Download& download) const;
   // How long a first transmission from `start_time` may take and still leave `repair_round_count` rounds.
   [[nodiscard]] Duration get_remaining_time(const Download& download, TimePoint start_time,
                                             int repair_round_count) const;

@@ -260,9 +260,9 @@ void Fetcher::process_timeouts(TimePoint now) {
   state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
   job_monitor_.finish_jobs(now);
   if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
-  update_sender_size(state_);
+  const bool needs_windows = window_selector_.select_windows(now);
   link_pacer_.update_mode(now, packet_receiver_.get_counts().received);
-  window_allocator_.update_mode();
+  window_allocator_.update_mode(needs_windows);
   next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);
   if (state_.is_windowed) schedule_timeout(window_allocator_.allocate_downloads(now));
   schedule_timeout(backfill_scheduler_.update_jobs(now));

@@ -11,6 +11,7 @@
 #include "fetch/range_allocator.h"
 #include "fetch/repair_planner.h"
 #include "fetch/window_allocator.h"
+#include "fetch/window_selector.h"
 
 namespace braidcast {
 
@@ -124,6 +125,7 @@ class Fetcher {
   RepairPlanner repair_planner_;
   LinkPacer link_pacer_;
   LinkProber link_prober_{state_};
+  WindowSelector window_selector_{state_};
   WindowAllocator window_allocator_{state_, load_shedder_};
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.

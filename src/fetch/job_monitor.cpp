@@ -238,8 +238,8 @@ void JobMonitor::reassign_jobs(TimePoint now, Path& path) {
   for (const PendingJob& job : std::exchange(path.get_jobs(), {})) {
     path.cancel_job(job);
     Download* download = find_download(state_.downloads, job.segment);
-    // A seeder's repair planner asks whichever peer announces the part.
-    if (job.part_index == kCommitPartIndex || state_.is_replica || state_.is_paced) continue;
+    // A seeder's repair planner asks whichever peer announces the part, and the pacer and the windows keep their order.
+    if (job.part_index == kCommitPartIndex || state_.is_replica || state_.is_paced || state_.is_windowed) continue;
     const PacketMask packets = job.packets & ~download->get_part(job.part_index).assembler.get_stored_mask();
     const TimePoint send_time = std::max(job.send_time, now);
     Path* best_path = nullptr;

@@ -20,9 +20,7 @@ constexpr Duration kMinQueueDelay = 60ms;  // More than the usual jitter of both
 // Random loss lowers the burst limit of about one viewer in a hundred by one step. Pacing costs repair rounds, so a
 // viewer with few of them waits for a second step.
 bool is_queue_overflowing(const FetchState& state) {
-  const Download& newest = state.downloads.back();
-  const TimePoint end_time = newest.ingest_time + state.profile.get_segment_duration() + state.rtt;
-  const bool has_spare_rounds = state.compute_round_count(end_time, newest.deadline) >= kSufficientRoundCount;
+  const bool has_spare_rounds = state.count_live_rounds() >= kSufficientRoundCount;
   const int max_size = has_spare_rounds ? BurstSizer::kInitialBurstSize - 1 : BurstSizer::kInitialBurstSize / 2;
   return state.rate_controller.get_max_burst_size() <= max_size || state.rate_controller.has_heavy_loss();
 }

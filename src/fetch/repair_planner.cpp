@@ -11,9 +11,8 @@ namespace {
 constexpr int kMaxCopyCount = 9;
 constexpr std::size_t kMaxCommitJobCount = 3;  // For one commit at one sender.
 constexpr int kMaxBatchPacketCount = 240;
-constexpr int kSaturatedBatchDivisor = 8;   // Of a segment's size: the limit of a batch while the pool is saturated.
-constexpr int kMaxSaturatedHedgeCount = 8;  // What a seeder serves ahead of its queue.
-constexpr int kLargeBatchSize = 48;         // More packets than random loss takes from a few bursts.
+constexpr int kSaturatedBatchDivisor = 8;  // Of a segment's size: the limit of a batch while the pool is saturated.
+constexpr int kLargeBatchSize = 48;        // More packets than random loss takes from a few bursts.
 // Repairs wait, to share a request and a burst, as long as that leaves this many rounds or costs none.
 constexpr int kBatchingRoundCount = 6;
 constexpr Duration kBatchingMargin = 40ms;
@@ -95,7 +94,7 @@ TimePoint RepairPlanner::schedule_final_round(TimePoint now, Download& download)
   // Saturated senders have many pending packets in their queues, where copies would only follow them.
   int pending_count = 0;
   for (const PartDownload& part : download.get_parts()) pending_count += std::popcount(part.pending & ~part.hedged);
-  if (state_.is_pool_saturated() && pending_count > kMaxSaturatedHedgeCount) return kNever;
+  if (state_.is_pool_saturated() && pending_count > kMaxPriorityRepairCount) return kNever;
   for (int part_index = 0; part_index < std::ssize(download.get_parts()); ++part_index) {
     PartDownload& part = download.get_part(part_index);
     part.pending &= part.hedged;
@@ -123,6 +122,7 @@ TimePoint RepairPlanner::repair_download(TimePoint now, Download& download) {
   download.refused_count = std::min(download.refused_count, missing_count);
   if (missing_count == 0) return download.repair_time = kNever;
   const int round_count = state_.compute_round_count(now, download.deadline);
+  if (round_count > 1 && state_.needs_windowed_repair(download)) return download.repair_time = kNever;
   const bool is_large = missing_count > (round_count > 2 ? kLargeBatchSize : kMaxBatchPacketCount / 2);
   if (download.repair_time == kNever) {
     // Half of the time that neither a round nor the reserve needs.

@@ -6,10 +6,6 @@
 namespace braidcast {
 namespace {
 
-// The senders' mean cap, in multiples of the stream's rate. A larger sender averages over enough viewers.
-constexpr double kEntryCapRatio = 3;
-constexpr double kExitCapRatio = 4.5;
-
 // A window holds a round trip and this queue, at a rate above the viewer's share, so that the sender does not idle.
 constexpr Duration kQueueDuration = 150ms;
 constexpr double kShareFactor = 1.25;
@@ -29,18 +25,23 @@ constexpr int kUrgentRoundCount = 3;           // The rate rises as far as neede
 constexpr double kStartedDurationFactor = 0.7;
 constexpr double kAmpleRateFactor = 1.3;  // Of the stream's rate.
 
-}  // namespace
-
-void update_sender_size(FetchState& state) {
-  if (state.is_replica || !state.policy.sender_windows || state.senders.empty() || !state.profile.has_samples()) return;
-  DataRate total_cap;
-  for (const Path* path : state.senders) total_cap += path->get_upload_cap();
-  const double cap_ratio = total_cap / state.profile.get_rate() / static_cast<double>(state.senders.size());
-  state.has_small_senders = cap_ratio < (state.has_small_senders ? kExitCapRatio : kEntryCapRatio);
+// The packets of a segment of `packet_count` that are neither stored nor pending.
+int count_unrequested_packets(const Download& download, int packet_count) {
+  return std::max(packet_count - download.planned_count, 0) + download.get_missing_count();
 }
 
-void WindowAllocator::update_mode() {
-  const bool was_windowed = std::exchange(state_.is_windowed, state_.has_small_senders && !state_.is_paced);
+}  // namespace
+
+void WindowAllocator::update_mode(bool needs_windows) {
+  needs_windows_ = needs_windows;
+  // The range allocator plans only whole segments.
+  const auto is_partly_planned = [&](const Download& download) {
+    return !download.is_abandoned && download.planned_count > 0 &&
+           download.planned_count < download.get_packet_count() && count_expected_parts(download) == kMaxPartCount;
+  };
+  const bool was_windowed = state_.is_windowed;
+  state_.is_windowed =
+      !state_.is_paced && (needs_windows || (was_windowed && std::ranges::any_of(state_.downloads, is_partly_planned)));
   if (was_windowed || !state_.is_windowed) return;
   link_.ignore_requests();
   // The link pacer marks a whole segment as planned when it begins.
@@ -83,8 +84,9 @@ WindowAllocator::Windows WindowAllocator::compute_windows() const {
 
 bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const {
   if (!state_.policy.whole_skips || (!download.has_end() && download.planned_count > 0)) return true;
-  const DataSize size = download.has_end() ? kMaxIpPacketSize * (download.get_packet_count() - download.planned_count)
-                                           : state_.profile.get_rate() * state_.profile.get_segment_duration();
+  const DataSize size = download.has_end()
+                            ? kMaxIpPacketSize * count_unrequested_packets(download, download.get_packet_count())
+                            : state_.profile.get_rate() * state_.profile.get_segment_duration();
   const DataRate min_rate = load_shedder_.is_reconnecting(now) ? state_.profile.get_rate() : DataRate{};
   const double loss = state_.rate_controller.get_link_loss();
   const DataRate max_rate =
@@ -102,14 +104,25 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   return duration <= state_.get_remaining_time(download, now, repair_round_count);
 }
 
+// The rate is often low for a moment, while senders are replaced, so a segment is kept until that could not help it.
+bool WindowAllocator::is_lost(TimePoint now, const Download& download) const {
+  // A segment of unknown size may be smaller than the mean.
+  if (!download.has_end()) return false;
+  int packet_count = download.get_packet_count();
+  for (const PartDownload& part : download.get_parts()) packet_count -= std::popcount(part.assembler.get_stored_mask());
+  return kMaxIpPacketSize * packet_count / state_.profile.get_rate() > state_.get_remaining_time(download, now, 1);
+}
+
 TimePoint WindowAllocator::compute_send_time(TimePoint now, const Download& download) const {
   const TimePoint send_time = std::max(now + kMinSendDelay, link_.get_idle_time());
-  if (download.has_end()) return send_time;
+  if (download.has_end() || state_.needs_windowed_repair(download)) return send_time;
   // Jobs wait at the sender for their part, but no longer than necessary, because they would leave together.
   const StreamProfile& profile = state_.profile;
   const double fraction = std::min(static_cast<double>(download.planned_count) / profile.get_high_packet_count(), 1.0);
-  return std::max(send_time,
-                  download.ingest_time + kReplicationDelay + scale_duration(profile.get_segment_duration(), fraction));
+  const Duration slack =
+      state_.get_remaining_time(download, download.ingest_time + profile.get_segment_duration(), kUrgentRoundCount + 1);
+  const Duration lag = std::clamp<Duration>(slack, 0ms, kReplicationDelay);
+  return std::max(send_time, download.ingest_time + lag + scale_duration(profile.get_segment_duration(), fraction));
 }
 
 TimePoint WindowAllocator::allocate_downloads(TimePoint now) {
@@ -117,15 +130,15 @@ TimePoint WindowAllocator::allocate_downloads(TimePoint now) {
   link_.update_rate(now);
   Windows windows = compute_windows();
   for (Download& download : state_.downloads) {
-    if (download.is_abandoned || now >= download.deadline || download.planned_count >= download.get_packet_count())
-      continue;
+    if (download.is_abandoned || now >= download.deadline) continue;
+    if (!needs_windows_ && download.planned_count == 0) break;
+    if (download.planned_count >= download.get_packet_count() && !state_.needs_windowed_repair(download)) continue;
     if (!is_feasible(now, download)) {
-      // A segment of unknown size may be smaller than the mean.
-      if (download.has_end()) state_.abandon_download(now, download);
+      if (is_lost(now, download)) state_.abandon_download(now, download);
       continue;
     }
     const int end_position = std::min(download.get_packet_count(), count_expected_parts(download) * kPacketsPerPart);
-    while (download.planned_count < end_position) {
+    while (download.planned_count < end_position || state_.needs_windowed_repair(download)) {
       const TimePoint send_time = compute_send_time(now, download);
       if (send_time > now + kHorizon) return send_time - kHorizon / 2;
       // A request limit, unlike a full window, ends with time.
@@ -143,23 +156,29 @@ bool WindowAllocator::request_range(Download& download, TimePoint send_time, Win
   });
   if (window == windows.end()) return false;
 
-  const int position = download.planned_count;
-  const int part_index = position / kPacketsPerPart;
-  const int remaining_count = std::min((part_index + 1) * kPacketsPerPart, download.get_packet_count()) - position;
+  const bool is_repair = state_.needs_windowed_repair(download);
+  const auto find_packets = [&](int index) {
+    return is_repair ? download.get_missing_packets(index)
+                     : make_position_mask(index, download.get_packet_count()) &
+                           ~make_position_mask(index, download.planned_count);
+  };
+  int part_index = 0;
+  while (find_packets(part_index) == 0) ++part_index;
+  const int remaining_count = std::popcount(find_packets(part_index));
   // A few packets at the end of a part are not worth a job of their own.
   const int packet_count =
       std::min(remaining_count <= window->burst_size * 3 / 2 ? remaining_count : window->burst_size,
                window->path->get_available_count(send_time));
-  download.planned_count += packet_count;
-  const PacketMask packets =
-      make_position_mask(part_index, download.planned_count) & ~make_position_mask(part_index, position);
+  const PacketMask packets = select_lowest_packets(find_packets(part_index), packet_count);
+  if (!is_repair) download.planned_count += packet_count;
   state_.request_packets(*window->path, download, part_index, packets, send_time,
                          state_.compute_request_copy_count(kRequestFailureProbability));
   window->outstanding_count += packet_count;
   const int segment_packet_count =
       download.has_end() ? download.get_packet_count() : state_.profile.get_high_packet_count();
   const Duration time_left = std::max(state_.get_remaining_time(download, send_time, kUrgentRoundCount), kHorizon);
-  link_.add_requests(send_time, kMaxIpPacketSize * (segment_packet_count - download.planned_count) / time_left);
+  link_.add_requests(send_time,
+                     kMaxIpPacketSize * count_unrequested_packets(download, segment_packet_count) / time_left);
   return true;
 }
 

@@ -6,12 +6,9 @@
 
 namespace braidcast {
 
-// Sets `state.has_small_senders`.
-void update_sender_size(FetchState& state);
-
-// Replaces the range allocator when the senders' caps are near or below the stream's rate.
+// Replaces the range allocator when the senders' caps are near or below the stream's rate, or the pool is busy.
 //
-// Such a sender has two or three viewers, so its spare capacity changes within a segment, and a plan for a whole
+// A sender's spare capacity then changes within a segment, and a plan for a whole
 // segment overloads one sender while another idles. Here each sender has a window of outstanding packets, and the next
 // range goes to the sender whose window is least full. The backlog stays at the viewer, in deadline order. The cost is
 // one request per burst.
@@ -19,8 +16,8 @@ class WindowAllocator {
  public:
   WindowAllocator(FetchState& state, const LoadShedder& load_shedder) : state_(state), load_shedder_(load_shedder) {}
 
-  // Sets `state.is_windowed`.
-  void update_mode();
+  // Sets `state.is_windowed`. Without `needs_windows`, only the segments that have begun are finished.
+  void update_mode(bool needs_windows);
   // Requires `state.is_windowed`. Returns when to call again if no job ends before.
   TimePoint allocate_downloads(TimePoint now);
 
@@ -41,13 +38,16 @@ class WindowAllocator {
   [[nodiscard]] int count_expected_parts(const Download& download) const;
   [[nodiscard]] Windows compute_windows() const;
   [[nodiscard]] bool is_feasible(TimePoint now, const Download& download) const;
+  [[nodiscard]] bool is_lost(TimePoint now, const Download& download) const;
   [[nodiscard]] TimePoint compute_send_time(TimePoint now, const Download& download) const;
-  // Requests one burst from `download.planned_count` on. Returns false if no sender can take it.
+  // Requests one burst: of a large repair, or else from `download.planned_count` on. Returns false if no sender can
+  // take it.
   bool request_range(Download& download, TimePoint send_time, Windows& windows);
 
   FetchState& state_;
   const LoadShedder& load_shedder_;
   LinkRateLimiter link_{state_};
+  bool needs_windows_ = false;
 };
 
 }  // namespace braidcast
