@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fetch/sender_rates.h"
+#include "fetch/silence_detector.h"
 
 namespace braidcast {
 namespace {
@@ -216,6 +217,8 @@ void JobMonitor::finish_jobs(TimePoint now) {
     const bool was_suspected = path->is_suspected();
     if (std::erase_if(path->get_jobs(), [&](PendingJob& job) { return try_finish_job(now, *path, job); }) > 0)
       has_ended_jobs_ = true;
+    if (now >= compute_silence_poll_time(state_, *path)) path->schedule_poll();
+    if (has_poll_timeout(state_, *path)) path->mark_suspected(0);
     if (path->is_suspected() && !was_suspected) output_.emit_event(ReassignedEvent{path->get_endpoint()});
   }
   state_.update_senders();
@@ -268,6 +271,7 @@ void JobMonitor::update_pending_packets() {
 TimePoint JobMonitor::get_next_timeout() {
   TimePoint timeout = kNever;
   for (const auto& path : state_.paths) {
+    timeout = std::min(timeout, compute_silence_poll_time(state_, *path));
     for (const PendingJob& job : path->get_jobs()) {
       if (job.backfill_priority) continue;
       if (job.part_index == kCommitPartIndex || get_earliest_timeout(get_expected_rtt(*path), job) > timeout) continue;

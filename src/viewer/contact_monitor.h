@@ -1,15 +1,12 @@
 #pragma once
 
-#include "fetch/fetch_state.h"
+#include "fetch/silence_detector.h"
 
 namespace braidcast {
 
 // Tells a failed sender from a failed home link: silence counts against a sender only while other seeders are heard.
 class ContactMonitor {
  public:
-  // How long beyond its round trip a sender may leave a poll unanswered. It is polled several times within this.
-  static constexpr Duration kPollTimeout = 250ms;
-
   explicit ContactMonitor(const FetchState& state) : state_(state) {}
 
   // Records that a seeder answered at `time`.

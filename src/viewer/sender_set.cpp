@@ -16,6 +16,7 @@ constexpr Duration kRetrialDelay = 15s;
 constexpr Duration kOfferLifetime = 500ms;
 // A sender delivers packets for every segment, so one without a corrupt packet for this long has recovered.
 constexpr Duration kCorruptionRecency = 1500ms;
+constexpr Duration kCorruptionMemory = 3s;  // A replacement that corrupts packets too shows it within this time.
 
 }  // namespace
 
@@ -25,7 +26,7 @@ bool has_recent_corruption(TimePoint now, const Path& path) {
 
 bool is_doubtful(TimePoint now, const Path& path) {
   return path.is_suspected() || path.is_lagging() || has_recent_corruption(now, path) ||
-         now - path.get_unanswered_time() > path.get_rtt() + ContactMonitor::kPollTimeout;
+         now - path.get_unanswered_time() > path.get_rtt() + kPollTimeout;
 }
 
 bool has_fresh_offer(TimePoint now, const Candidate& candidate) {
@@ -59,7 +60,7 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
   int sender_count = 0;
   bool is_lossy = false;
   for (const Path* path : paths) {
-    const bool is_stalled = has_suspect && path->get_silence(now) > path->get_rtt() + ContactMonitor::kPollTimeout;
+    const bool is_stalled = has_suspect && path->get_silence(now) > path->get_rtt() + kPollTimeout;
     if (path == excluded_path || is_stalled || is_doubtful(now, *path)) continue;
     // A full sender's burst limit is not capacity that it has.
     offered_rate += path->is_grant_partial() && path->is_near_capacity()
@@ -120,10 +121,14 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   return best_candidate;
 }
 
+bool SenderSet::is_corruption_widespread(TimePoint now) const {
+  return now - corruption_times_.back() < kCorruptionMemory;
+}
+
 void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_rate) {
   fetcher_.add_sender(now, candidate.ticket, get_state().policy.grants ? share_rate : kTokenRate);
   Path& path = *fetcher_.find_path(candidate.get_endpoint());
-  if (now < candidate.avoided_until) path.mark_last_resort();
+  if (now < candidate.avoided_until || is_corruption_widespread(now)) path.mark_last_resort();
   // A ticket opens one connection only.
   candidate.ticket.hello_time = kDistantPast;
   output_.emit_event(SenderEvent{candidate.get_endpoint(), true});
@@ -149,7 +154,12 @@ void SenderSet::remove_sender(TimePoint now, const Path& path) {
   if (!path.is_retiring()) output_.emit_event(SenderEvent{endpoint, false});
   // It may have answered a probe before it became a sender, or a Hello of its path since.
   if (Candidate* candidate = pool_.find_candidate(endpoint)) candidate->ticket.hello_time = kDistantPast;
+  const bool is_corrupt = path.is_corrupt() || has_recent_corruption(now, path);
   fetcher_.remove_sender(now, endpoint);
+  if (!is_corrupt) return;
+  corruption_times_ = {now, corruption_times_.front()};
+  if (!is_corruption_widespread(now)) return;
+  for (const auto& other : get_state().paths) other->mark_last_resort();
 }
 
 }  // namespace braidcast

@@ -50,10 +50,14 @@ class SenderSet {
   void avoid_seeder(TimePoint now, const Path& path, Duration duration);
 
  private:
+  // Whether so many seeders corrupt packets that leaving each at once would leave the viewer without senders.
+  [[nodiscard]] bool is_corruption_widespread(TimePoint now) const;
+
   CandidatePool pool_;
   Fetcher& fetcher_;
   NodeOutput& output_;
   ContactMonitor contact_;
+  std::array<TimePoint, 2> corruption_times_{kDistantPast, kDistantPast};  // When the last two corrupt senders left.
 };
 
 }  // namespace braidcast
