@@ -5,9 +5,11 @@
 namespace braidcast {
 namespace {
 
-// Multiples of the loss-adjusted demand. The lower leaves room for the Statuses on a link of 1.25 times that.
+// Multiples of the loss-adjusted demand. The first leaves room for the Statuses on a link of 1.25 times that.
 constexpr double kMinRateFactor = 1.22;
 constexpr double kMaxRateFactor = 4;
+// The minimum behind a queue. The viewer's own must drain, or it would pass for that of other flows.
+constexpr double kDrainRateFactor = 1.1;
 
 // A viewer joins with a backlog, and no evidence yet that its link can take it faster.
 constexpr int kMinProbedPacketCount = 800;
@@ -53,7 +55,8 @@ DataRate LinkRateLimiter::get_max_rate(TimePoint now) const {
 DataRate LinkRateLimiter::clamp_rate(DataRate rate) const {
   const RateController& controller = state_.rate_controller;
   const DataRate demand = state_.profile.get_rate() / (1 - std::min(controller.get_link_loss(), kMaxRandomLoss));
-  return std::min(std::clamp(rate, demand * kMinRateFactor, demand * kMaxRateFactor), controller.get_link_rate());
+  const double min_factor = controller.get_queue_delay() > kSaturationQueueDelay ? kDrainRateFactor : kMinRateFactor;
+  return std::min(std::clamp(rate, demand * min_factor, demand * kMaxRateFactor), controller.get_link_rate());
 }
 
 }  // namespace braidcast

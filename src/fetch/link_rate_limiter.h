@@ -4,7 +4,7 @@
 
 namespace braidcast {
 
-// Limits the sum of all requests to small senders, whose bursts are too slow to measure the home link.
+// Limits the sum of all requests through the senders' windows, whose bursts may be too slow to measure the home link.
 //
 // The rate starts at that of the narrowest link to which `recovery` applies, and grows only as far as it has been used
 // without congestion.

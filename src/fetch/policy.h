@@ -23,7 +23,7 @@ struct FetchPolicy {
   bool request_copies = true;                  // Send requests several times on lossy paths.
   bool repair_copies = true;                   // Request a packet from several senders near its deadline.
   bool link_pacing = true;                     // On a narrow or shallow home link, request everything on one schedule.
-  bool sender_windows = true;                  // With small senders, request each burst when a window has space.
+  bool sender_windows = true;                  // With small or busy senders, request each burst through a window.
   bool fast_failover = true;                   // Reassign when one burst is overdue, not at the nofeedback timeout.
 };
 

@@ -7,6 +7,7 @@ namespace braidcast {
 namespace {
 
 // A window holds a round trip and this queue, at a rate above the viewer's share, so that the sender does not idle.
+// At a saturated sender the excess would only lengthen the queue.
 constexpr Duration kQueueDuration = 150ms;
 constexpr double kShareFactor = 1.25;
 constexpr double kMinUtilization = 0.3;  // Limits the share of an idle sender to about three times its grant.
@@ -68,7 +69,8 @@ WindowAllocator::Windows WindowAllocator::compute_windows() const {
   for (Path* path : state_.senders) {
     const DataRate committed_rate = path->get_committed_rate();
     const double utilization = std::max<double>(path->get_status().load.utilization, kMinUtilization);
-    const DataRate rate = std::min(committed_rate * (kShareFactor / utilization), path->get_usable_rate());
+    const double share_factor = path->is_saturated() ? kMaxGrantedUtilization : kShareFactor;
+    const DataRate rate = std::min(committed_rate * (share_factor / utilization), path->get_usable_rate());
     const int burst_size =
         std::max(static_cast<int>(committed_rate * kBurstInterval / kMaxIpPacketSize), kMinBurstSize);
     Window& window =
