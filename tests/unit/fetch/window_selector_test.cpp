@@ -1,4 +1,4 @@
-#include "fetch/window_allocator.h"
+#include "fetch/window_selector.h"
 
 #include <gtest/gtest.h>
 
@@ -13,14 +13,15 @@ TEST(SenderSizeTest, DependsOnTheMeasuredStreamRate) {
   ticket.upload_cap = DataRate::from_mbps(3);
   path.open_connection({}, ticket, {});
   state.senders = {&path};
-  update_sender_size(state);
+  WindowSelector selector(state);
+  selector.select_windows({});
   EXPECT_FALSE(state.has_small_senders);
 
   Commit commit;
   commit.media_size = 500'000;
   commit.ingest_duration = 1s;
   state.profile.add_commit(commit);
-  update_sender_size(state);
+  selector.select_windows({});
   EXPECT_TRUE(state.has_small_senders);
 }
 
