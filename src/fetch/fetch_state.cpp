@@ -57,8 +57,7 @@ void FetchState::update_senders() {
       if (classify_path(*path, max_rtt, max_margin) != path_class) continue;
       senders.push_back(path.get());
       usable_rate += path->get_usable_rate();
-      // The burst limit of a full sender is not capacity that could replace a draining one.
-      granted_rate += path->is_near_capacity() ? path->get_committed_rate() : path->get_usable_rate();
+      granted_rate += path->get_assured_rate();
     }
   }
   if (senders.empty()) return;

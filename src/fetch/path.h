@@ -137,6 +137,8 @@ class Path {
   void set_allowed_rate(DataRate rate) { allowed_rate_ = rate; }
   // The steady rate that both rate control and the sender's burst limit admit.
   [[nodiscard]] DataRate get_usable_rate() const;
+  // What could replace another sender's share. The burst limit of a full sender is not capacity that it has.
+  [[nodiscard]] DataRate get_assured_rate() const { return is_near_capacity() ? committed_rate_ : get_usable_rate(); }
 
   // How many packets a job at `send_time` may request. `share` is the part of the limits that it may fill.
   [[nodiscard]] int get_available_count(TimePoint send_time, double share = 1) const;

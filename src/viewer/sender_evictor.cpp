@@ -50,7 +50,7 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     path->set_distrusted(check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
                          (candidate != nullptr && now < candidate->avoided_until));
     if (senders_.get_contact().is_dead(*path) || path->is_corrupt() || has_false_clock || is_refused ||
-        (path->is_retiring() && path->get_jobs().empty())) {
+        has_retired(*path)) {
       senders_.remove_sender(now, *path);
     } else if (path->is_retiring()) {
       continue;
@@ -78,6 +78,17 @@ void SenderEvictor::apply_verdicts(TimePoint now) {
 
 bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
   return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
+}
+
+// The replacement of a draining sender may refuse, and a full pool then needs that sender until it exits.
+bool SenderEvictor::has_retired(const Path& path) const {
+  if (!path.is_retiring() || !path.get_jobs().empty()) return false;
+  if (!path.get_status().load.is_draining) return true;
+  DataRate confirmed_rate;
+  for (const Path* other : senders_.list_active_paths()) {
+    if (other->is_open() && !other->is_suspected()) confirmed_rate += other->get_assured_rate();
+  }
+  return confirmed_rate >= senders_.get_state().profile.get_rate();
 }
 
 bool SenderEvictor::is_dispensable_corrupt_sender(TimePoint now, const Path& path) const {

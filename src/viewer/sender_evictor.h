@@ -19,6 +19,7 @@ class SenderEvictor {
   [[nodiscard]] bool has_pending_eviction() const { return eviction_time_ != kNever; }
 
  private:
+  [[nodiscard]] bool has_retired(const Path& path) const;
   void apply_verdicts(TimePoint now);
   [[nodiscard]] bool is_reported(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_dispensable_corrupt_sender(TimePoint now, const Path& path) const;
