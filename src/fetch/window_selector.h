@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "fetch/fetch_state.h"
 
 namespace braidcast {
@@ -14,6 +16,7 @@ class WindowSelector {
 
  private:
   FetchState& state_;
+  double cap_ratio_ = HUGE_VAL;         // The mean cap of the latest senders, in multiples of the stream's rate.
   TimePoint busy_time_ = kDistantPast;  // When the senders last had queues.
 };
 
