@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/sender_trial.h"
+
 namespace braidcast {
 namespace {
 
@@ -195,6 +197,11 @@ void RangeAllocator::allocate_ranges(TimePoint now, Download& download, const Sc
   for (int round_index = 0; round_index < round_count; ++round_index) {
     for (std::size_t index = 0; index < senders.size(); ++index) {
       const double share = boundaries[index + 1] - boundaries[index];
+      Path& path = *senders[index];
+      // A small trial is one burst, no larger than another sender's, because any link carries a few packets at a time.
+      const bool is_single_burst =
+          !schedule.is_early && share * round_count <= largest_share && is_on_trial(state_, path);
+      if (is_single_burst && round_index > 0) continue;
       const double time_fraction = (round_index + boundaries[index]) / round_count;
       const auto get_position = [&](int round_offset) {
         const double fraction = schedule.is_early
@@ -202,11 +209,10 @@ void RangeAllocator::allocate_ranges(TimePoint now, Download& download, const Sc
                                     : boundaries[index] + share * (round_index + round_offset) / round_count;
         return static_cast<int>(fraction * packet_count + 0.5001);
       };
-      Path& path = *senders[index];
       const Duration alignment = schedule.is_urgent ? 0ms : state_.rtt - path.get_rtt();
       const TimePoint send_time = schedule.start_time + scale_duration(schedule.duration, time_fraction) + alignment;
       if (send_time > std::min(download.deadline, now + RequestBudget::kHorizon)) continue;
-      request_range(path, download, get_position(0), get_position(1), send_time);
+      request_range(path, download, get_position(0), get_position(is_single_burst ? round_count : 1), send_time);
     }
   }
   download.planned_count = packet_count;

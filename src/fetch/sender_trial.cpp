@@ -22,6 +22,10 @@ double compute_trial_progress(const FetchState& state, const Path& path) {
 
 }  // namespace
 
+bool is_on_trial(const FetchState& state, const Path& path) {
+  return !path.is_distrusted() && compute_trial_progress(state, path) < 1;
+}
+
 void limit_trial_rates(const FetchState& state, DataRate fetch_rate, SenderRates& max_rates) {
   // A shallow queue needs the bursts of all senders.
   if (state.rate_controller.has_shallow_queue()) return;

@@ -6,6 +6,9 @@
 
 namespace braidcast {
 
+// Whether `path` has yet to deliver one equal share of a segment, and has shown no fault so far.
+[[nodiscard]] bool is_on_trial(const FetchState& state, const Path& path);
+
 // Lowers the `max_rates` of the new and the distrusted `state.senders`, if the others can deliver `fetch_rate`.
 void limit_trial_rates(const FetchState& state, DataRate fetch_rate, SenderRates& max_rates);
 

@@ -198,6 +198,28 @@ INSTANTIATE_TEST_SUITE_P(
         Lie{.name = "CarriesOnlySmallBursts", .media_packet_rate = 50, .overstates_capacity = true}),
     testing::PrintToStringParamName());
 
+// The link carries four small bursts a second without loss. Only a full burst shows that it cannot carry a share.
+TEST(SenderTrialTest, EndsAfterAboutOneBurstIfTheLinkCarriesOnlySmallBursts) {
+  constexpr TrueTime kTrialTime = kLieTime + kPeriod;
+  Observations observations;
+  const Lie lie{.media_packet_rate = 50, .overstates_capacity = true};
+  const SimulationResult result = simulate_scenario(R"(duration_s = 45
+         seeders = [{name = "liar", count = 1, upload_cap_mbps = 60},
+                    {name = "honest", count = 19, upload_cap_mbps = 60, rtt_ms = [5, 20]}]
+         viewers = [{name = "home", count = 100, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]}])",
+                                                    {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)});
+  const auto trial_count = std::ranges::count_if(result.events, [&](const NodeEvent& event) {
+    const auto* change = std::get_if<SenderEvent>(&event.event);
+    return event.time >= kTrialTime && change != nullptr && change->is_added &&
+           find_simulated_node(change->sender) == 1;
+  });
+  std::int64_t packet_count = 0;
+  for (const auto& [index, count] : observations.packet_counts)
+    packet_count += index >= kTrialTime / kPeriod ? count : 0;
+  ASSERT_GT(trial_count, 10);
+  EXPECT_LT(packet_count / trial_count, 25);
+}
+
 Verdicts accuse_seeders(NodeIndex first_node, NodeIndex end_node) {
   Verdicts verdicts;
   for (NodeIndex node = first_node; node < end_node; ++node)
