@@ -141,6 +141,8 @@ threads than cores. Each figure is the range of the estimate over the link's rat
 Honest caps of 4, 30, 200 and 1,000 Mbit/s were never lowered. With the emulated link, 10 of 15 estimates were within 10%
 after 2.1 s, and four more after 4 to 10 s: one delayed probe widens the interval until it leaves the window.
 
+The cost to a seeder was not measurable: see [dishonest-seeders.md](dishonest-seeders.md#verdicts-and-distrust).
+
 - **Timestamps alone gained nothing** (1.37 to 1.68 with the emulated link). The estimator still assumed a bias of 1.1 ms,
   and the emulated link still sent on the millisecond. The bias is now twice the gaps' deviation, and the link sleeps
   until a timed probe is due.
