@@ -1,6 +1,6 @@
 # Catching up after an outage
 
-All figures are simulated.
+All figures are simulated, unless stated.
 
 ## Problem
 
@@ -37,9 +37,94 @@ changes to the viewer.
 | 29 reconnect after 3 s | 30 of 6 | 275, 382 | 1,310, 519 | 1,643, 596 |
 
 The publisher's link needs 4.4 ms for each copy, so 530 ms for 40 seeders and 380 ms for 29. The last commit is later in
-two rows, because all seeders now share that link from the start. With three seeders the commit waits 375 ms for seeders
-that may have started during the outage; shortening that needs faster heartbeats from unregistered seeders, which a pool
-of 3,000 would send all at once.
+two rows, because all seeders now share that link from the start. With three seeders the commit waited 375 ms for seeders
+that may have started during the outage. Those now probe faster, but only after 1 s without an answer, so that a pool of
+3,000 does not flood a publisher that is merely busy.
+
+## The time between an outage's end and the deadline
+
+Three generated families have 5 to 40 viewers from the search's generator and one outage. *Partition* and *pause* kill one
+seeder and then stop the publisher for 0.5 to 5 s, at 15 to 60% utilization. *Pool* leaves two of 3 to 5 seeders for 1 to
+6 s. A *bad skip* is one that `recovery` forbids by its ingest time.
+
+| step after a partition of the publisher | duration |
+| --- | --- |
+| Probe, registration, parts, acknowledgements | 102 ms in the median of the runs with a skip; 152 before |
+| The commit reaches the viewer, and its request returns data | 1.5 viewer round trips |
+| The pool sends one segment to all viewers | The utilization times 1 s |
+| Each repair round | 1 round trip |
+| The viewer's clock errs early, because the path may be asymmetric | 0.5 round trips, and 15 ms |
+
+After an outage of the pool, the viewers can hold the parts already. Only the first step, the commit's half round trip and
+the clock remain.
+
+Each row is measured against the build before it, on the scenarios that I tuned on.
+
+| change | family, size | runs that break `recovery` | bad skips |
+| --- | --- | --- | --- |
+| A commit's job waits at the sender until the next one arrives | pool, 200 | 40 to 30 | 337 to 296 |
+| Unknown seeders probe every 50 ms, so a small pool waits 175 ms instead of 375 | partition, 200 | 108 to 107 | 894 to 872 |
+| A cut-off publisher keeps its connections | partition, 200 | 107 to 107 | 872 to 801 |
+| and sends Statuses at the first heartbeat | partition, 200 | 107 to 108 | 801 to 791; all skips 4,585 to 4,484 |
+| It also keeps them while it lacks seeders | pool, 400 | 60 to 56 | 597 to 548 |
+| A restarted seeder sends its Hello with its second heartbeat | pool, 400 | 56 to 54 | 548 to 532 |
+| Up to three commit jobs at one sender | pool, 400 | 54 to 54 | 532 to 527 |
+| Probes for the unknown parts of a segment whose commit is overdue | pool, 400 | 54 to 53 | 526 to 525 |
+| Announcements from half a segment after a commit was due, not from 1.5 s after the last packet | pool, 400 | 53 to 43 | 525 to 498 |
+
+The commit jobs and the probes matter to a lossy viewer with one sender: 40 of them skipped 5 segments without the first, 2
+without the second, and none with both.
+
+On fresh seeds, against the same commit with these changes reverted:
+
+| scenarios | runs | bad skips | all skips |
+| --- | --- | --- | --- |
+| pool, 400 | 74 to 35 | 591 to 355 | 6,158 to 5,793 |
+| partition, 400 | 203 to 201 | 2,082 to 1,822 | 9,383 to 8,811 |
+| pause, 400 | 29 to 28 | 216 to 196 | 3,834 to 3,793 |
+| the 1,269 of search seeds 940001 to 943000 whose faults could cause such an outage | 118 to 109 | 1,500 to 1,354 | 331,095 to 330,055 |
+
+The median overhead of those 1,269 rose from 20.0 to 20.1%. Viewers now fetch more of the segments that a long outage of the
+pool never publishes.
+
+### Not kept
+
+| change | family, size | runs | bad skips | all skips |
+| --- | --- | --- | --- | --- |
+| Fetch a late segment at the fair rate, not at 1.35 times the stream's | partition, 400 | 216 to 217 | 1,741 to 1,745 | 9,373 to 9,315 |
+| No last-round copies of over 24 pending packets | partition, 200 | 108 to 107 | 894 to 892 | 4,777 to 4,765 |
+| A seeder sends a heartbeat at the publisher's first Status | partition, 200 | 108 to 106 | 791 to 799 | 4,484 to 4,496 |
+| Fed seeders reserve nothing at their peers | partition, 400 | 216 to 213 | 1,741 to 1,747 | 9,373 to 9,376 |
+| No sender counts as lagging just after commits resume | partition, 400 | 211 to 209 | 1,725 to 1,722 | 9,334 to 9,255 |
+| More copies in a first repair with two rounds left | partition, 400 | 211 to 205 | 1,728 to 1,723 | 9,258 to 9,389 |
+| Windows of twice the share for a late segment | partition, 400 | 211 to 201 | 1,728 to 1,736 | 9,258 to 9,447 |
+| With windows, a late segment needs one repair round, begun or not; not tried under overload | partition, 400 | 211 to 209 | 1,728 to 1,668 | 9,258 to 9,009 |
+| Request the manifest of a segment that is given up before its commit | pool, 400 | 43 to 43 | 498 to 498 | 6,016 to 6,016 |
+
+### Why partitions still fail
+
+Deadlines are 1 s apart, so after a partition of over about 2 s one segment has under 1 s left. The checker requires it if half a
+round trip and its own transfer fit. The steps above take 0.9 s at a round trip of 130 ms, 40% utilization and one repair
+round. Most such partitions therefore break the promise for some viewer, and saving 50 ms hardly changes their number.
+
+Of the 109 failing search scenarios, 53 have a bad skip of a segment that an outage delayed. This table counts those with a
+skip below a lower bound, and the failures that would remain if the checker excused all such skips.
+
+| lower bound on the time left | holds for | scenarios with such a skip | failures left of 109 |
+| --- | --- | --- | --- |
+| The checker's, plus half a round trip | Any viewer that keeps `live_edge` without knowing how its round trip is divided | 11 | 108 |
+| A round trip, plus the pool's or the link's time for parts that the viewer lacks | And a pool that treats its viewers alike | 29 | 98 |
+| Plus one repair round on a lossy link | And no redundant first transmission | 36 | 94 |
+| Plus the request's round trip | And no standing request | 40 | 90 |
+| Plus 250 ms | | 50 | 73 |
+| 2 s | | 52 | 67 |
+
+Standing requests for predicted segments were not built: they would save one round trip, and 36 of the 53 scenarios would
+fail even with them. Buffering a restarted publisher's input was not built either, because none of 400 scenarios that kill
+the publisher breaks `recovery`.
+
+The audit's `late_publisher_return` still fails on real processes: 7 violations in 16 items with seed 305. Its bound is
+150 ms, and one of its viewers has a round trip of 300 ms and 10% loss.
 
 ## How long a segment waits for its quorum
 

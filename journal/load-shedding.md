@@ -107,4 +107,4 @@ scenarios it changes neither the 71 runs nor the 1,800 skips, but the segments w
 Two thirds of those skips had under 1 s left when the outage ended. Publication takes 0.2 to 0.45 s of that, and the
 announcement, the request and one repair take two and a half round trips. Standing requests for predicted segments would
 save one round trip; they were not built, because a band of some 300 ms would remain in which the bound is met and the
-segment is not.
+segment is not. catch-up.md accounts for that time, and lists later attempts.
