@@ -61,6 +61,9 @@ many of the 40 runs exceeded 10%. No run had a skip or a violation.
 | passes 50 media packets a second and conceals | 11%, 2 | 4.8%, 0 |
 | has a link of 1 Mbit/s and conceals | 10.0%, 1 | **10.1%, 1** |
 
+At 0.05%, seeds 201 to 205 were worse: 8 of 20 runs exceeded 10%, and the latest verdict came after 13 s. At 0.1%, none of
+100 further runs did (seeds 201 to 205 and 301 to 320), with at most 8.9%.
+
 With 300 seeders, most of which send a heartbeat a second, and 500 viewers, a seeder that corrupted 0.2% got its verdict
 after 0.7 to 3.4 s and then no traffic (three seeds). In a fourth it had no viewers at first, and served 1,900 packets until then.
 
