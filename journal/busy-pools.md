@@ -66,3 +66,15 @@ down for 1.2 s.
 A viewer left each sender after one corrupt packet. With 28 of 30 seeders corrupting 5%, it spent seconds on handshakes,
 and 40 viewers skipped 134 to 158 segments in 20 s. Once two senders have left for corruption within 3 s, the others are
 now last resorts: they stay until clean senders can carry the stream. The same runs skip none.
+
+## Delayed segments
+
+The windows attempted a begun segment with no repair round, and gave up one that had not begun with 1.5 s left. One round
+for both, outside saturation, lowered the promise-breaking skips of segments that an outage held up from 846 to 618 on
+the 480 runs. The others stayed: 928 and 917.
+
+## A 2 s live delay
+
+Of 300 runs with one or two failed seeders, 33 broke `recovery` before this work and 32 after it. Most skips lack one to
+five packets, on paths of 200 to 380 ms that leave one or two repair rounds. Starting the windows up to 300 ms earlier
+where rounds are scarce lowered those skips from 537 to 448.

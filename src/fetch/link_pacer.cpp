@@ -67,8 +67,8 @@ void LinkPacer::withdraw_jobs(TimePoint now) {
 }
 
 PathList LinkPacer::select_requesting_paths(TimePoint now) {
+  if (now < uplink_idle_time_) return {};
   PathList paths;
-  if (now < uplink_idle_time_) return paths;
   for (const auto& path : state_.paths) {
     if (now >= path->get_next_send_time()) paths.push_back(path.get());
   }

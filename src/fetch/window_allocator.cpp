@@ -94,9 +94,16 @@ bool WindowAllocator::is_feasible(TimePoint now, const Download& download) const
   const DataRate max_rate =
       std::min(compute_max_fetch_rate(state_), link_.get_max_rate(now) * (1 - std::min(loss, kMaxRandomLoss)));
   const Duration duration = size / std::max(max_rate, min_rate);
-  const Duration time_left = state_.get_remaining_time(download, now, 0);
-  if (download.planned_count > 0) return scale_duration(duration, kStartedDurationFactor) <= time_left;
-  if (load_shedder_.is_shed(download, size, now)) return false;
+  const bool has_begun = download.planned_count > 0;
+  if (!has_begun && load_shedder_.is_shed(download, size, now)) return false;
+  // A delayed segment that leaves no repair round fails on a lossy link, and delays the next. One round is worth an
+  // attempt while the senders have the capacity for its copies.
+  const bool is_delayed = download.has_end() &&
+                          now - download.ingest_time > 2 * state_.profile.get_segment_duration() &&
+                          !state_.is_pool_saturated();
+  const Duration time_left = state_.get_remaining_time(
+      download, now, is_delayed ? std::min(state_.rate_controller.compute_min_repair_round_count(), 1) : 0);
+  if (has_begun || is_delayed) return scale_duration(duration, has_begun ? kStartedDurationFactor : 1) <= time_left;
   // With an ample rate, an attempt that fails delays no other segment.
   if (max_rate > state_.profile.get_rate() * kAmpleRateFactor) return !download.has_end() || duration <= time_left;
   // Where the link carries only some segments, each failure keeps the circuit breaker's limit low.
