@@ -87,6 +87,10 @@ On fresh seeds, against the same commit with these changes reverted:
 The median overhead of those 1,269 rose from 20.0 to 20.1%. Viewers now fetch more of the segments that a long outage of the
 pool never publishes.
 
+The early announcements at first raised the skips of `scenarios/link_outage.toml` by 5% on five seeds, all at the viewers
+whose links are down for 5 s. Asking only while there is a sender removed that (seed 2: 3,701 before, 3,858 and 3,712), and
+left the pool family's figures unchanged. I did not trace why the earlier request cost those viewers a segment.
+
 ### Not kept
 
 | change | family, size | runs | bad skips | all skips |

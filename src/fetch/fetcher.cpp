@@ -276,9 +276,11 @@ void Fetcher::process_timeouts(TimePoint now) {
 }
 
 void Fetcher::send_requests(TimePoint now) {
-  // While commits are overdue, only announcements show the segments that can be fetched ahead of them.
-  const TimePoint announcement_time = std::min(packet_receiver_.get_last_packet_time() + kIdleDuration,
-                                               newest_commit_time_ + state_.profile.get_segment_duration() * 3 / 2);
+  // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
+  // sender, the home link is the likelier cause.
+  const TimePoint overdue_time =
+      state_.senders.empty() ? kNever : newest_commit_time_ + state_.profile.get_segment_duration() * 3 / 2;
+  const TimePoint announcement_time = std::min(packet_receiver_.get_last_packet_time() + kIdleDuration, overdue_time);
   const bool needs_announcements = state_.is_replica || state_.is_paced || now > announcement_time;
   if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
