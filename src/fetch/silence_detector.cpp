@@ -20,6 +20,8 @@ TimePoint find_last_receive_time(const FetchState& state) {
 
 TimePoint compute_silence_poll_time(const FetchState& state, const Path& path) {
   if (state.is_replica || path.get_unanswered_time() != kNever || path.get_jobs().empty()) return kNever;
+  // A request is due already, and may be waiting for the link pacer.
+  if (path.get_next_send_time() == kDistantPast) return kNever;
   const TimePoint send_time = std::ranges::min(path.get_jobs(), {}, &PendingJob::send_time).send_time;
   return std::max(send_time + path.get_rtt() + kPartMargin, find_last_receive_time(state) + kMaxSilence);
 }

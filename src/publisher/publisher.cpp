@@ -157,8 +157,11 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   reply.next_segment = pipeline_.get_next_segment();
   if (!reply.is_registered) return reply;
   if (heartbeat.epoch < get_epoch()) reply.epoch_record = epoch_controller_.get_epoch_record();
-  for (const ForwardedReport& report : heartbeat.corruption_reports)
-    verdict_table_.add_report(now, reply.member_endpoint, report, pipeline_.get_stream_rate());
+  // Only a direct source is validated. A seeder can advertise any endpoint, and a relay can name any source.
+  if (!is_relayed) {
+    for (const ForwardedReport& report : heartbeat.corruption_reports)
+      verdict_table_.add_report(now, source, report, pipeline_.get_stream_rate());
+  }
   if (!reply.epoch_record) reply.verdicts = verdict_table_.list_verdicts(now);
   const Commit* commit = pipeline_.get_window().get_newest_commit();
   if (commit != nullptr && heartbeat.newest_commit_segment < commit->descriptor.segment) reply.newest_commit = *commit;

@@ -13,9 +13,11 @@ constexpr std::size_t kMaxRegistrationCount = 65'536;
 constexpr Duration kLivenessTimeout = 750ms;
 // Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
 constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
-// A seeder that started during a silence registers this long after its next heartbeat: a round trip for its cookie, and
-// a difference in delays.
-constexpr Duration kRegistrationDelay = 125ms;
+// A seeder that started during a silence is heard within this time of its next heartbeat: half of the longest round
+// trip.
+constexpr Duration kDiscoveryDelay = 160ms;
+// It then needs a round trip for its cookie, which may be lost once.
+constexpr Duration kMaxRegistrationDelay = 600ms;
 // How long a heartbeat may be overdue before its seeder leaves the directory, which costs a message to every seeder.
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
@@ -44,8 +46,12 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
                        .send_time = heartbeat.send_time,
                        .cookie = make_cookie(cookie_key_, now, source, heartbeat.session_id),
                        .heartbeat_interval = kFastHeartbeatInterval};
-  if (!is_acceptable(now, source, heartbeat, is_relayed)) return reply;
+  if (!is_acceptable(now, source, heartbeat, is_relayed)) {
+    record_unregistered_seeder(now, source);
+    return reply;
+  }
 
+  std::erase(unregistered_sources_, source);
   check_contact(now);
   last_heartbeat_time_ = now;
   Registration& registration = registrations_[source];
@@ -94,7 +100,11 @@ bool SeederRegistry::is_stale(TimePoint now, const Endpoint& source, const Heart
 void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
   check_contact(now);
   if (now - contact_start_time_ > kLivenessTimeout) count_before_contact_ = 0;
-  if (now >= discovery_end_time_) discovery_end_time_ = kDistantPast;
+  if (discovery_end_time_ != kDistantPast &&
+      now >= discovery_end_time_ + (unregistered_sources_.empty() ? 0ms : kMaxRegistrationDelay)) {
+    discovery_end_time_ = kDistantPast;
+    unregistered_sources_.clear();
+  }
   DataRate total_cap;
   for (auto& [source, registration] : registrations_) {
     if (now - registration.heartbeat_time > registration.heartbeat_interval + kLivenessTimeout) {
@@ -164,7 +174,14 @@ void SeederRegistry::check_contact(TimePoint now) {
   count_before_contact_ = static_cast<int>(registrations_.size());
   if (silence <= kLongOutageDuration) return;
   const Duration probe_interval = silence < kRetentionDuration ? kOutageProbeInterval : kFastHeartbeatInterval;
-  discovery_end_time_ = now + probe_interval + kRegistrationDelay;
+  discovery_end_time_ = now + probe_interval + kDiscoveryDelay;
+}
+
+void SeederRegistry::record_unregistered_seeder(TimePoint now, const Endpoint& source) {
+  const bool is_discovering = discovery_end_time_ != kDistantPast || now - last_heartbeat_time_ > kLongOutageDuration;
+  // More seeders than this would not raise the quorum any further.
+  if (!is_discovering || registrations_.contains(source) || std::ssize(unregistered_sources_) > kMaxQuorum) return;
+  if (std::ranges::count(unregistered_sources_, source) == 0) unregistered_sources_.push_back(source);
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {

@@ -48,6 +48,7 @@ class SeederRegistry {
   [[nodiscard]] bool is_acceptable(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                    bool is_relayed) const;
   void check_contact(TimePoint now);
+  void record_unregistered_seeder(TimePoint now, const Endpoint& source);
   [[nodiscard]] bool is_regaining_contact() const { return count_before_contact_ > 0; }
   void set_live(Registration& registration, bool is_live);
   void update_record(TimePoint now, Registration& registration);
@@ -68,6 +69,7 @@ class SeederRegistry {
   // The seeders known then. Until they have had time to return, the first few must not form a quorum by themselves.
   int count_before_contact_ = 0;
   TimePoint discovery_end_time_ = kDistantPast;  // Set while the size of the pool is unknown.
+  std::vector<Endpoint> unregistered_sources_;   // Were sent a cookie in that period, which lasts until they register.
 };
 
 }  // namespace braidcast

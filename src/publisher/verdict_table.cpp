@@ -11,6 +11,8 @@ namespace {
 // Long enough for several viewers to meet a rare fault, and too short for most coincidences.
 constexpr Duration kEvidenceLifetime = 10s;
 constexpr std::size_t kMaxEvidenceCount = 256;
+// Of one forwarder, so that its invented reports cannot displace the others'.
+constexpr int kMaxUnconfirmedCount = 16;
 // A verdict needs this share of the seeder's viewers, within these limits. Some viewers' routers corrupt packets.
 constexpr double kReporterShare = 1.0 / 6;
 constexpr int kMinReporterCount = 2;
@@ -31,12 +33,21 @@ void VerdictTable::add_report(TimePoint now, const Endpoint& forwarder, const Fo
     return each.report.reporter_tag == report.reporter_tag && each.report.seeder == report.seeder;
   });
   if (evidence == evidence_.end()) {
-    if (evidence_.size() == kMaxEvidenceCount) evidence_.erase(evidence_.begin());
+    evict_evidence(forwarder);
     evidence_.push_back({report, forwarder, now});
   } else if (!evidence->is_confirmed && evidence->first_forwarder != forwarder) {
     evidence->is_confirmed = true;
     const double utilization = std::max(evidence->report.utilization, report.utilization);
     if (is_conclusive(report.seeder, utilization, stream_rate)) add_verdict(now, report.seeder);
+  }
+}
+
+void VerdictTable::evict_evidence(const Endpoint& forwarder) {
+  const auto is_own = [&](const Evidence& each) { return !each.is_confirmed && each.first_forwarder == forwarder; };
+  if (std::ranges::count_if(evidence_, is_own) >= kMaxUnconfirmedCount) {
+    evidence_.erase(std::ranges::find_if(evidence_, is_own));
+  } else if (evidence_.size() == kMaxEvidenceCount) {
+    evidence_.erase(std::ranges::min_element(evidence_, {}, &Evidence::is_confirmed));
   }
 }
 

@@ -33,6 +33,8 @@ class VerdictTable {
     TimePoint end_time{};
   };
 
+  // Frees an entry for a new report of `forwarder`, if one is needed: the oldest, and an unconfirmed one first.
+  void evict_evidence(const Endpoint& forwarder);
   [[nodiscard]] bool is_conclusive(const Endpoint& seeder, double utilization, DataRate stream_rate) const;
   void add_verdict(TimePoint now, const Endpoint& seeder);
 

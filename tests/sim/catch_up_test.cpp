@@ -116,6 +116,24 @@ TEST(CatchUpTest, RestartedThirdSeederConnectsWhileItRegisters) {
   EXPECT_LT(find_publication_delay(simulate_scenario(scenario), scenario.faults[0]) / 1ms, 520);
 }
 
+// The distant seeders need a round trip for their cookies after the near ones have acknowledged the backlog.
+// These runs have the known violation of `recovery` for a segment that an outage held up.
+TEST(CatchUpTest, DistantSeedersThatStartedDuringTheOutageRaiseTheQuorum) {
+  for (const int rtt_ms : {200, 300}) {
+    for (int phase_index = 0; phase_index < 4; ++phase_index) {
+      SCOPED_TRACE(fmt::format("rtt_ms={} phase_index={}", rtt_ms, phase_index));
+      const SimulationResult result = simulate_scenario(fmt::format(R"(duration_s = 16
+          seeders = [{{name = "near", count = 3, upload_cap_mbps = 40, rtt_ms = 5}},
+                     {{name = "far", count = 3, upload_cap_mbps = 40, rtt_ms = {}}}]
+          viewers = [{{name = "home", count = 3, join_s = [0, 1]}}]
+          faults = [{{action = "kill", target = "far", count = 3, at_s = 2, duration_s = {}}},
+                    {{action = "partition", target = "publisher", at_s = 7.5, duration_s = 4}}])",
+                                                                    rtt_ms, 7.2375 + 0.0125 * phase_index));
+      EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kReplication)], 0);
+    }
+  }
+}
+
 // There is no time to ask again for the oldest segment's commit, or for parts whose jobs failed with the other senders.
 TEST(CatchUpTest, LossyViewersWithOneSenderNeedNoRequestAfterTheOutage) {
   Scenario scenario = make_pool_scenario(3, 16);

@@ -145,9 +145,9 @@ TEST_F(PublisherTest, WaitsForSeedersThatStartedDuringItsOutage) {
   const SegmentNumber segment = ingest_segment();
   publisher_.process_timeouts(now_ += 1500ms);
   acknowledge_by_all(segment);
-  advance_time(150ms);
+  advance_time(200ms);
   EXPECT_THAT(get_published(), IsEmpty());
-  advance_time(50ms);
+  advance_time(200ms);
   EXPECT_THAT(get_published(), SizeIs(1));
 }
 
@@ -307,6 +307,33 @@ TEST_F(PublisherTest, FinishesOnceTheSeedersHaveTheLastCommit) {
   advance_time(200ms);
   EXPECT_THAT(get_published(), SizeIs(1));
   EXPECT_THAT(output_.get_events<FinishedEvent>(), SizeIs(1));
+}
+
+TEST_F(PublisherTest, OneSeederCannotCauseAVerdictByAdvertisingTwoEndpoints) {
+  start_pool(9);
+  seeders_[0].corruption_reports = {{get_address(5), 1, 0}, {get_address(5), 2, 0}};
+  send_heartbeat(0);
+  seeders_[0].advertised_endpoint = Endpoint::from_ipv4(0, 7001);
+  send_heartbeat(0);
+  EXPECT_THAT(send_heartbeat(1).verdicts, IsEmpty());
+}
+
+TEST_F(PublisherTest, SeederCannotPreventItsVerdictWithInventedReports) {
+  start_pool(9);
+  std::uint32_t invented_tag = 1000;
+  for (std::uint32_t viewer_tag = 1; viewer_tag <= 20; ++viewer_tag) {
+    for (const int index : {1, 2, 3}) {
+      seeders_[index].corruption_reports = {{get_address(0), viewer_tag, 0}};
+      send_heartbeat(index);
+      seeders_[index].corruption_reports.clear();
+    }
+    for (int heartbeat_index = 0; heartbeat_index < 256; ++heartbeat_index) {
+      seeders_[0].corruption_reports = {{get_address(4), ++invented_tag, 0}};
+      send_heartbeat(0);
+    }
+    advance_time(100ms);
+  }
+  EXPECT_THAT(send_heartbeat(1).verdicts, testing::ElementsAre(compute_seeder_tag(get_address(0))));
 }
 
 TEST_F(PublisherTest, DoesNotFinishWhileItsSeedersAreDraining) {
