@@ -18,6 +18,7 @@ constexpr double kMaxOverflowEvidence = 16;
 constexpr int kMinProbeCount = 8;
 constexpr Duration kFastGrowthInterval = 900ms;
 constexpr Duration kSlowGrowthInterval = 5s;
+constexpr Duration kShrinkMemory = 3 * kSlowGrowthInterval;  // A limit grows back to a real overflow within this.
 
 }  // namespace
 
@@ -48,6 +49,7 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
     max_burst_size_ = std::max(std::clamp(delivered_count, overflow_size_ / 2, overflow_size_ * 3 / 4), kMinBurstSize);
     shrink_evidence_ = 0;
     probe_count_ = 0;
+    has_shrunk_twice_ = now - shrink_time_ < kShrinkMemory;
     change_time_ = shrink_time_ = now;
     return;
   }

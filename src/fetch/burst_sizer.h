@@ -24,6 +24,8 @@ class BurstSizer {
   [[nodiscard]] bool is_overflowing() const { return overflow_evidence_ > kOverflowThreshold; }
   // Discards the evidence of an overflow, once the rate that caused it has been lowered.
   void clear_overflow() { overflow_evidence_ = 0; }
+  // Whether a second overflow has confirmed the limit. Random loss causes one for about one viewer in a hundred.
+  [[nodiscard]] bool is_confirmed() const { return has_shrunk_twice_ || is_overflowing(); }
 
  private:
   // Evidence is a log-likelihood ratio, so random loss reaches the threshold t in about one of e^t trials.
@@ -33,6 +35,7 @@ class BurstSizer {
   int overflow_size_ = kPacketsPerPart;  // The size that last overflowed.
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   TimePoint shrink_time_ = kDistantPast;
+  bool has_shrunk_twice_ = false;  // In close succession, the last time.
   double shrink_evidence_ = 0;
   double overflow_evidence_ = 0;
   TimePoint change_time_ = kDistantPast;

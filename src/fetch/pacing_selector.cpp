@@ -17,12 +17,11 @@ constexpr Duration kModeHoldDuration = 30s;  // Pacing removes the evidence for 
 constexpr int kSufficientRoundCount = 3;
 constexpr Duration kMinQueueDelay = 60ms;  // More than the usual jitter of both directions.
 
-// Random loss lowers the burst limit of about one viewer in a hundred by one step. Pacing costs repair rounds, so a
-// viewer with few of them waits for a second step.
+// Pacing costs repair rounds, so a viewer with few of them waits until the burst limit is confirmed.
 bool is_queue_overflowing(const FetchState& state) {
-  const bool has_spare_rounds = state.count_live_rounds() >= kSufficientRoundCount;
-  const int max_size = has_spare_rounds ? BurstSizer::kInitialBurstSize - 1 : BurstSizer::kInitialBurstSize / 2;
-  return state.rate_controller.get_max_burst_size() <= max_size || state.rate_controller.has_heavy_loss();
+  const RateController& controller = state.rate_controller;
+  const bool is_certain = controller.is_burst_limit_confirmed() || state.count_live_rounds() >= kSufficientRoundCount;
+  return (controller.get_max_burst_size() < BurstSizer::kInitialBurstSize && is_certain) || controller.has_heavy_loss();
 }
 
 bool is_link_constrained(const FetchState& state) {

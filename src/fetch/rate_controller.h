@@ -49,6 +49,7 @@ class RateController {
   // Whether bursts have measured the link's rate, which a policer and jitter prevent.
   [[nodiscard]] bool has_exact_capacity() const { return has_exact_capacity_; }
   [[nodiscard]] bool has_capacity() const { return has_capacity_; }
+  [[nodiscard]] bool is_burst_limit_confirmed() const { return burst_sizer_.is_confirmed(); }
   // Whether the loss is clearly beyond any home link's random loss.
   [[nodiscard]] bool has_heavy_loss() const;
   // Whether even paced bursts may overflow the link.

@@ -65,6 +65,21 @@ TEST(BurstSizerTest, SettlesAtQueueSize) {
   EXPECT_FALSE(has_overflowed);
 }
 
+// One step from small bursts halves the limit, so its size does not show how often it has fallen.
+TEST(BurstSizerTest, OnlyASecondOverflowConfirmsTheLimit) {
+  BurstSizer sizer;
+  const auto lower_limit = [&] {
+    const int size = sizer.get_max_burst_size();
+    const BurstSample sample{.requested = make_prefix_mask(size), .received = make_prefix_mask(size / 2)};
+    for (int index = 0; index < 20 && sizer.get_max_burst_size() == size; ++index) sizer.add_burst({}, sample);
+  };
+  lower_limit();
+  EXPECT_EQ(sizer.get_max_burst_size(), BurstSizer::kInitialBurstSize / 2);
+  EXPECT_FALSE(sizer.is_confirmed());
+  lower_limit();
+  EXPECT_TRUE(sizer.is_confirmed());
+}
+
 TEST(BurstSizerTest, ReportsOverflowOfSmallestBursts) {
   BurstSizer sizer;
   bool has_overflowed = false;
