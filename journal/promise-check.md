@@ -269,3 +269,39 @@ sender is untried.
 At 3812270, seed 305, run by an author of the code: 21 of 23 scenarios pass. `late_publisher_return` has 6 violations of
 `recovery`, and `tight_restoration` 13 of `replication`, with a restoration of 2.9 s or more. I did not trace that one. The
 probable remedy is for `BudgetPool` to move budget to a thread whose peers' jobs wait, without making the others shed grants.
+
+## After the verdicts and the single replication thread
+
+Independent runs, each once, with the audit unchanged. No violation coincided with a reported wait for a CPU. Each full
+run detected all 38 mutations.
+
+| commit | seed | scenarios | verdict | violations |
+| --- | --- | --- | --- | --- |
+| 34f02c2 | 401 | all | `FAIL`, 22 of 24 | 1 of 7,645 for `live_edge` in `viewer_faults`; 5 of 223 for `recovery` in `late_publisher_return`. |
+| 34f02c2 | 402 | all | `FAIL`, 23 of 24 | 7 of 245 for `recovery` in `late_publisher_return`. |
+| 34f02c2 | 301, 304, 305 | `tight_restoration` | `PASS`, each | None. Each seed failed at an earlier commit. |
+| b37acea | 403 | all | `FAIL`, 22 of 24 | 6 of 8,977 for `integrity` in `paused_standby`; 1 of 233 for `recovery` in `late_publisher_return`. |
+
+**A standby repeated a segment of media: `integrity`, not a known violation.** `publisher0` was paused from 20.03 to
+25.51 s. `publisher1` published the segment fed at 23.006 s and was killed at 24.02 s. `publisher0` took over about 20 ms
+after it continued, and then published input that had queued during the pause: the segments fed at 23.006, 24.006 and
+24.996 s, with ingest times of 25.54 to 25.55 s. All six viewers played the same 524,708 bytes twice. The guarantees say
+that a standby publishes only segments whose first byte arrives after its takeover. It happened in one of nine such takeovers.
+
+**A pause during a write: `live_edge`.** SIGSTOP came 1 ms after a `played` event that was 276 ms before the deadline. The
+player had read 49,152 of 524,708 bytes, and got the last 12.3 s late. The promise's conditions permit that; the check does not.
+
+**`recovery` after the publisher returns** is the first known violation. The skipped segments behind the 13 violations
+were due 377 to 1,385 ms after the partition ended, and were published within 100 ms. At 379 ms, the viewers without an emulated link skipped too.
+
+From the records:
+
+- All twelve restorations by a sole holder took 1.43 to 1.57 s, five of them with two threads (segments up to 28 s old).
+- A dishonest seeder kept at most 9.3% of its traffic (`overstate_capacity`, seed 402).
+- Paused viewers gave `late` for all 50 published segments that became due during their pauses.
+- The publisher logged a verdict within 1.6 s in five of six runs of `corruption` and `conceal_corruption`. **It logged
+  none in `corruption` at b37acea**, where the seeder lost all of its traffic anyway. No check requires a verdict.
+
+Promises that are new since d78b6aa and that no check covers: the verdict and its limits against false reports; the reason
+`late`; a restarted seeder's 1 s wait under a new publisher; the 32nd of a share for a retry; the accuracy of link probes;
+the shares kept at other ratios of corruption than 0.5% and 100%, or with partial withholding.
