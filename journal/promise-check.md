@@ -272,8 +272,7 @@ probable remedy is for `BudgetPool` to move budget to a thread whose peers' jobs
 
 ## After the verdicts and the single replication thread
 
-Independent runs, each once, with the audit unchanged. No violation coincided with a reported wait for a CPU. Each full
-run detected all 38 mutations.
+Independent runs, each once, with the audit unchanged. Each full run detected all 38 mutations.
 
 | commit | seed | scenarios | verdict | violations |
 | --- | --- | --- | --- | --- |
@@ -287,12 +286,13 @@ run detected all 38 mutations.
 after it continued, and then published input that had queued during the pause: the segments fed at 23.006, 24.006 and
 24.996 s, with ingest times of 25.54 to 25.55 s. All six viewers played the same 524,708 bytes twice. The guarantees say
 that a standby publishes only segments whose first byte arrives after its takeover. It happened in one of nine such takeovers.
+The machine was busy: around that takeover, `publisher0` waited 33 ms for a CPU and the seeders up to 57 ms.
 
 **A pause during a write: `live_edge`.** SIGSTOP came 1 ms after a `played` event that was 276 ms before the deadline. The
 player had read 49,152 of 524,708 bytes, and got the last 12.3 s late. The promise's conditions permit that; the check does not.
 
 **`recovery` after the publisher returns** is the first known violation. The skipped segments behind the 13 violations
-were due 377 to 1,385 ms after the partition ended, and were published within 100 ms. At 379 ms, the viewers without an emulated link skipped too.
+were due 377 to 1,083 ms after the partition ended, and were published within 100 ms. At 379 ms, the viewers without an emulated link skipped too.
 
 From the records:
 
