@@ -38,3 +38,13 @@ Simulated: a takeover after a kill, SIGTERM, pause or partition, at five phases 
 in a pool of 8. With 1,000 seeders, whose heartbeats are four times slower, one kill lost 2. A commit follows the end of
 ingest by 2 to 3 ms (median) with 60 to 3,000 seeders at 0 to 10 ms, and by 93 ms (maximum 152) with four seeders at
 2 to 5% loss and 20 to 60 ms, where it waits for repairs.
+
+## A paused standby repeated a segment
+
+The promise check (seed 403, `paused_standby`, real processes) found six viewers that played one segment twice. The
+standby took over 20 ms after it resumed, and published three seconds of queued input. Input is dated when it is read, so
+the rule that a segment must begin after the takeover holds only if the queue is read first.
+
+Usually the timers ran first after a pause: the seeders expired, and 300 ms passed before their reports counted. If the
+heartbeats were read first, nothing expired. A unit test with that order reproduces the early takeover. Any interval of over
+250 ms between updates now delays a takeover by 500 ms. Kernel receive timestamps would be exact for UDP, but pipes have none.

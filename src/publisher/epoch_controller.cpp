@@ -1,6 +1,7 @@
 #include "publisher/epoch_controller.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "publisher/registration.h"
 
@@ -11,6 +12,10 @@ namespace {
 constexpr Duration kStandbyStartDelay = 2s;
 // Reports that a publisher is active outlast its death by less than this.
 constexpr Duration kStandbyConfirmationDelay = 1s;
+// After a pause of the process, its input holds media that another publisher may have published meanwhile. That is
+// dated when it is read, so it must be read and discarded before an epoch begins, even on a busy machine.
+constexpr Duration kPauseThreshold = 250ms;
+constexpr Duration kInputDrainDuration = 500ms;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
@@ -41,6 +46,7 @@ bool EpochController::observe_heartbeat(const Heartbeat& heartbeat) {
 
 std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time,
                                                          const PoolObservation& observation) {
+  if (now - std::exchange(update_time_, now) > kPauseThreshold) resume_time_ = now;
   if (observation.live_count < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
     return std::nullopt;
@@ -55,6 +61,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   is_on_standby_ |= is_configured_standby_ || (is_other_active && contact_duration >= kStandbyConfirmationDelay);
 
   if (contact_duration < kLearningDelay) return std::nullopt;
+  if (highest_epoch_ != 0 && now - resume_time_ < kInputDrainDuration) return std::nullopt;
   // The uninformed may yet report another publisher. Without a known epoch there has been none.
   const int active_report_count = observation.idle_report_count + observation.ingesting_report_count;
   if (!is_other_active && highest_epoch_ != 0 &&

@@ -51,6 +51,8 @@ class EpochController {
   SegmentNumber newest_commit_segment_ = 0;
   TimePoint contact_start_time_ = kNever;     // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;  // Since when it has had input and the active publisher has had none.
+  TimePoint update_time_ = kNever;
+  TimePoint resume_time_ = kDistantPast;  // The end of the last long interval between updates.
   bool is_on_standby_ = false;
 };
 

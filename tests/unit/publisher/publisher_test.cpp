@@ -336,6 +336,22 @@ TEST_F(PublisherTest, SeederCannotPreventItsVerdictWithInventedReports) {
   EXPECT_THAT(send_heartbeat(1).verdicts, testing::ElementsAre(compute_seeder_tag(get_address(0))));
 }
 
+// Heartbeats are read before the timers run, so the seeders count as live throughout the pause.
+TEST_F(PublisherTest, PausedStandbyDiscardsItsQueuedInputBeforeItTakesOver) {
+  add_seeders(3);
+  report_activity(PublisherActivity::kIngesting);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.epoch_record = make_epoch_record(sample::kEpoch);
+  advance_time(2s, true);
+  ASSERT_TRUE(publisher_.get_statistics().is_on_standby);
+  now_ += 5s;
+  report_activity(PublisherActivity{});
+  for (std::size_t index = 0; index < 2 * seeders_.size(); ++index) send_heartbeat(index % seeders_.size());
+  advance_time(400ms, true);
+  EXPECT_THAT(output_.get_events<IngestStartedEvent>(), IsEmpty());
+  advance_time(200ms, true);
+  EXPECT_THAT(output_.get_events<IngestStartedEvent>(), testing::Not(IsEmpty()));
+}
+
 TEST_F(PublisherTest, DoesNotFinishWhileItsSeedersAreDraining) {
   start_pool(3);
   for (Heartbeat& heartbeat : seeders_) heartbeat.is_draining = true;
