@@ -78,3 +78,12 @@ the 480 runs. The others stayed: 928 and 917.
 Of 300 runs with one or two failed seeders, 33 broke `recovery` before this work and 32 after it. Most skips lack one to
 five packets, on paths of 200 to 380 ms that leave one or two repair rounds. Starting the windows up to 300 ms earlier
 where rounds are scarce lowered those skips from 537 to 448.
+
+## Result on fresh seeds
+
+Seeds 960001 to 962000 of the search, which no change was tuned on, from a709028 to b37acea. That range includes the work on
+replication and outages. Scenarios that broke `recovery` fell from 102 to 89, and their violations from 2,665 to 2,038. Those
+that broke `replication` stayed at 6, three of them impossible. The gain is much smaller than on the selected set.
+
+Two more options gained nothing on the 480 runs (143 failing): keeping an infeasible segment in the link pacer (141), and
+requiring three or four repair rounds while the grants are short (146 and 137).

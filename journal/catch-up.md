@@ -155,3 +155,9 @@ With fewer than six fed seeders, all isolated ones still fetch every segment, al
 
 The rule also applies to the seeders of a large pool that are never fed. With 400 seeders of 2 to 8 Mbit/s and no fault,
 130 viewers skipped 120 segments before and 2 after, and 200 viewers 738 and 22 (one seed each).
+
+## Distant seeders and the shorter wait
+
+With the wait of 175 ms, three seeders at 200 ms that started during a partition missed the quorum in 16 of 20 phases
+(simulated), against 8 before. They had been heard, but still needed a round trip for their cookies. The wait is now 210 ms,
+and continues while such a seeder registers: 0 of 20 at 200, 250 and 300 ms. The figures above are from before this change.

@@ -110,3 +110,10 @@ to 2,820) with verdicts and receive timestamps, in four alternating runs of `ben
   so it yields about 10 samples a second. Jobs are counted instead.
 - Viewers first did not retry a seeder that advertised corruption. A pool of four then stayed at three senders for 10
   minutes after the fault had ended.
+
+## What the review found
+
+| defect | change |
+| --- | --- |
+| A forwarder was identified by its advertised endpoint, so one seeder could confirm its own reports. | By the validated source, and relayed heartbeats forward nothing. |
+| 256 invented reports evicted all evidence against their sender. | 16 unconfirmed reports for each forwarder, and unconfirmed ones go first. |

@@ -305,3 +305,10 @@ No schedule meets a delay of 2 s then; parts would have to be cut by time.
 
 Policers with TCP flows are unchanged, at 1.0 to 4.0 shares on ten links. The viewer's trains lost 0.2 to 1.2% on the two
 that were traced. At 1% and 200 ms the equation allows eight senders the whole stream, so a verdict would not bind.
+
+## One false step started pacing at 2 s
+
+With pacing at short delays, `low_delay_worst_link` skipped 34 of 1,881,423 (seeds 7001 to 7016, simulated), most of them
+in runs of single viewers soon after they joined. A burst limit of 5 or less was meant to show two steps down, but one step
+from small bursts reaches it. The sizer now counts the steps. Over the first 30 s of six of those seeds, one still skipped.
+Seeds 7101 to 7116 then skipped 25 of 1,881,169, no two in one viewer.
