@@ -312,3 +312,4 @@ With pacing at short delays, `low_delay_worst_link` skipped 34 of 1,881,423 (see
 in runs of single viewers soon after they joined. A burst limit of 5 or less was meant to show two steps down, but one step
 from small bursts reaches it. The sizer now counts the steps. Over the first 30 s of six of those seeds, one still skipped.
 Seeds 7101 to 7116 then skipped 25 of 1,881,169, no two in one viewer.
+Commit a709028 skipped 38 on those seeds. The 5 that 3812270 skipped were on other seeds; the difference is not traced.
