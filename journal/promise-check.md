@@ -305,3 +305,27 @@ From the records:
 Promises that are new since d78b6aa and that no check covers: the verdict and its limits against false reports; the reason
 `late`; a restarted seeder's 1 s wait under a new publisher; the 32nd of a share for a retry; the accuracy of link probes;
 the shares kept at other ratios of corruption than 0.5% and 100%, or with partial withholding.
+
+## After the fix for the paused standby
+
+Independent runs at abcc5d1, which includes the fix (46399f3): each once, at the same time, with the audit unchanged.
+
+| seed | scenarios | verdict | violations |
+| --- | --- | --- | --- |
+| 403 | `paused_standby` | `PASS` | None; 0 of 325 for `integrity`. |
+| 404 | all | `FAIL`, 23 of 24 | 6 of 227 for `recovery` in `late_publisher_return`. All 38 mutations were detected. |
+
+- All six violations include a segment that was due 236 or 317 ms after the partition ended, which is the first known
+  violation. `viewer2` (10% loss, 300 ms round trip) also skipped two as `incomplete`, due after 1,246 and **2,322 ms**.
+  **The known violation does not cover the latter**: it names 2 s and the next segment, and the viewer played the one between.
+- All six takeovers in `paused_standby` came 0.51 to 0.52 s after SIGCONT, and none repeated media. The defect appeared in
+  only one of nine takeovers before, so these times are better evidence than the absence of a repeat.
+- The publisher logged a verdict in `conceal_corruption`, and **again none in `corruption`**. In both, the seeder had lost
+  all of its traffic after 5 s.
+
+Remaining limits of the fix, from reading the code and not tested:
+
+- It waits for a fixed time, not for an empty input. An encoder that blocked on a pipe may need over 0.5 s to catch up,
+  and its backlog would be repeated. The guarantees state that presumption; `paused_standby` feeds only UDP.
+- A stall of the input thread alone is not detected, because the interval is measured on the event loop.
+- A standby whose updates are over 250 ms apart at least every 500 ms does not take over while that lasts.
