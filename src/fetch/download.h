@@ -39,6 +39,8 @@ class Download {
     return parts_[part_index];
   }
   [[nodiscard]] const std::vector<PartDownload>& get_parts() const { return parts_; }
+  // The parts below this index are known to exist.
+  [[nodiscard]] int get_known_part_count() const { return known_part_count_; }
   [[nodiscard]] TimePoint get_known_time(int part_index) const {
     return part_index < known_part_count_ ? parts_[part_index].known_time : kNever;
   }

@@ -278,8 +278,7 @@ void Fetcher::process_timeouts(TimePoint now) {
 void Fetcher::send_requests(TimePoint now) {
   // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
   // sender, the home link is the likelier cause.
-  const TimePoint overdue_time =
-      state_.senders.empty() ? kNever : newest_commit_time_ + state_.profile.get_segment_duration() * 3 / 2;
+  const TimePoint overdue_time = state_.senders.empty() ? kNever : get_commit_due_time();
   const TimePoint announcement_time = std::min(packet_receiver_.get_last_packet_time() + kIdleDuration, overdue_time);
   const bool needs_announcements = state_.is_replica || state_.is_paced || now > announcement_time;
   if (!needs_announcements) schedule_timeout(announcement_time + 1ms);

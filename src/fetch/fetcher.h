@@ -76,8 +76,10 @@ class Fetcher {
     return clock_.is_outlier(now, path.get_endpoint(), path.get_status().clock.epoch, path.get_rtt());
   }
   [[nodiscard]] std::span<const Commit> get_recent_commits() const { return recent_commits_; }
-  // When the newest commit arrived. Requires one.
-  [[nodiscard]] TimePoint get_newest_commit_time() const { return newest_commit_time_; }
+  // After this, the next commit is overdue.
+  [[nodiscard]] TimePoint get_commit_due_time() const {
+    return newest_commit_time_ + state_.profile.get_segment_duration() * 3 / 2;
+  }
   [[nodiscard]] const FetchState& get_state() const { return state_; }
   [[nodiscard]] const PacketCounts& get_packet_counts() const { return packet_receiver_.get_counts(); }
 

@@ -85,8 +85,7 @@ int PacedBacklog::predict_packet_count(TimePoint now, const Download& download) 
   const TimePoint end_time = predict_end_time(download);
   if (download.has_end() || download.get_segment() < edge_.segment || now - state_.rtt > end_time + kOverdueMargin)
     return 0;
-  int known_count = 0;
-  while (download.get_known_time(known_count) != kNever) ++known_count;
+  const int known_count = download.get_known_part_count();
   const Duration part_interval = estimate_part_interval(now, download, known_count);
   if (send_time_ < end_time) {
     const TimePoint start_time = predict_start_time(download);

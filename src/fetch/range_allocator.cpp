@@ -240,8 +240,7 @@ void RangeAllocator::probe_unknown_parts(TimePoint now, Download& download) {
   Path* path = find_later_sender(state_.senders, download);
   if (path == nullptr) return;
   download.planned_count = kMaxPacketCount;
-  int first_index = 0;
-  while (download.get_known_time(first_index) != kNever) ++first_index;
+  const int first_index = download.get_known_part_count();
   if (first_index == kMaxPartCount || download.get_part(first_index).pending != 0) return;
   for (int index = first_index; index < std::min(first_index + kProbedPartCount, kMaxPartCount); ++index)
     request_range(*path, download, index * kPacketsPerPart, index * kPacketsPerPart + kProbePacketCount, now);
@@ -250,8 +249,7 @@ void RangeAllocator::probe_unknown_parts(TimePoint now, Download& download) {
 void RangeAllocator::request_standing_jobs(TimePoint now, Path& origin, Download& download) {
   const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
   if (download.has_end() || download.get_segment() < newest_segment || now >= download.deadline) return;
-  int first_index = 0;
-  while (download.get_known_time(first_index) != kNever) ++first_index;
+  const int first_index = download.get_known_part_count();
   // Extends in steps, so that most parts cost no request of their own.
   const int check_index = std::min(first_index + kStandingPartCount / 4, kMaxPartCount - 1);
   if (download.get_part(check_index).pending != 0) return;

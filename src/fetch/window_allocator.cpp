@@ -59,9 +59,7 @@ void WindowAllocator::update_mode(bool needs_windows) {
 // A segment whose publisher has failed never ends, and must not hold up the later ones.
 int WindowAllocator::count_expected_parts(const Download& download) const {
   if (download.has_end() || download.get_segment() >= state_.newest_segment) return kMaxPartCount;
-  int part_count = 0;
-  while (download.get_known_time(part_count) != kNever) ++part_count;
-  return part_count + 1;
+  return download.get_known_part_count() + 1;
 }
 
 WindowAllocator::Windows WindowAllocator::compute_windows() const {

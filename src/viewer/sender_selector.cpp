@@ -77,8 +77,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   }
 
   // The senders may all be cut off from the publisher, which only a newer commit in a Welcome can show.
-  const bool is_commit_overdue = is_playing && now - senders_.get_fetcher().get_newest_commit_time() >
-                                                   state_.profile.get_segment_duration() * 3 / 2;
+  const bool is_commit_overdue = is_playing && now > fetcher_.get_commit_due_time();
   const bool is_urgent =
       !admission_.is_backing_off(now) && (!has_enough_senders || lacks_headroom || has_doubtful_sender ||
                                           is_commit_overdue || evictor_.has_pending_eviction());

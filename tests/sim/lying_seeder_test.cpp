@@ -117,6 +117,18 @@ INSTANTIATE_TEST_SUITE_P(
             .overstates_capacity = true}),
     testing::PrintToStringParamName());
 
+// No skip, over `min_initial_count` packets before the lie, and at most a tenth of them in every later period.
+void expect_lasting_traffic_loss(const Report& report, Observations& observations, std::int64_t min_initial_count,
+                                 Duration duration) {
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  const std::int64_t initial_count = observations.packet_counts[kLiePeriodIndex - 1];
+  EXPECT_GT(initial_count, min_initial_count);
+  for (std::int64_t index = kLiePeriodIndex + 1; index < duration / kPeriod; ++index) {
+    EXPECT_LE(observations.packet_counts[index], initial_count / 10) << "period " << index;
+  }
+}
+
 class PersistentLieTest : public testing::TestWithParam<Lie> {};
 
 // Four in five viewers have not used the liar, and its low utilization attracts them once the others have left it.
@@ -132,13 +144,7 @@ TEST_P(PersistentLieTest, RegainsNoTrafficFromViewersThatTryIt) {
                                                       kDuration / 1s, format_faults(lie)),
                                           {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)})
                             .report;
-  EXPECT_TRUE(check_report(report));
-  EXPECT_EQ(report.total.skipped_segments, 0);
-  const std::int64_t initial_count = observations.packet_counts[kLiePeriodIndex - 1];
-  EXPECT_GT(initial_count, 5000);
-  for (std::int64_t index = kLiePeriodIndex + 1; index < kDuration / kPeriod; ++index) {
-    EXPECT_LE(observations.packet_counts[index], initial_count / 10) << "period " << index;
-  }
+  expect_lasting_traffic_loss(report, observations, 5000, kDuration);
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -177,13 +183,7 @@ TEST_P(SmallPoolLieTest, KeepsUnderATenthOfItsTraffic) {
                                                         kDuration / 1s, seeder_count - 1, format_faults(lie)),
                                             {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)})
                               .report;
-    EXPECT_TRUE(check_report(report));
-    EXPECT_EQ(report.total.skipped_segments, 0);
-    const std::int64_t initial_count = observations.packet_counts[kLiePeriodIndex - 1];
-    EXPECT_GT(initial_count, 3000);
-    for (std::int64_t index = kLiePeriodIndex + 1; index < kDuration / kPeriod; ++index) {
-      EXPECT_LE(observations.packet_counts[index], initial_count / 10) << "period " << index;
-    }
+    expect_lasting_traffic_loss(report, observations, 3000, kDuration);
   }
 }
 
