@@ -99,11 +99,25 @@ NodeCondition FaultSchedule::get_condition(NodeIndex node) const {
     condition.is_partitioned |= fault.action == FaultAction::kPartition;
     condition.is_isolated_from_publisher |= fault.action == FaultAction::kIsolateFromPublisher;
     if (fault.action == FaultAction::kCorrupt) condition.corrupt_ratio = fault.corrupt_percent / 100;
-    const std::uint64_t seed =
-        world_.derive_seed(RandomPurpose::kFault, occurrence.fault_index, occurrence.repeat_index);
-    override_link(fault, Random(seed ^ Random(node).draw_bits()), condition.link);
+    override_link(fault, make_target_random(occurrence, node), condition.link);
   }
   return condition;
+}
+
+CpuProfile FaultSchedule::get_cpu_profile(NodeIndex node) const {
+  CpuProfile profile = world_.get_node(node).cpu;
+  if (const auto active = active_faults_.find(node); active != active_faults_.end()) {
+    for (const Occurrence& occurrence : active->second) {
+      apply_cpu_settings(world_.get_scenario().faults[occurrence.fault_index].cpu, make_target_random(occurrence, node),
+                         profile);
+    }
+  }
+  return profile;
+}
+
+Random FaultSchedule::make_target_random(Occurrence occurrence, NodeIndex node) const {
+  return Random(world_.derive_seed(RandomPurpose::kFault, occurrence.fault_index, occurrence.repeat_index) ^
+                Random(node).draw_bits());
 }
 
 bool FaultSchedule::is_down(NodeIndex node) const {

@@ -44,6 +44,7 @@ class FaultSchedule {
   std::vector<FaultChange> apply_due_changes(Duration now, const SendRateFunction& get_send_rate);
 
   [[nodiscard]] NodeCondition get_condition(NodeIndex node) const;
+  [[nodiscard]] CpuProfile get_cpu_profile(NodeIndex node) const;
   // Whether the node is killed, stopped, paused or partitioned.
   [[nodiscard]] bool is_down(NodeIndex node) const;
   // Three seeders that are not down, or fewer if there are not as many. With none up, it draws from all.
@@ -64,6 +65,8 @@ class FaultSchedule {
   using StepKey = std::pair<Duration, bool /*is_start*/>;
 
   void schedule_start(Occurrence occurrence);
+  // For the values that a fault draws per target.
+  [[nodiscard]] Random make_target_random(Occurrence occurrence, NodeIndex node) const;
   [[nodiscard]] std::vector<NodeIndex> select_nodes(Duration now, Occurrence occurrence,
                                                     const SendRateFunction& get_send_rate) const;
 

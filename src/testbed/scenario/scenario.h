@@ -8,17 +8,12 @@
 
 #include "testbed/check/check_config.h"
 #include "testbed/link/link_profile.h"
+#include "testbed/scenario/cpu_settings.h"
 
 namespace braidcast {
 
 inline constexpr int kMaxViewerCount = 10'000'000;  // Per group.
 inline constexpr double kMaxScenarioDurationSeconds = 86'400;
-
-// Drawn uniformly. One number is a range with low == high.
-struct ValueRange {
-  double low = 0;
-  double high = low;
-};
 
 struct StreamSettings {
   double bitrate_kbps = 4000;
@@ -34,6 +29,7 @@ struct SeederGroup {
   ValueRange queue_ms{20};
   ValueRange loss_percent;
   ValueRange rtt_ms;
+  CpuSettings cpu;
 };
 
 struct ViewerGroup {
@@ -68,7 +64,8 @@ enum class FaultAction : std::uint8_t {
   kIsolateFromPublisher,
   kSetLink,
   kCorrupt,
-  kRebind
+  kRebind,
+  kSetCpu
 };
 
 const char* format_fault_action(FaultAction action);
@@ -91,6 +88,8 @@ struct Fault {
   std::optional<ValueRange> downlink_mbps;
   // For kCorrupt.
   double corrupt_percent = 0;
+  // For kSetCpu; drawn per target.
+  CpuSettings cpu;
 };
 
 struct Scenario {
@@ -102,6 +101,8 @@ struct Scenario {
   std::vector<SeederGroup> seeders;
   std::vector<ViewerGroup> viewers;
   std::vector<Fault> faults;
+  CpuSettings publisher_cpu;
+  CpuCosts cpu_costs;
 };
 
 // Both throw a UserError that names the key and its value.
@@ -111,7 +112,7 @@ Scenario load_scenario(const std::filesystem::path& path);
 // What the command line changes in a scenario.
 struct ScenarioOverrides {
   std::optional<std::uint64_t> seed;
-  double scale = 1;  // Multiplies viewer counts, seeder caps and seeder uplinks, also those in faults.
+  double scale = 1;  // Multiplies viewer counts and the seeders' caps, uplinks and CPUs, also those in faults.
   std::optional<double> duration_s;
   std::optional<std::string> policy;  // For every viewer group.
 };

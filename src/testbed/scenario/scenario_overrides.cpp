@@ -20,8 +20,6 @@ int scale_count(int count, double scale) {
   return std::max(1, static_cast<int>(scaled_count));
 }
 
-ValueRange scale_range(const ValueRange& range, double scale) { return {range.low * scale, range.high * scale}; }
-
 void scale_scenario(Scenario& scenario, double scale) {
   if (!(scale >= kMinScale && scale <= kMaxViewerCount)) {
     throw UserError("--scale is {}; expected a number from {} to {}", scale, kMinScale, kMaxViewerCount);
@@ -29,14 +27,15 @@ void scale_scenario(Scenario& scenario, double scale) {
   for (SeederGroup& group : scenario.seeders) {
     group.upload_cap_mbps = scale_range(group.upload_cap_mbps, scale);
     if (group.uplink_mbps) group.uplink_mbps = scale_range(*group.uplink_mbps, scale);
+    scale_cpu_settings(group.cpu, scale);
   }
   for (ViewerGroup& group : scenario.viewers) group.count = scale_count(group.count, scale);
   for (Fault& fault : scenario.faults) {
     const auto is_target = [&](const auto& group) { return group.name == fault.target; };
     if (fault.count && std::ranges::any_of(scenario.viewers, is_target)) fault.count = scale_count(*fault.count, scale);
-    if (fault.uplink_mbps && std::ranges::any_of(scenario.seeders, is_target)) {
-      fault.uplink_mbps = scale_range(*fault.uplink_mbps, scale);
-    }
+    if (std::ranges::none_of(scenario.seeders, is_target)) continue;
+    if (fault.uplink_mbps) fault.uplink_mbps = scale_range(*fault.uplink_mbps, scale);
+    scale_cpu_settings(fault.cpu, scale);
   }
 }
 

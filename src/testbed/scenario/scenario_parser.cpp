@@ -11,8 +11,8 @@ namespace braidcast {
 namespace {
 
 // In the order of FaultAction and of QueueType.
-constexpr std::array kActionNames{"kill",     "stop",    "pause", "partition", "isolate_from_publisher",
-                                  "set_link", "corrupt", "rebind"};
+constexpr std::array kActionNames{"kill",     "stop",    "pause",  "partition", "isolate_from_publisher",
+                                  "set_link", "corrupt", "rebind", "set_cpu"};
 constexpr std::array kQueueTypeNames{"drop_tail", "codel", "policer"};
 constexpr std::array kSelectNames{"random", "busiest"};
 
@@ -52,6 +52,7 @@ SeederGroup read_seeder_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("queue_ms", kDelayLimits, group.queue_ms);
   reader.read_value("loss_percent", kPercentLimits, group.loss_percent);
   reader.read_value("rtt_ms", kDelayLimits, group.rtt_ms);
+  group.cpu = read_server_cpu_settings(reader);
   reader.reject_unknown_keys();
   reader.require_keys({"name", "count", "upload_cap_mbps"});
   return group;
@@ -138,6 +139,7 @@ Fault read_fault(TableReader& reader, const TargetRoles& targets) {
   }
   if (fault.action == FaultAction::kCorrupt)
     reader.read_value("corrupt_percent", kPercentLimits, fault.corrupt_percent);
+  if (fault.action == FaultAction::kSetCpu) fault.cpu = read_fault_cpu_settings(reader);
   reader.reject_unknown_keys();
   reader.require_keys({"at_s", "target"});
   if (fault.action == FaultAction::kCorrupt) reader.require_keys({"corrupt_percent"});
@@ -149,6 +151,12 @@ Fault read_fault(TableReader& reader, const TargetRoles& targets) {
   return fault;
 }
 
+bool has_cpu_limit(const Scenario& scenario, std::string_view target) {
+  if (target == kPublisherTarget || target == kStandbyTarget) return scenario.publisher_cpu.cores.has_value();
+  const auto group = std::ranges::find(scenario.seeders, target, &SeederGroup::name);
+  return group != scenario.seeders.end() && group->cpu.cores;
+}
+
 Scenario read_scenario(const toml::table& table, std::string default_name) {
   TableReader reader(table, "");
   Scenario scenario{.name = std::move(default_name)};
@@ -158,8 +166,10 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   if (auto stream = reader.read_table("stream")) read_stream(*stream, scenario.stream);
   if (auto publisher = reader.read_table("publisher")) {
     publisher->read_value("standby", scenario.has_standby_publisher);
+    scenario.publisher_cpu = read_server_cpu_settings(*publisher);
     publisher->reject_unknown_keys();
   }
+  if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);
   std::vector<TableReader> seeders = reader.read_table_array("seeders");
   std::vector<TableReader> viewers = reader.read_table_array("viewers");
   std::vector<TableReader> faults = reader.read_table_array("faults");
@@ -168,7 +178,12 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   if (scenario.has_standby_publisher) targets.emplace(kStandbyTarget, NodeRole::kPublisher);
   for (TableReader& group : seeders) scenario.seeders.push_back(read_seeder_group(group, targets));
   for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, targets));
-  for (TableReader& fault : faults) scenario.faults.push_back(read_fault(fault, targets));
+  for (TableReader& fault_reader : faults) {
+    const Fault& fault = scenario.faults.emplace_back(read_fault(fault_reader, targets));
+    if (fault.action == FaultAction::kSetCpu && !has_cpu_limit(scenario, fault.target)) {
+      fault_reader.reject_value("target", "a seeder group or a publisher with cpu_cores for action \"set_cpu\"");
+    }
+  }
   reader.require_keys({"duration_s", "seeders"});
   if (seeders.empty()) reader.reject_value("seeders", "at least one group");
   return scenario;

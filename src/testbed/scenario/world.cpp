@@ -19,6 +19,7 @@ NodeProfile draw_seeder(const SeederGroup& group, Random random) {
   node.link.rtt = from_milliseconds(draw_value(group.rtt_ms, random));
   node.link.uplink = group.uplink_mbps ? DataRate::from_mbps(draw_value(*group.uplink_mbps, random))
                                        : node.upload_cap * kDefaultUplinkToCapRatio;
+  apply_cpu_settings(group.cpu, random, node.cpu);
   return node;
 }
 
@@ -50,6 +51,7 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
                       .group_index = index,
                       .link = {.uplink = kPublisherRate, .queue_limit = kPublisherQueueLimit},
                       .upload_cap = kPublisherRate});
+    apply_cpu_settings(scenario_.publisher_cpu, Random(derive_seed(RandomPurpose::kCpu, index)), nodes_.back().cpu);
   }
   const auto draw_groups = [this](const auto& groups, NodeRole role, auto draw_node) {
     for (std::size_t group_index = 0; group_index < groups.size(); ++group_index) {

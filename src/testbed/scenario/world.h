@@ -27,6 +27,7 @@ struct NodeProfile {
   int group_index = 0;  // In Scenario::seeders or Scenario::viewers. It is 1 for the standby publisher.
   LinkProfile link;
   DataRate upload_cap;  // Of a publisher or a seeder.
+  CpuProfile cpu;       // Likewise.
   // The rest applies to viewers.
   Duration join_time{};
   Duration exit_time{};  // May be far beyond the end of the stream.
@@ -47,7 +48,8 @@ enum class RandomPurpose : std::uint8_t {
   kPacket,
   kClock,
   kTcp,
-  kDiagnostics
+  kDiagnostics,
+  kCpu
 };
 
 class World {
@@ -90,7 +92,5 @@ class World {
   std::vector<Group> groups_;  // In node order.
   NodeRange seeders_;
 };
-
-inline double draw_value(const ValueRange& range, Random& random) { return random.draw_between(range.low, range.high); }
 
 }  // namespace braidcast
