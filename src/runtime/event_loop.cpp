@@ -82,7 +82,11 @@ void EventLoop::request_stop() {
 }
 
 void EventLoop::wait_for_events() {
-  if (poll_interval_ > Duration{}) std::this_thread::sleep_for(poll_time_ + poll_interval_ - read_clock());
+  if (poll_interval_ > Duration{} && !std::exchange(skips_poll_interval_, false)) {
+    const Duration sleep_duration = std::max(poll_time_ + poll_interval_ - read_clock(), Duration{});
+    std::this_thread::sleep_for(sleep_duration);
+    idle_time_ += sleep_duration;
+  }
 
   const TimePoint deadline = deadlines_.get_first_time();
   const bool is_timer_due = deadline <= read_clock();
@@ -101,6 +105,7 @@ void EventLoop::wait_for_events() {
     poll_time_ = read_clock();
     event_count = epoll_wait(epoll_.get(), event_buffer_.data(), kMaxEventCount, is_timer_due ? 0 : -1);
   } while (event_count < 0 && errno == EINTR);
+  idle_time_ += std::max(std::min(read_clock(), deadline) - poll_time_, Duration{});
   ready_events_ = std::span(event_buffer_).first(check_system_call(event_count, "epoll_wait"));
 }
 

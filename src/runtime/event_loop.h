@@ -74,6 +74,10 @@ class EventLoop {
 
   // Descriptors that were readable at this time are handled before the timers of the current iteration.
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  // Starts the next iteration at once.
+  void skip_poll_interval() { skips_poll_interval_ = true; }
+  // The total time for which the loop chose to wait. A wakeup that comes late adds nothing to it.
+  [[nodiscard]] Duration get_idle_time() const { return idle_time_; }
 
  private:
   friend class Timer;
@@ -85,6 +89,8 @@ class EventLoop {
 
   Duration poll_interval_;
   TimePoint poll_time_ = kDistantPast;
+  bool skips_poll_interval_ = false;
+  Duration idle_time_{};
   FileDescriptor epoll_;
   std::vector<epoll_event> event_buffer_;
   std::span<epoll_event> ready_events_;

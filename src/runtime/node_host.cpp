@@ -6,8 +6,6 @@
 namespace braidcast {
 namespace {
 
-// Batches per loop iteration: about 1 ms of work, so that a flood cannot stop a node from sending.
-constexpr int kMaxBatchCount = 8;
 // Empties the largest receive buffer after a pause. A backlog that outlasts it is an overload, in which timeouts that
 // waited for an empty socket would never run.
 constexpr Duration kMaxCatchUpDuration = 100ms;
@@ -38,7 +36,17 @@ NodeHost::NodeHost(EventLoop& loop, NodeHostConfig config)
                }),
       timer_(loop, [this] { process_timeouts(); }) {
   if (config_.make_decorator) decorator_ = config_.make_decorator(*this);
+  if (!config_.has_receive_queues) return;
+  for (const ReceiveQueueLimits& limits : std::span(kReceiveQueues).subspan(1))
+    viewer_queues_.emplace_back(*this, *socket_, limits);
 }
+
+NodeHost::ViewerQueue::ViewerQueue(NodeHost& host, const UdpSocket& control_socket, const ReceiveQueueLimits& limits)
+    : socket(control_socket.open_receive_queue(host.config_.socket, limits.buffer_size)),
+      watcher(host.loop_, [this, &host, limits] {
+        host.receive_datagrams(this, limits.max_read_count);
+        host.finish_input();
+      }) {}
 
 NodeHost::~NodeHost() {
   // Bursts remain only if the node threw an exception, and their parts may be gone.
@@ -57,6 +65,7 @@ void NodeHost::attach_node(Node& node) {
   if (decorator_) decorator_->attach_node(node);
   node_ = decorator_ ? decorator_.get() : &node;
   if (socket_) watcher_.set_descriptor(socket_->get_descriptor());
+  for (ViewerQueue& queue : viewer_queues_) queue.watcher.set_descriptor(queue.socket.get_descriptor());
   finish_input();
 }
 
@@ -87,6 +96,8 @@ void NodeHost::rebind_socket() {
 SocketStatistics NodeHost::get_socket_statistics() const {
   SocketStatistics statistics = statistics_;
   if (socket_) statistics.receive_drop_count = socket_->read_receive_drop_count();
+  for (const ViewerQueue& queue : viewer_queues_)
+    statistics.receive_drop_count += queue.socket.read_receive_drop_count();
   return statistics;
 }
 
@@ -102,13 +113,13 @@ void NodeHost::emit_event(Event event) {
   if (config_.handle_event) config_.handle_event(event);
 }
 
-void NodeHost::receive_datagrams() {
+void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
   Batches& batches = get_thread_batches();
-  for (int batch_index = 0; batch_index < kMaxBatchCount && socket_; ++batch_index) {
+  for (int count = 0; count < max_count && socket_; count += ReceiveBatch::kMessageCapacity) {
     const TimePoint start_time = read_clock();
     TimePoint now;
     const std::uint8_t* previous_end = nullptr;
-    for (const Datagram& datagram : batches.receive.receive_datagrams(*socket_)) {
+    for (const Datagram& datagram : batches.receive.receive_datagrams(queue ? queue->socket : *socket_)) {
       ++statistics_.received_datagram_count;
       // The datagrams of one coalesced message are adjacent, and arrived together.
       if (datagram.payload.data() != previous_end) now = read_clock();
@@ -118,6 +129,7 @@ void NodeHost::receive_datagrams() {
       if (batches.send.references_parts()) flush_bursts();
     }
     if (!batches.receive.is_full()) {
+      if (queue != nullptr) return;
       drain_time_ = start_time;
       is_overloaded_ = false;
       return;
@@ -134,6 +146,8 @@ void NodeHost::process_timeouts() {
   }
   node_->process_timeouts(now);
   finish_input();
+  // The node has interrupted its work only so that the sockets are read.
+  if (node_->get_next_timeout() <= now + 1us) loop_.skip_poll_interval();
 }
 
 void NodeHost::finish_input() {

@@ -1,8 +1,10 @@
 // Drives a sans-I/O node with a UDP socket, a timer and the real clock. All calls belong on the loop's thread.
 #pragma once
 
+#include <list>
 #include <optional>
 
+#include "protocol/receive_queue.h"
 #include "runtime/event_loop.h"
 #include "runtime/node_decorator.h"
 #include "runtime/udp_socket.h"
@@ -20,6 +22,8 @@ struct NodeHostConfig {
   SocketConfig socket;
   EventHandler handle_event;        // Optional.
   DecoratorFactory make_decorator;  // Optional.
+  // Binds one socket per ReceiveQueue, for attach_steering_program. The socket must then not be closed or rebound.
+  bool has_receive_queues = false;
 };
 
 struct SocketStatistics {
@@ -60,7 +64,16 @@ class NodeHost : public NodeOutput {
   struct Batches;
   static Batches& get_thread_batches();
 
-  void receive_datagrams();
+  // A receive queue other than `socket_`, which is the control queue.
+  struct ViewerQueue {
+    ViewerQueue(NodeHost& host, const UdpSocket& control_socket, const ReceiveQueueLimits& limits);
+
+    UdpSocket socket;
+    ReadWatcher watcher;
+  };
+
+  // Reads `queue`, or without one `socket_`.
+  void receive_datagrams(const ViewerQueue* queue = nullptr, int max_count = kReceiveQueues.front().max_read_count);
   void process_timeouts();
   void finish_input();
   void flush_bursts();
@@ -69,6 +82,7 @@ class NodeHost : public NodeOutput {
   NodeHostConfig config_;
   std::optional<UdpSocket> socket_;
   ReadWatcher watcher_;
+  std::list<ViewerQueue> viewer_queues_;
   Timer timer_;
   std::unique_ptr<NodeDecorator> decorator_;
   Node* node_ = nullptr;  // The decorator, if there is one.

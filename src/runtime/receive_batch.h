@@ -15,6 +15,8 @@ namespace braidcast {
 // The buffers of one recvmmsg call. All sockets of a thread share them, so that they stay in the cache.
 class ReceiveBatch {
  public:
+  static constexpr int kMessageCapacity = 64;
+
   ReceiveBatch();
 
   // Returns waiting datagrams, with coalesced (UDP_GRO) messages split. They are valid until the next call.
@@ -24,8 +26,6 @@ class ReceiveBatch {
   [[nodiscard]] bool is_full() const { return message_count_ == kMessageCapacity; }
 
  private:
-  static constexpr int kMessageCapacity = 64;
-
   struct Slot {
     SocketAddress source;
     iovec buffer;

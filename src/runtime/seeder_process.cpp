@@ -13,8 +13,8 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count) {
   RoleProcess process(role, kBusyPollInterval);
   NodeHostConfig host_config = process.make_host_config();
   host_config.socket.uses_gro = false;  // See ServingThreads. A seeder receives only one stream.
-  const SocketConfig worker_socket = host_config.socket;
-  host_config.socket.uses_timestamps = true;  // For its peers' UplinkProbes, which only this socket receives.
+  host_config.socket.uses_timestamps = true;
+  host_config.has_receive_queues = true;
   NodeHost host(process.get_loop(), host_config);
   log_server_socket(*host.get_socket());
 
@@ -23,7 +23,7 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count) {
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   Seeder seeder(config, host.get_node_output());
-  ServingThreads threads(host, worker_socket, seeder, config, thread_count);
+  ServingThreads threads(host, host_config.socket, seeder, config, thread_count);
   host.attach_node(threads);
 
   const auto take_snapshot = [&] {

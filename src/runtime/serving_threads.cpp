@@ -1,11 +1,9 @@
 #include "runtime/serving_threads.h"
 
-#include <linux/filter.h>
-#include <sys/socket.h>
-
 #include <thread>
 
 #include "common/error.h"
+#include "runtime/socket_steering.h"
 
 namespace braidcast {
 namespace {
@@ -14,31 +12,6 @@ constexpr Duration kBudgetInterval = 100ms;
 // One idle interval must not admit all the viewers that are waiting.
 constexpr double kCpuRiseGain = 0.5;
 constexpr double kCpuFallGain = 0.15;
-
-// Set after the first socket is bound, so that its bind fails if another process uses the port.
-void allow_port_sharing(const UdpSocket& socket) {
-  const int is_enabled = 1;
-  check_system_call(setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof is_enabled),
-                    "setsockopt(SO_REUSEPORT)");
-}
-
-// The program reads the UDP payload and returns a socket's index in bind order; see socket(7). Hellos, Requests and
-// CorruptionReports go to socket (byte 1 mod `socket_count`). All else is for the seeder itself, on socket 0.
-void attach_steering_program(const UdpSocket& socket, std::uint32_t socket_count) {
-  std::array<sock_filter, 8> instructions{{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kCorruptionReport), 3, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kRequest), 2, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<std::uint32_t>(MessageType::kHello), 1, 0),
-      BPF_STMT(BPF_RET | BPF_K, 0),
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 1),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, socket_count),
-      BPF_STMT(BPF_RET | BPF_A, 0),
-  }};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  check_system_call(setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program),
-                    "setsockopt(SO_ATTACH_REUSEPORT_CBPF)");
-}
 
 using CorruptionReportHandler = std::function<void(const ForwardedReport&)>;
 
@@ -134,7 +107,7 @@ class ServingThreads::BudgetTimer {
 class ServingThreads::Worker {
  public:
   Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
-      : host_(loop_, {.socket = socket}, config),
+      : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
         budget_timer_(host_, host_.get_node().server, pool, index),
         thread_([this] { loop_.run_until_stopped(); }) {}
   Worker(const Worker&) = delete;
@@ -169,8 +142,6 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
   NodeDecorator::attach_node(seeder);
   budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
 
-  if (thread_count == 1) return;
-  allow_port_sharing(*host.get_socket());
   socket.local_endpoint = host.get_socket()->get_local_endpoint();
   socket.reuses_port = true;
   const auto post_corruption_report = [&host, &seeder](const ForwardedReport& report) {

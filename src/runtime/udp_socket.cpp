@@ -58,7 +58,7 @@ UdpSocket::UdpSocket(const SocketConfig& config)
   // A kernel without UDP_SEGMENT rejects the option, but would ignore the control message and send one large datagram.
   uses_gso_ = config.uses_gso && set_option(descriptor, SOL_UDP, UDP_SEGMENT, 0);
   if (is_wildcard_address(endpoint) && endpoint.port != 0) {
-    local_addresses_ = std::make_unique<LocalAddressTable>();
+    local_addresses_ = std::make_shared<LocalAddressTable>();
     if (family_ == AF_INET) set_option(descriptor, IPPROTO_IP, IP_PKTINFO, 1);
     if (family_ == AF_INET6) set_option(descriptor, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   }
@@ -71,6 +71,17 @@ UdpSocket::UdpSocket(const SocketConfig& config)
   }
   check_system_call(getsockname(descriptor, &address.generic, &address_size), "getsockname");
   local_endpoint_ = to_endpoint(address);
+}
+
+UdpSocket UdpSocket::open_receive_queue(SocketConfig config, DataSize buffer_size) const {
+  // Set only now, so that the first bind has failed if another process uses the port.
+  set_option(get_descriptor(), SOL_SOCKET, SO_REUSEPORT, 1);
+  config.local_endpoint = local_endpoint_;
+  config.buffer_size = buffer_size;
+  config.reuses_port = true;
+  UdpSocket socket(config);
+  if (local_addresses_) socket.local_addresses_ = local_addresses_;
+  return socket;
 }
 
 DataSize UdpSocket::read_buffer_size() const {

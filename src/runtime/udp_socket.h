@@ -28,6 +28,9 @@ class UdpSocket {
   // Throws UserError if the address cannot be bound.
   explicit UdpSocket(const SocketConfig& config);
 
+  // Binds a further receive queue to this socket's address. Both share the table of local addresses.
+  [[nodiscard]] UdpSocket open_receive_queue(SocketConfig config, DataSize buffer_size) const;
+
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] int get_family() const { return family_; }
   [[nodiscard]] const Endpoint& get_local_endpoint() const { return local_endpoint_; }
@@ -47,7 +50,7 @@ class UdpSocket {
   FileDescriptor descriptor_;
   Endpoint local_endpoint_;
   bool uses_gso_ = false;
-  std::unique_ptr<LocalAddressTable> local_addresses_;
+  std::shared_ptr<LocalAddressTable> local_addresses_;
 };
 
 // Raises the soft limit on open files to the hard limit. Throws UserError if that is too low for `socket_count`.

@@ -82,8 +82,9 @@ TimePoint Authenticator::get_expiry_time(const Claims& claims) const {
 
 ConnectionId Authenticator::compute_connection_id(std::int64_t period, const Endpoint& source,
                                                   const ConnectionOpening& opening) const {
-  return compute_cookie(connection_id_key_, period, source, opening.nonce, opening.claims) << 8 |
-         (opening.nonce & 0xFF);
+  // The role selects the receive queue, and the low byte the thread.
+  return compute_cookie(connection_id_key_, period, source, opening.nonce, opening.claims) << 9 |
+         static_cast<ConnectionId>(opening.claims.role) << 8 | (opening.nonce & 0xFF);
 }
 
 void Authenticator::expire_retired_ids(TimePoint now) {
