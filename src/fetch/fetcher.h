@@ -88,6 +88,11 @@ class Fetcher {
   // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
   // away.
   [[nodiscard]] bool is_playing() const { return is_playing_; }
+  // Makes the viewer a new one, to seeders too.
+  void start_session(TimePoint now) {
+    is_playing_ = false;
+    handshaker_.start_session(now);
+  }
 
   // Handles media packets, Welcome, Refusal, Status, Challenge and Reset.
   void receive_datagram(TimePoint now, const Datagram& datagram);
