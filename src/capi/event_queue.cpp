@@ -7,7 +7,7 @@ namespace braidcast {
 namespace {
 
 SkippedRange make_stalled_range(const PlayedEvent& event) {
-  return {event.segment.commit.descriptor.segment, 1, EventQueue::kStalledReason};
+  return {event.segment.commit.descriptor.segment, 1, EventQueue::kStalledReason, event.segment.commit.duration};
 }
 
 bool is_played(const ApplicationEvent& event) { return std::holds_alternative<PlayedEvent>(event); }
@@ -20,7 +20,7 @@ void EventQueue::push_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     push_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    push_skips({skipped->segment, 1, format_skip_reason(skipped->reason)});
+    push_skips({skipped->segment, 1, format_skip_reason(skipped->reason), skipped->duration});
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     events_.emplace_back(*log);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
@@ -41,6 +41,7 @@ void EventQueue::push_skips(const SkippedRange& range) {
   auto* last = events_.empty() ? nullptr : std::get_if<SkippedRange>(&events_.back());
   if (last != nullptr && last->reason == range.reason && last->first + last->count == range.first) {
     last->count += range.count;
+    last->duration += range.duration;
   } else {
     events_.emplace_back(range);
   }
@@ -53,7 +54,7 @@ void EventQueue::skip_unread_events() {
       push_skips(make_stalled_range(*played));
       needs_keyframe_ = true;
     } else if (const auto* range = std::get_if<SkippedRange>(&event)) {
-      push_skips({range->first, range->count, kStalledReason});
+      push_skips({range->first, range->count, kStalledReason, range->duration});
     }
   }
 }

@@ -14,6 +14,7 @@ struct SkippedRange {
   SegmentNumber first = 0;
   std::uint64_t count = 0;
   std::string_view reason;
+  Duration duration{};
 };
 
 using ApplicationEvent = std::variant<PlayedEvent, SkippedRange, LogEvent, FinishedEvent>;

@@ -3,11 +3,21 @@
 #include "runtime/clock.h"
 
 namespace braidcast {
+namespace {
+
+std::uint64_t round_to_milliseconds(Duration duration) {
+  return std::chrono::round<std::chrono::milliseconds>(duration).count();
+}
+
+}  // namespace
 
 BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, const Secret& content_secret) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) return translate_segment(*played, content_secret);
   if (const auto* range = std::get_if<SkippedRange>(&event)) {
-    return attach_message({.type = BRAIDCAST_EVENT_SKIPPED, .segment = range->first, .segment_count = range->count},
+    return attach_message({.type = BRAIDCAST_EVENT_SKIPPED,
+                           .segment = range->first,
+                           .segment_count = range->count,
+                           .duration_ms = round_to_milliseconds(range->duration)},
                           range->reason);
   }
   if (const auto* log = std::get_if<LogEvent>(&event))
@@ -19,7 +29,10 @@ BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, c
 BraidcastEvent EventTranslator::translate_segment(const PlayedEvent& played, const Secret& content_secret) {
   decrypt_segment(played.segment, content_secret, media_);
   const Commit& commit = played.segment.commit;
-  BraidcastEvent event{.type = BRAIDCAST_EVENT_SKIPPED, .segment = commit.descriptor.segment, .segment_count = 1};
+  BraidcastEvent event{.type = BRAIDCAST_EVENT_SKIPPED,
+                       .segment = commit.descriptor.segment,
+                       .segment_count = 1,
+                       .duration_ms = round_to_milliseconds(commit.duration)};
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), played)) {
     return attach_message(event, format_skip_reason(*reason));
   }

@@ -54,7 +54,7 @@ void WatchSession::handle_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    report_skip(skipped->segment, format_skip_reason(skipped->reason));
+    report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration);
   } else if (finished && finished->error.empty() && file_output_) {
     file_output_->close_stream();  // Its completion ends the run.
   } else {
@@ -67,14 +67,14 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   decrypt_segment(event.segment, content_secret_, *media);
   const Commit& commit = event.segment.commit;
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
-    return report_skip(commit.descriptor.segment, format_skip_reason(*reason));
+    return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
   const PlayerSegment segment{commit.descriptor.segment, media, commit.flags,
                               event.follows_gap || release_gate_.follows_skip()};
   const bool is_served = http_output_ && http_output_->write_segment(segment);
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
-    return report_skip(segment.number, "player_stalled");
+    return report_skip(segment.number, "player_stalled", commit.duration);
   }
   if (EventLog* events = process_.get_event_log()) events->write_played(segment.number, *media);
   if (played_count_ == 0 || is_skipping_) log_info("playing from segment {}", segment.number);
@@ -83,11 +83,11 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   last_play_time_ = read_clock();
 }
 
-void WatchSession::report_skip(SegmentNumber segment, const std::string& reason) {
+void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
   if (!std::exchange(is_skipping_, true)) log_warning("skipping from segment {}: {}", segment, reason);
   ++skipped_count_;
   if (http_output_) http_output_->report_skip(segment, reason);
-  if (EventLog* events = process_.get_event_log()) events->write_skipped(segment, reason);
+  if (EventLog* events = process_.get_event_log()) events->write_skipped(segment, reason, duration);
 }
 
 void WatchSession::begin_shutdown() {

@@ -31,7 +31,7 @@ class WatchSession {
  private:
   void handle_event(const Event& event);
   void play_segment(const PlayedEvent& event);
-  void report_skip(SegmentNumber segment, const std::string& reason);
+  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
   void begin_shutdown();
   void update_page();
   [[nodiscard]] MonitorSnapshot take_snapshot();

@@ -6,6 +6,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kLossStepCount = 1000;
+// Marks the version of a Heartbeat. Version 1 has flags at that offset, which never set this bit.
+constexpr std::uint8_t kVersionBit = 0x80;
 // The type, the seeder's endpoint, the flags and the MAC.
 constexpr std::size_t kRelayOverheadSize = 1 + kEndpointSize + 1 + kMacSize;
 
@@ -94,9 +96,17 @@ std::optional<MemberRecord> read_optional_member(WireReader& reader) {
 void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   require_type(reader, ControlType::kHeartbeat);
   read_session(reader, heartbeat);
+  const std::uint8_t version = reader.read_u8();
+  heartbeat.version = (version & kVersionBit) != 0 ? version - kVersionBit : 1;
+  if (heartbeat.version != kProtocolVersion) {
+    reader.read_bytes(reader.get_remaining_size());
+    return;
+  }
+  bool has_age = false;
   bool has_version = false;
   bool has_origin = false;
-  reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version, heartbeat.is_pool_large, has_origin);
+  reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version, heartbeat.is_pool_large, has_origin,
+                    has_age);
   heartbeat.advertised_endpoint = reader.read_endpoint();
   heartbeat.upload_cap = reader.read_rate();
   heartbeat.rtt = Duration{reader.read_u32()};
@@ -107,6 +117,8 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   heartbeat.acknowledgements = {reader.read_u64(), reader.read_u64()};
   if (has_version) heartbeat.directory_version = read_version(reader);
   read_evidence(reader, heartbeat.epoch_record, heartbeat.newest_commit);
+  if (has_age) heartbeat.newest_commit_age = reader.read_duration();
+  heartbeat.standby_id = reader.read_u32();
   if (has_origin) heartbeat.origin = reader.read_endpoint();
   read_forwarded_reports(reader, heartbeat.corruption_reports);
   reader.skip_mac();
@@ -122,6 +134,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reply.member_endpoint = reader.read_endpoint();
   reply.clock = {reader.read_u64(), reader.read_time()};
   reply.activity = reader.read_bounded(PublisherActivity::kIngesting);
+  reply.standby_id = reader.read_u32();
   reply.first_pending_segment = reader.read_u64();
   reply.next_segment = reader.read_u64();
   read_evidence(reader, reply.epoch_record, reply.newest_commit);
@@ -222,13 +235,15 @@ bool Acknowledgements::has_segment(SegmentNumber segment) const {
          (mask >> (newest_segment - segment) & 1) != 0;
 }
 
-MacKey derive_control_key(const SeederKey& key) { return derive_mac_key(key.pool_secret, "control"); }
+MacKey derive_control_key(const SeederKey& key) { return derive_mac_key(key.pool_secret, "control 2"); }
 
 ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kHeartbeat, buffer);
   write_session(writer, heartbeat);
+  writer.write_u8(kVersionBit | heartbeat.version);
   writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value(),
-                             heartbeat.is_pool_large, heartbeat.origin.has_value()));
+                             heartbeat.is_pool_large, heartbeat.origin.has_value(),
+                             heartbeat.newest_commit_age.has_value()));
   writer.write_endpoint(heartbeat.advertised_endpoint);
   writer.write_rate(heartbeat.upload_cap);
   write_interval(writer, heartbeat.rtt);
@@ -240,6 +255,8 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   writer.write_u64(heartbeat.acknowledgements.mask);
   if (heartbeat.directory_version) write_version(writer, *heartbeat.directory_version);
   write_evidence(writer, heartbeat.epoch_record, heartbeat.newest_commit);
+  if (heartbeat.newest_commit_age) writer.write_duration(*heartbeat.newest_commit_age);
+  writer.write_u32(heartbeat.standby_id);
   if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
   write_forwarded_reports(writer, heartbeat.corruption_reports);
   return writer.append_mac(key);
@@ -255,6 +272,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
   writer.write_u64(reply.clock.epoch);
   writer.write_time(reply.clock.time);
   writer.write_u8(static_cast<std::uint8_t>(reply.activity));
+  writer.write_u32(reply.standby_id);
   writer.write_u64(reply.first_pending_segment);
   writer.write_u64(reply.next_segment);
   write_evidence(writer, reply.epoch_record, reply.newest_commit);

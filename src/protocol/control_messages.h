@@ -66,6 +66,9 @@ enum class PublisherActivity : std::uint8_t {
   kIngesting,  // Able to publish, with input.
 };
 
+// Random for each publisher process. 0 stands for none.
+using StandbyId = std::uint32_t;
+
 // Recent segments of the highest known epoch of which a seeder holds a verified copy.
 struct Acknowledgements {
   static constexpr SegmentNumber kSegmentCount = 64;
@@ -92,6 +95,7 @@ struct Heartbeat {
   std::uint32_t sequence = 0;    // From 1.
   TimePoint send_time{};
   Cookie cookie;
+  std::uint8_t version = kProtocolVersion;  // With any other value, the fields below are not decoded.
   Endpoint advertised_endpoint;
   DataRate upload_cap;
   Duration rtt{};  // Of heartbeats.
@@ -107,6 +111,9 @@ struct Heartbeat {
   // The signed evidence for `epoch` and `newest_commit_segment`. Omitted towards the publisher of `epoch`.
   std::optional<EpochRecord> epoch_record;
   std::optional<Commit> newest_commit;
+  std::optional<Duration> newest_commit_age;  // With `newest_commit`, if known: the time since its ingest ended.
+  // Towards the publisher of `epoch`: a standby that has input. Towards the others: the successor that it has named.
+  StandbyId standby_id = 0;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
   ForwardedReports corruption_reports;
 
@@ -115,7 +122,7 @@ struct Heartbeat {
 
 // A seeder knows one member from each bucket of the directory, and so every member of a pool up to this size.
 inline constexpr int kDirectoryBucketCount = 128;
-inline constexpr int kMaxDirectoryChangeCount = 9;  // A relayed reply with this many fits one datagram.
+inline constexpr int kMaxDirectoryChangeCount = 8;  // A relayed reply with this many fits one datagram.
 
 struct DirectoryChange {
   std::uint8_t bucket_index = 0;
@@ -144,6 +151,7 @@ struct HeartbeatReply {
   Endpoint member_endpoint;  // The address under which the seeder is listed.
   ClockReading clock;        // Its epoch is 0 unless this publisher is active.
   PublisherActivity activity = PublisherActivity::kNone;
+  StandbyId standby_id = 0;  // From a standby: its own, if it has input. From the active publisher: its successor's.
   // Segments from `first_pending_segment` to before `next_segment` have begun, and may still be published. A publisher
   // that is not active gives the successor of the newest segment that it holds, or 0, as `next_segment`.
   SegmentNumber first_pending_segment = 0;

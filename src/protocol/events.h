@@ -45,6 +45,7 @@ constexpr const char* format_skip_reason(SkipReason reason) {
 struct SkippedEvent {
   SegmentNumber segment = 0;
   SkipReason reason = SkipReason::kIncomplete;
+  Duration duration{};  // Of the missing media.
 };
 
 // A viewer's set of active senders changed.

@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::uint8_t kLastPartBit = 0x80;
 constexpr std::size_t kHashSize = 16;
-constexpr std::size_t kHashesOffset = 64;
+constexpr std::size_t kHashesOffset = 88;
 constexpr std::size_t kSignatureOffset = kPacketSize - sizeof(Signature);
 constexpr std::size_t kIngestSignatureOffset = kSignatureOffset - sizeof(Signature);
 static_assert(kHashesOffset + (kPacketsPerPart - 1) * kHashSize <= kIngestSignatureOffset);
@@ -56,9 +56,12 @@ void write_manifest(const Manifest& manifest, const Signer& signer, MutableByteV
   writer.write_u64(manifest.descriptor.epoch);
   writer.write_u64(manifest.descriptor.previous_epoch_last_segment);
   writer.write_time(manifest.descriptor.ingest_time);
+  writer.write_u64(manifest.descriptor.timeline);
+  writer.write_duration(manifest.descriptor.position);
   writer.write_u32(manifest.media_size);
   writer.write_bytes(manifest.salt);
   writer.write_u64(manifest.key_check);
+  writer.write_u64(manifest.digest);
   for (int index = 1; index < manifest.header.packet_count; ++index) {
     const Sha256Digest digest = compute_sha256(packets.subspan(index * kPacketSize, kPacketSize));
     writer.write_bytes(ByteView(digest).first(kHashSize));
@@ -73,11 +76,13 @@ std::optional<Manifest> verify_manifest(ByteView packet, const Verifier& verifie
   if (!header || header->packet_index != 0) return std::nullopt;
   WireReader reader(packet.subspan(kPacketHeaderSize, kHashesOffset - kPacketHeaderSize));
   WireReader signature_reader(packet.subspan(kIngestSignatureOffset));
-  const Manifest manifest{.descriptor = {header->segment, reader.read_u64(), reader.read_u64(), reader.read_time()},
+  const Manifest manifest{.descriptor = {header->segment, reader.read_u64(), reader.read_u64(), reader.read_time(),
+                                         reader.read_u64(), reader.read_duration()},
                           .header = *header,
                           .media_size = reader.read_u32(),
                           .salt = reader.read_array<sizeof(Salt)>(),
                           .key_check = reader.read_u64(),
+                          .digest = reader.read_u64(),
                           .ingest_signature = signature_reader.read_array<sizeof(Signature)>()};
   reader.require_condition(header->is_last_part ? manifest.media_size <= kPartMediaSize
                                                 : manifest.media_size == kPartMediaSize);

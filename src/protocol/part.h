@@ -55,11 +55,15 @@ struct SegmentDescriptor {
   SegmentNumber epoch = 0;
   SegmentNumber previous_epoch_last_segment = 0;  // The predecessor of segment number `epoch`, or 0.
   StreamTime ingest_time{};
+  // Positions are comparable within a timeline, which is named after the epoch that began it.
+  SegmentNumber timeline = 0;
+  Duration position{};  // The media time before its first byte, including media that was lost.
 
   bool operator==(const SegmentDescriptor&) const = default;
 };
 
 using Salt = ByteArray<16>;
+using MediaDigest = std::uint64_t;  // See media_digest.h.
 
 struct Manifest {
   SegmentDescriptor descriptor;
@@ -67,6 +71,7 @@ struct Manifest {
   std::uint32_t media_size = 0;  // Of this part.
   Salt salt{};                   // The same in all parts of a segment.
   std::uint64_t key_check = 0;   // Detects a wrong content secret.
+  MediaDigest digest = 0;        // Of this part.
   Signature ingest_signature{};  // That of the IngestRecord of `descriptor`.
 };
 

@@ -5,7 +5,7 @@
 namespace braidcast {
 namespace {
 
-using StatementBuffer = ByteArray<160>;
+using StatementBuffer = ByteArray<192>;
 
 // The signed statement is a domain label and the record's wire form without its trailing signature.
 ByteView remove_signature(ByteView encoded) { return encoded.first(encoded.size() - sizeof(Signature)); }

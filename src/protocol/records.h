@@ -30,10 +30,13 @@ struct Commit {
   Duration ingest_duration{};  // From the first byte until the segment was finished.
   Duration commit_delay{};     // From then until it was published. Both are at most kMaxCommitDuration.
   std::uint32_t media_size = 0;
-  Salt salt{};  // Binds the commit to the segment's manifests.
+  Duration duration{};  // In media time. At most kMaxCommitDuration.
+  MediaDigest digest = 0;
+  MediaDigest previous_digest = 0;  // Of the segment whose bytes it continues, or 0.
   SegmentFlags flags;
   Signature signature{};
 
+  [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
   bool operator==(const Commit&) const = default;
 };
 

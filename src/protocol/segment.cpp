@@ -1,6 +1,7 @@
 #include "protocol/segment.h"
 
 #include "common/error.h"
+#include "protocol/media_digest.h"
 #include "protocol/packet_format.h"
 #include "protocol/wire.h"
 
@@ -33,7 +34,9 @@ ByteView take_prefix(ByteView& bytes, std::size_t size) {
 
 SegmentSealer::SegmentSealer(const SegmentDescriptor& descriptor, const Salt& salt, const Secret& content_secret,
                              const Signer& signer)
-    : signer_(&signer), manifest_{.descriptor = descriptor, .header = {.segment = descriptor.segment}, .salt = salt} {
+    : signer_(&signer),
+      manifest_{.descriptor = descriptor, .header = {.segment = descriptor.segment}, .salt = salt},
+      digest_key_(derive_digest_key(content_secret)) {
   const SegmentKey key = derive_segment_key(content_secret, manifest_);
   cipher_key_ = key.cipher_key;
   manifest_.key_check = key.key_check;
@@ -64,6 +67,8 @@ PartPointer SegmentSealer::seal_part(bool is_last_part) {
   manifest_.media_size = static_cast<std::uint32_t>(pending_media_.size());
   manifest_.header.packet_count = static_cast<std::uint8_t>(packet_count);
   manifest_.header.is_last_part = is_last_part;
+  manifest_.digest = compute_mac(digest_key_, pending_media_);
+  digest_ = append_part_digest(digest_, manifest_.digest);
   apply_keystream(cipher_key_, manifest_.header.part_index, pending_media_);
 
   const std::shared_ptr<Part> part(new Part);

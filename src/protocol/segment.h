@@ -7,7 +7,7 @@
 
 namespace braidcast {
 
-// A complete, verified and published segment.
+// A complete, verified and published segment. A part may be that of another number with the same media.
 struct Segment {
   Commit commit;
   std::vector<PartPointer> parts;
@@ -23,6 +23,8 @@ class SegmentSealer {
   // The total must stay within kMaxSegmentSize.
   std::vector<PartPointer> append_media(ByteView media);
   PartPointer seal_last_part();
+  // Of the parts sealed so far.
+  [[nodiscard]] MediaDigest get_digest() const { return digest_; }
 
  private:
   PartPointer seal_part(bool is_last_part);
@@ -30,6 +32,8 @@ class SegmentSealer {
   const Signer* signer_;
   Manifest manifest_;  // Of the next part.
   CipherKey cipher_key_{};
+  MacKey digest_key_;
+  MediaDigest digest_ = 0;
   Bytes pending_media_;
 };
 

@@ -26,11 +26,14 @@ void write_ingest_record(WireWriter& writer, const IngestRecord& record, Segment
   writer.write_delta(record.descriptor.epoch, base);
   writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
   writer.write_time(record.descriptor.ingest_time);
+  writer.write_delta(record.descriptor.timeline, base);
+  writer.write_duration(record.descriptor.position);
   writer.write_bytes(record.signature);
 }
 
 IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
-  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time()},
+  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time(),
+           reader.read_delta(base), reader.read_duration()},
           reader.read_array<sizeof(Signature)>()};
 }
 

@@ -32,6 +32,8 @@ void WireWriter::write_descriptor(const SegmentDescriptor& descriptor) {
   write_u64(descriptor.epoch);
   write_u64(descriptor.previous_epoch_last_segment);
   write_time(descriptor.ingest_time);
+  write_u64(descriptor.timeline);
+  write_duration(descriptor.position);
 }
 
 void WireWriter::write_commit(const Commit& commit) {
@@ -39,17 +41,21 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u32(static_cast<std::uint32_t>(commit.ingest_duration.count()));
   write_u32(static_cast<std::uint32_t>(commit.commit_delay.count()));
   write_u32(commit.media_size);
-  write_bytes(commit.salt);
+  write_u32(static_cast<std::uint32_t>(commit.duration.count()));
+  write_u64(commit.digest);
+  write_u64(commit.previous_digest);
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream));
   write_bytes(commit.signature);
 }
 
 Commit WireReader::read_commit() {
-  Commit commit{.descriptor = {read_u64(), read_u64(), read_u64(), read_time()},
+  Commit commit{.descriptor = {read_u64(), read_u64(), read_u64(), read_time(), read_u64(), read_duration()},
                 .ingest_duration = Duration{read_u32()},
                 .commit_delay = Duration{read_u32()},
                 .media_size = read_u32(),
-                .salt = read_array<sizeof(Salt)>()};
+                .duration = Duration{read_u32()},
+                .digest = read_u64(),
+                .previous_digest = read_u64()};
   require_condition(commit.media_size <= kMaxSegmentSize);
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream);
   commit.signature = read_array<sizeof(Signature)>();

@@ -62,11 +62,13 @@ void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView medi
   if (pipeline_.append_media(ingest_time, media)) update_content(now);
 }
 
-void Publisher::finish_segment(TimePoint now, SegmentFlags flags) {
+void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
   if (has_input_ended_) return;
   has_input_ended_ = flags.is_end_of_stream;
-  if (pipeline_.finish_segment(now, flags)) update_content(now);
+  if (pipeline_.finish_segment(now, flags, duration)) update_content(now);
 }
+
+void Publisher::add_input_gap(TimePoint /*now*/, Duration duration) { pipeline_.add_gap(duration); }
 
 void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_control_message(datagram.payload)) {
@@ -105,7 +107,9 @@ void Publisher::begin_shutdown(TimePoint now) {
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
   MessageBuffer buffer;
   if (const auto heartbeat = decode_control_message<Heartbeat>(datagram.payload)) {
-    if (!verify_mac(datagram.payload, control_key_)) return refuse_heartbeat(now, datagram.source, *heartbeat);
+    if (heartbeat->version != kProtocolVersion || !verify_mac(datagram.payload, control_key_)) {
+      return refuse_heartbeat(now, datagram.source, *heartbeat);
+    }
     keep_connections(now);
     if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
@@ -122,13 +126,17 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
 
 void Publisher::refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) {
   MessageBuffer buffer;
-  server_.send_message(now, source, encode_message(HeartbeatRefusal{heartbeat.session_id}, buffer));
+  // A seeder of another version would take this for a wrong key. The Refusal of its Hello names the cause.
+  const bool has_same_version = heartbeat.version == kProtocolVersion;
+  if (has_same_version)
+    server_.send_message(now, source, encode_message(HeartbeatRefusal{heartbeat.session_id}, buffer));
   if (now < next_key_warning_time_) return;
   next_key_warning_time_ = now + kWarningInterval;
-  output_.emit_event(LogEvent{LogEvent::Level::kWarning,
-                              fmt::format("refused the seeder at {}: wrong key; its seeder key does not belong to "
-                                          "this publisher key",
-                                          format_endpoint(source))});
+  const std::string cause =
+      has_same_version ? "wrong key; its seeder key does not belong to this publisher key"
+                       : fmt::format("it uses protocol version {}; expected {}", heartbeat.version, kProtocolVersion);
+  output_.emit_event(
+      LogEvent{LogEvent::Level::kWarning, fmt::format("refused the seeder at {}: {}", format_endpoint(source), cause)});
 }
 
 HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,

@@ -49,7 +49,9 @@ class Publisher : public Node {
   // publisher has no epoch is discarded, with no event. A segment must stay within kMaxSegmentSize.
   void append_media(TimePoint now, TimePoint ingest_time, ByteView media);
   // With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit.
-  void finish_segment(TimePoint now, SegmentFlags flags);
+  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration = 1s);
+  // Records that `duration` of media is missing at the input. No segment may be open.
+  void add_input_gap(TimePoint now, Duration duration);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;

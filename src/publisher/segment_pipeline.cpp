@@ -54,10 +54,13 @@ bool SegmentPipeline::append_media(TimePoint ingest_time, ByteView media) {
   return !parts.empty();
 }
 
-bool SegmentPipeline::finish_segment(TimePoint now, SegmentFlags flags) {
+bool SegmentPipeline::finish_segment(TimePoint now, SegmentFlags flags, Duration media_duration) {
+  position_ += media_duration;
   is_segment_open_ = false;
   if (!sealer_) return false;
   window_.add_part(sealer_->seal_last_part());
+  open_commit_.duration = media_duration;
+  open_commit_.digest = sealer_->get_digest();
   sealer_.reset();
   open_commit_.ingest_duration =
       std::clamp(StreamTime{now.time_since_epoch() + clock_offset_} - open_commit_.descriptor.ingest_time, Duration{},
@@ -119,11 +122,15 @@ bool SegmentPipeline::is_stale(TimePoint now, const PendingSegment& pending) con
 }
 
 void SegmentPipeline::open_segment(TimePoint ingest_time) {
-  const SegmentDescriptor descriptor{next_segment_++, epoch_record_.epoch, epoch_record_.previous_epoch_last_segment,
-                                     StreamTime{ingest_time.time_since_epoch() + clock_offset_}};
-  open_commit_ = {.descriptor = descriptor, .salt = derive_salt(entropy_, descriptor.segment)};
+  const SegmentDescriptor descriptor{next_segment_++,
+                                     epoch_record_.epoch,
+                                     epoch_record_.previous_epoch_last_segment,
+                                     StreamTime{ingest_time.time_since_epoch() + clock_offset_},
+                                     epoch_record_.epoch,
+                                     position_};
+  open_commit_ = {.descriptor = descriptor};
   open_media_.clear();
-  sealer_.emplace(descriptor, open_commit_.salt, content_secret_, signer_);
+  sealer_.emplace(descriptor, derive_salt(entropy_, descriptor.segment), content_secret_, signer_);
   output_.emit_event(IngestStartedEvent{descriptor});
 }
 

@@ -23,7 +23,8 @@ class SegmentPipeline {
   // Both return whether the window changed. A segment whose first byte arrived outside the epoch is discarded: another
   // publisher may have published that media.
   bool append_media(TimePoint ingest_time, ByteView media);
-  bool finish_segment(TimePoint now, SegmentFlags flags);
+  bool finish_segment(TimePoint now, SegmentFlags flags, Duration media_duration);
+  void add_gap(Duration duration) { position_ += duration; }
 
   // The oldest finished segment that is not yet published.
   [[nodiscard]] std::optional<SegmentNumber> get_segment_awaiting_quorum() const;
@@ -62,6 +63,7 @@ class SegmentPipeline {
   EpochRecord epoch_record_;
   TimePoint epoch_start_time_ = kNever;
   SegmentNumber next_segment_ = 0;
+  Duration position_{};
   bool is_segment_open_ = false;
   std::optional<SegmentSealer> sealer_;  // Absent while the open segment is discarded.
   Commit open_commit_;

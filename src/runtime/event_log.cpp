@@ -30,9 +30,11 @@ EventLog::EventLog(const std::string& path)
 void EventLog::write_published(const PublishedEvent& event) {
   const SegmentDescriptor& descriptor = event.commit.descriptor;
   write_event("published", descriptor.segment,
-              fmt::format(R"(,"size_bytes":{},"sha256":"{}","ingest_time_ms":{},"holder_count":{})",
+              fmt::format(R"(,"size_bytes":{},"sha256":"{}","ingest_time_ms":{},"holder_count":{})"
+                          R"(,"position_ms":{},"duration_ms":{})",
                           event.commit.media_size, format_hex(event.media_sha256),
-                          to_whole_milliseconds(descriptor.ingest_time.time_since_epoch()), event.holder_count));
+                          to_whole_milliseconds(descriptor.ingest_time.time_since_epoch()), event.holder_count,
+                          to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration)));
 }
 
 void EventLog::write_played(SegmentNumber segment, ByteView media) {
@@ -42,8 +44,10 @@ void EventLog::write_played(SegmentNumber segment, ByteView media) {
               unix_time);
 }
 
-void EventLog::write_skipped(SegmentNumber segment, std::string_view reason) {
-  write_event("skipped", segment, fmt::format(R"(,"reason":"{}")", reason));
+void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration) {
+  write_event("skipped", segment,
+              fmt::format(R"(,"reason":"{}","duration_ms":{})", reason,
+                          std::chrono::round<std::chrono::milliseconds>(duration).count()));
 }
 
 bool EventLog::wait_until_written() {

@@ -16,7 +16,7 @@ class EventLog {
   void write_stored(SegmentNumber segment) { write_event("stored", segment, {}); }
   void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
   void write_played(SegmentNumber segment, ByteView media);
-  void write_skipped(SegmentNumber segment, std::string_view reason);
+  void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration);
 
   // Returns whether every event so far is in the file. A failure has been logged.
   bool wait_until_written();

@@ -38,14 +38,30 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
   add_route(std::nullopt);
 }
 
+void PublisherClient::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+  std::erase_if(routes_, [&](const Route& route) {
+    return route.publisher && std::ranges::count(publishers, *route.publisher) == 0 &&
+           !route.session.is_responsive(now);
+  });
+  for (const Endpoint& publisher : publishers) {
+    if (routes_.size() > publishers.size() || std::ranges::count(routes_, publisher, &Route::publisher) > 0) continue;
+    // With a warning time, the registration is logged.
+    routes_.insert(
+        routes_.end() - 1,
+        {.session = HeartbeatSession(random_.draw_bits()), .publisher = publisher, .next_warning_time = now});
+  }
+  update_next_timeout(now);
+}
+
 bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply) {
   const auto route =
       std::ranges::find(routes_, reply.session_id, [](const Route& each) { return each.session.get_session_id(); });
   if (route == routes_.end()) return false;
   const bool was_responsive = route->session.is_responsive(now);
+  const StandbyId former_standby_id = route->session.get_reply().standby_id;
   if (!route->session.accept_reply(now, reply)) return false;
   route->reply_source = source;
-  route->is_refused = false;
+  route->refusal_cause = {};
   if (reply.is_registered) {
     const bool was_reported_silent = std::exchange(route->next_warning_time, kDistantPast) != kDistantPast;
     if (route->publisher && (was_reported_silent || registration_time_ == kDistantPast)) {
@@ -70,6 +86,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
           now + std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kMaxHeartbeatInterval) + kActivityTimeout;
       update_activity(now, reply.activity);
     }
+    if (reply.standby_id != former_standby_id) report_to_standbys(now);
   }
   update_next_timeout(now);
   return route->publisher == source && !reply.is_registered && reply.clock.epoch != 0 &&
@@ -77,21 +94,37 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
 }
 
 void PublisherClient::receive_refusal(TimePoint now, const HeartbeatRefusal& refusal) {
-  const auto direct_routes = std::span(routes_).first(routes_.size() - 1);
-  for (Route& route : direct_routes) {
-    if (route.session.get_session_id() != refusal.session_id || route.is_refused) continue;
-    route.is_refused = true;
-    route.next_warning_time = now + kWarningInterval;
-    std::string message = fmt::format(
-        "the publisher at {} refused this seeder: wrong key; the seeder key must come from the same keygen run as "
-        "the publisher key",
-        format_endpoint(*route.publisher));
-    // A seeder that once registered has the right key, and outlasts a publisher that restarts with a wrong one.
-    if (registration_time_ == kDistantPast && std::ranges::all_of(direct_routes, &Route::is_refused)) {
-      output_.emit_event(FinishedEvent{std::move(message)});
-    } else {
-      output_.emit_event(LogEvent{LogEvent::Level::kWarning, std::move(message)});
-    }
+  for (Route& route : routes_) {
+    if (!route.publisher || route.session.get_session_id() != refusal.session_id) continue;
+    record_refusal(now, route, "wrong key; the seeder key must come from the same keygen run as the publisher key");
+  }
+}
+
+void PublisherClient::receive_version_refusal(TimePoint now, const Endpoint& source) {
+  for (Route& route : routes_) {
+    if (route.publisher != source) continue;
+    record_refusal(now, route, "it uses another protocol version; all roles must run releases with the same one");
+  }
+}
+
+std::optional<Endpoint> PublisherClient::take_silent_publisher() {
+  for (Route& route : routes_) {
+    if (std::exchange(route.needs_hello, false)) return route.publisher;
+  }
+  return std::nullopt;
+}
+
+void PublisherClient::record_refusal(TimePoint now, Route& route, std::string_view cause) {
+  if (!std::exchange(route.refusal_cause, cause).empty()) return;
+  route.next_warning_time = now + kWarningInterval;
+  std::string message =
+      fmt::format("the publisher at {} refused this seeder: {}", format_endpoint(route.publisher.value()), cause);
+  // A seeder that once registered has the right key, and outlasts a publisher that restarts with a wrong one.
+  const auto may_register = [](const Route& each) { return each.publisher && each.refusal_cause.empty(); };
+  if (registration_time_ == kDistantPast && std::ranges::none_of(routes_, may_register)) {
+    output_.emit_event(FinishedEvent{std::move(message)});
+  } else {
+    output_.emit_event(LogEvent{LogEvent::Level::kWarning, std::move(message)});
   }
 }
 
@@ -212,7 +245,11 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   heartbeat.epoch = position_.epoch;
   heartbeat.newest_commit_segment = position_.get_newest_commit_segment();
   if (&route == find_directory_source(now)) heartbeat.directory_version = members_.get_version();
+  heartbeat.standby_id = find_standby_id(now, route);
+  date_newest_commit(now);
   if (!is_owner(route)) {
+    if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
+      heartbeat.newest_commit_age = now - dated_end_time_;
     heartbeat.epoch_record = position_.epoch_record;
     heartbeat.newest_commit = position_.newest_commit;
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
@@ -225,6 +262,24 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   } else {
     send_through_peers(message, route.session.get_reply().sequence == 0 || route.session.get_silence(now) > 0s);
   }
+}
+
+// The clock is that of the highest epoch only, which may never commit a segment.
+void PublisherClient::date_newest_commit(TimePoint now) {
+  const std::optional<Commit>& commit = position_.newest_commit;
+  if (!commit || commit->descriptor.segment == dated_segment_) return;
+  if (const std::optional<Duration> offset = clock_.get_offset(now, commit->descriptor.epoch)) {
+    dated_segment_ = commit->descriptor.segment;
+    dated_end_time_ = TimePoint{commit->descriptor.ingest_time.time_since_epoch() + commit->ingest_duration - *offset};
+  }
+}
+
+StandbyId PublisherClient::find_standby_id(TimePoint now, const Route& route) const {
+  for (const Route& other : routes_) {
+    const StandbyId id = other.session.get_reply().standby_id;
+    if (id != 0 && is_owner(other) != is_owner(route) && other.session.is_responsive(now)) return id;
+  }
+  return 0;
 }
 
 void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) {
@@ -246,7 +301,10 @@ void PublisherClient::send_relay(const Endpoint& peer, ByteView message) {
 }
 
 void PublisherClient::update_activity(TimePoint now, PublisherActivity activity) {
-  if (std::exchange(state_.activity, activity) == activity) return;
+  if (std::exchange(state_.activity, activity) != activity) report_to_standbys(now);
+}
+
+void PublisherClient::report_to_standbys(TimePoint now) {
   for (Route& route : routes_) {
     if (route.publisher && !is_owner(route)) send_heartbeat(now, route);
   }
@@ -256,11 +314,13 @@ void PublisherClient::report_silence(TimePoint now, Route& route) {
   if (!route.publisher || route.session.get_silence(now) < kSilenceWarningDelay || now < route.next_warning_time)
     return;
   route.next_warning_time = now + kWarningInterval;
+  route.needs_hello = true;
   if (position_.has_stream_ended()) return;
-  output_.emit_event(LogEvent{LogEvent::Level::kWarning,
-                              fmt::format("the publisher at {} {}; retrying", format_endpoint(*route.publisher),
-                                          route.is_refused ? "refuses this seeder: wrong key"
-                                                           : "is unreachable: it does not answer heartbeats")});
+  const char* state =
+      route.refusal_cause.empty() ? "is unreachable: it does not answer heartbeats" : "refuses this seeder: ";
+  output_.emit_event(
+      LogEvent{LogEvent::Level::kWarning, fmt::format("the publisher at {} {}{}; retrying",
+                                                      format_endpoint(*route.publisher), state, route.refusal_cause)});
 }
 
 void PublisherClient::update_next_timeout(TimePoint now) {

@@ -30,6 +30,10 @@ class PublisherClient {
   // is an active publisher that lacks seeders and has yet to register this one.
   bool receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
   void receive_refusal(TimePoint now, const HeartbeatRefusal& refusal);
+  // For a Hello that `source` refused because of its protocol version.
+  void receive_version_refusal(TimePoint now, const Endpoint& source);
+  // Returns a publisher that has just been reported as silent. Only a Hello shows whether its version is the cause.
+  std::optional<Endpoint> take_silent_publisher();
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
   // Returns whether it repeated a heartbeat to an owner that is silent.
   bool process_timeouts(TimePoint now);
@@ -41,6 +45,10 @@ class PublisherClient {
   void forward_corruption_report(TimePoint now, const ForwardedReport& report);
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
+  void set_advertised_endpoint(const Endpoint& endpoint) { state_.advertised_endpoint = endpoint; }
+  // Replaces the publishers that are neither listed nor responsive. It never uses more addresses than are listed,
+  // because sessions with two addresses of one publisher would replace each other's registration.
+  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
   // Each sends heartbeats at once.
   void report_state(TimePoint now);
   void report_draining(TimePoint now);
@@ -63,14 +71,19 @@ class PublisherClient {
     HeartbeatSession session;
     std::optional<Endpoint> publisher;  // Absent for the route through peers.
     Endpoint reply_source;
-    bool is_refused = false;
+    std::string_view refusal_cause;  // Empty unless the publisher refuses this seeder.
+    bool needs_hello = false;
     TimePoint next_warning_time = kDistantPast;
   };
 
+  void record_refusal(TimePoint now, Route& route, std::string_view cause);
+  void date_newest_commit(TimePoint now);
+  [[nodiscard]] StandbyId find_standby_id(TimePoint now, const Route& route) const;
   void send_heartbeat(TimePoint now, Route& route);
   void send_through_peers(ByteView message, bool needs_new_peer);
   void send_relay(const Endpoint& peer, ByteView message);
   void update_activity(TimePoint now, PublisherActivity activity);
+  void report_to_standbys(TimePoint now);
   void report_silence(TimePoint now, Route& route);
   void update_next_timeout(TimePoint now);
   [[nodiscard]] bool is_owner(const Route& route) const;
@@ -89,6 +102,8 @@ class PublisherClient {
   std::vector<Route> routes_;  // The route through peers is last.
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
+  SegmentNumber dated_segment_ = 0;  // The newest commit for which it had the clock.
+  TimePoint dated_end_time_{};       // When the ingest of that segment ended.
   ReportBuffer corruption_reports_;
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;

@@ -89,6 +89,7 @@ void Seeder::process_timeouts(TimePoint now) {
   }
   if (now >= publisher_client_.get_next_timeout() && publisher_client_.process_timeouts(now))
     selector_.poll_origin(now);
+  while (const auto publisher = publisher_client_.take_silent_publisher()) fetcher_.send_probe(now, *publisher, 0);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
   if (now >= prober_.get_next_timeout()) prober_.send_train(now, *members_.get_members(), get_own_endpoint());
   has_changes_ |= now >= coordinator_.get_next_timeout();
@@ -140,6 +141,10 @@ void Seeder::handle_commit(TimePoint now, const Commit& commit) {
   position_.observe_commit(commit);
   store_.add_commit(now, commit, publisher_client_.get_clock().get_offset(now, commit.descriptor.epoch));
   has_changes_ = true;
+}
+
+void Seeder::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
+  if (reason == Refusal::Reason::kUnsupportedVersion) publisher_client_.receive_version_refusal(now, source);
 }
 
 void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {

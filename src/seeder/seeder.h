@@ -41,6 +41,8 @@ class Seeder : public Node, private FetchObserver {
   // For a driver that serves the same content from more threads. The pointer changes whenever the content does.
   [[nodiscard]] const std::shared_ptr<const ServerContent>& get_content() const { return content_; }
   [[nodiscard]] Server& get_server() { return server_; }
+  // For a driver that learns of changed addresses.
+  [[nodiscard]] PublisherClient& get_publisher_client() { return publisher_client_; }
   // For a report that the server of another thread has received.
   void forward_corruption_report(TimePoint now, const ForwardedReport& report);
 
@@ -66,6 +68,7 @@ class Seeder : public Node, private FetchObserver {
 
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
+  void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
   void receive_control_message(TimePoint now, const Datagram& datagram);
   void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/media_digest.h"
+
 namespace braidcast {
 namespace {
 
@@ -43,15 +45,12 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
 bool Playout::is_complete(const Entry& entry) {
   if (!entry.commit) return false;
   const Commit& commit = *entry.commit;
-  std::size_t media_size = 0;
+  MediaDigest digest = 0;
   for (const PartPointer& part : entry.parts) {
-    // The salt tells apart two publishers that used one number.
-    if (!part || part->get_manifest().salt != commit.salt || part->get_manifest().descriptor != commit.descriptor) {
-      return false;
-    }
-    media_size += part->get_manifest().media_size;
+    if (!part) return false;
+    digest = append_part_digest(digest, part->get_manifest().digest);
   }
-  return !entry.parts.empty() && media_size == commit.media_size;
+  return !entry.parts.empty() && digest == commit.digest;
 }
 
 void Playout::process_timeouts(TimePoint now) {

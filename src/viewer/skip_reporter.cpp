@@ -25,7 +25,7 @@ void SkipReporter::report_skip(SegmentNumber segment, bool& is_reported, SkipRea
   if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
   ++skipped_count_;
   fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason});
+  output_.emit_event(SkippedEvent{segment, reason, fetcher_.get_state().profile.get_segment_duration()});
 }
 
 void SkipReporter::add_announcement(const Announcement& announcement) {

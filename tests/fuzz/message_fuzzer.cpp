@@ -10,7 +10,7 @@ namespace {
 template <typename Message>
 void check_encoding(const std::optional<Message>& message, ByteView payload) {
   if (!message) return;
-  if constexpr (std::is_same_v<Message, Hello>) {
+  if constexpr (requires { message->version; }) {
     if (message->version != kProtocolVersion) return;
   }
   MessageBuffer buffer;

@@ -135,7 +135,8 @@ TEST(StandbyTest, TwoActivePublishersNeverMixBytesInAViewer) {
       const auto* played = std::get_if<PlayedEvent>(&event.event);
       if (played == nullptr) continue;
       const Commit& commit = commits.at(played->segment.commit.descriptor.segment);
-      for (const PartPointer& part : played->segment.parts) EXPECT_EQ(part->get_manifest().salt, commit.salt);
+      for (const PartPointer& part : played->segment.parts)
+        EXPECT_EQ(part->get_manifest().descriptor, commit.descriptor);
     }
     expect_continued_playback(result, 3);
     EXPECT_THAT(collect_log(result, kPrimary), HasSubstr("steps down to standby"));

@@ -9,7 +9,7 @@ namespace braidcast::sample {
 
 inline constexpr PublisherKey kPublisherKey{{1, 2, 3}};
 inline constexpr SegmentNumber kEpoch = 1'800'000'000'000'000;
-inline constexpr SegmentDescriptor kDescriptor{kEpoch + 7, kEpoch, 99, StreamTime{Duration{kEpoch} + 7s}};
+inline constexpr SegmentDescriptor kDescriptor{kEpoch + 7, kEpoch, 99, StreamTime{Duration{kEpoch} + 7s}, 55, 7s};
 
 inline Bytes generate_media(std::size_t size, std::uint64_t seed = 1) {
   Random random(seed);
@@ -22,9 +22,11 @@ inline Segment seal_segment(ByteView media, const SegmentDescriptor& descriptor 
                             const PublisherKey& key = kPublisherKey, const Salt& salt = {5}) {
   const Signer signer = derive_signer(key);
   SegmentSealer sealer(descriptor, salt, derive_content_secret(key), signer);
-  Segment segment{{descriptor, 1s, 0s, static_cast<std::uint32_t>(media.size()), salt, {.starts_with_keyframe = true}},
-                  sealer.append_media(media)};
+  Segment segment{
+      {descriptor, 1s, 0s, static_cast<std::uint32_t>(media.size()), 1s, 0, 0, {.starts_with_keyframe = true}},
+      sealer.append_media(media)};
   segment.parts.push_back(sealer.seal_last_part());
+  segment.commit.digest = sealer.get_digest();
   sign_record(segment.commit, signer);
   return segment;
 }

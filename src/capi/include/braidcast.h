@@ -38,7 +38,8 @@ typedef struct BraidcastEvent {
   uint64_t segment_count;
   const uint8_t* media;
   size_t media_size;
-  const char* message; /* Never NULL. */
+  const char* message;  /* Never NULL. */
+  uint64_t duration_ms; /* Of the media that is played or skipped. */
 } BraidcastEvent;
 /* NOLINTEND(modernize-use-using) */
 

@@ -39,7 +39,10 @@ struct EventFormatter {
     return {{"event", "played"}, {"segment", commit.descriptor.segment}, {"size_bytes", commit.media_size}};
   }
   Json operator()(const SkippedEvent& event) const {
-    return {{"event", "skipped"}, {"segment", event.segment}, {"reason", format_skip_reason(event.reason)}};
+    return {{"event", "skipped"},
+            {"segment", event.segment},
+            {"reason", format_skip_reason(event.reason)},
+            {"duration_ms", event.duration / 1ms}};
   }
   Json operator()(const SenderEvent& event) const {
     return {{"event", event.is_added ? "sender_added" : "sender_removed"}, {"sender", format_sender(event.sender)}};

@@ -43,6 +43,7 @@ HeartbeatReply make_largest_reply() {
           kMember.endpoint,
           {6, StreamTime{7s}},
           PublisherActivity::kIdle,
+          14,
           8,
           9,
           kEpochRecord,
@@ -59,6 +60,7 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             2,
                                             TimePoint{3s},
                                             {TimePoint{4s}, 5},
+                                            kProtocolVersion,
                                             kMember.endpoint,
                                             DataRate::from_mbps(6),
                                             7ms,
@@ -73,12 +75,22 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             DirectoryVersion{12, 13},
                                             kEpochRecord,
                                             commit,
+                                            15ms,
+                                            16,
                                             kMember.endpoint,
                                             ForwardedReports(kMaxForwardedReportCount, {kMember.endpoint, 14, 0.2F})});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());
   expect_authenticated_round_trip(Notice{kEpochRecord, commit});
   expect_authenticated_round_trip(Relay{kMember.endpoint, kMember, encode_bytes(Heartbeat{})});
+}
+
+TEST(ControlMessageTest, HeartbeatOfAnotherVersionNamesIt) {
+  constexpr std::size_t kVersionOffset = 37;
+  Bytes payload = encode_bytes(Heartbeat{.version = kProtocolVersion + 1});
+  EXPECT_EQ(decode_control_message<Heartbeat>(payload).value().version, kProtocolVersion + 1);
+  payload[kVersionOffset] = 2;  // The flags of version 1.
+  EXPECT_EQ(decode_control_message<Heartbeat>(payload).value().version, 1);
 }
 
 TEST(ControlMessageTest, LargestInventoryFitsADatagram) {

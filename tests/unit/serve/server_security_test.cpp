@@ -64,7 +64,8 @@ TEST_F(ServerSecurityTest, RefusesWrongCredentialExpiredTokenAndUnknownVersion) 
   const TestClient expired = make_client({.expiry_unix_s = 100});
   deliver_datagram(expired.endpoint, encode_hello(expired));
   const TestClient future = make_client();
-  deliver_datagram(future.endpoint, encode_message(Hello{.nonce = future.nonce, .version = 2}, viewer_key, buffer));
+  deliver_datagram(future.endpoint,
+                   encode_message(Hello{.nonce = future.nonce, .version = kProtocolVersion + 1}, viewer_key, buffer));
 
   EXPECT_THAT(sent, SizeIs(3));
   for (const auto& [client, reason] : {std::pair{forged, Refusal::Reason::kWrongCredential},
