@@ -7,8 +7,6 @@
 namespace braidcast {
 namespace {
 
-// What a paused process finds in its socket: about 4 MiB of kernel buffers.
-constexpr std::size_t kSocketBufferDatagramCount = 2048;
 // Later timeouts are beyond any run, and would overflow LinkTime.
 constexpr Duration kMaxTimeoutOffset = 24h * 30;
 
@@ -28,7 +26,12 @@ Host::Host(ShardContext& context, NodeIndex index, TrueTime start_time)
       action_time_(start_time),
       clock_(draw_clock(context.world, index)),
       ingress_(context.world, index),
-      egress_(context, index) {}
+      egress_(context, index) {
+  if (const CpuProfile& cpu = get_profile().cpu; cpu.core_count > 0) {
+    loop_ = std::make_unique<ServerLoop>(cpu, context.world.get_scenario().cpu_costs, now_,
+                                         context.world.derive_seed(RandomPurpose::kCpu, index, 1));
+  }
+}
 
 void Host::run_until(LinkTime horizon) {
   while (const Delivery* delivery = ingress_.peek_delivery(horizon)) {
@@ -42,12 +45,27 @@ void Host::run_until(LinkTime horizon) {
 
 void Host::run_next_timer() {
   now_ = std::max(now_, get_next_timer_time());
-  if (action_time_ <= now_) {
-    action_time_ = kLinkNever;
-    if (!node_) return start_process();
-    run_action();
-    return update_process_state();
-  }
+  if (loop_) return run_loop_step();
+  if (action_time_ <= now_) return run_due_action();
+  run_due_timeouts();
+}
+
+void Host::run_loop_step() {
+  const ServerLoop::Step step = loop_->begin_step(now_);
+  if (step == ServerLoop::Step::kReadDatagram) pass_datagram(loop_->read_datagram(now_, read_clock()).get_datagram());
+  if (step != ServerLoop::Step::kRunTimers) return;
+  while (action_time_ <= now_) run_due_action();
+  if (timeout_time_ <= now_) run_due_timeouts();
+}
+
+void Host::run_due_action() {
+  action_time_ = kLinkNever;
+  if (!node_) return start_process();
+  run_action();
+  update_process_state();
+}
+
+void Host::run_due_timeouts() {
   const TimePoint now = read_clock();
   node_->process_timeouts(now);
   update_process_state();
@@ -62,22 +80,31 @@ void Host::run_next_timer() {
   const PacketTrain& train = ingress_.get_train(delivery);
   if (train.destination_port != port_ || egress_.is_blocked(train.source)) return;
   const Endpoint source = make_simulated_endpoint(train.source, train.source_port);
-  if (delivery.packet_index == Delivery::kMessageIndex) return pass_datagram({source, ingress_.get_message(delivery)});
+  if (delivery.packet_index == Delivery::kMessageIndex)
+    return receive_datagram({source, ingress_.get_message(delivery)});
   const ByteView packet = train.part->get_packets(delivery.packet_index);
-  if ((train.corrupt_packets >> delivery.packet_index & 1) == 0) return pass_datagram({source, packet, train.part});
+  if ((train.corrupt_packets >> delivery.packet_index & 1) == 0) return receive_datagram({source, packet, train.part});
   Bytes copy(packet.begin(), packet.end());
   Random random(context_.world.derive_seed(RandomPurpose::kPacket, train.source,
                                            std::uint64_t{train.sequence} * kPacketsPerPart + delivery.packet_index));
   flip_random_bit(copy, random);
-  pass_datagram({source, copy});
+  receive_datagram({source, copy});
+}
+
+void Host::receive_datagram(const Datagram& datagram) {
+  if (loop_ || is_paused_) return enqueue_datagram(datagram);
+  pass_datagram(datagram);
+}
+
+void Host::enqueue_datagram(Datagram datagram) {
+  if (get_profile().role != NodeRole::kViewer) datagram.arrival_time = read_clock();
+  if (loop_) return loop_->enqueue_datagram(datagram);
+  if (pause_buffer_->get_datagram_count() < get_profile().cpu.receive_buffer_datagram_count) {
+    pause_buffer_->push_datagram(datagram);
+  }
 }
 
 void Host::pass_datagram(const Datagram& datagram) {
-  if (is_paused_) [[unlikely]] {
-    if (socket_buffer_.size() == kSocketBufferDatagramCount) return;
-    socket_buffer_.push_back({datagram.source, Bytes(datagram.payload.begin(), datagram.payload.end())});
-    return;
-  }
   record_received(datagram);
   node_->receive_datagram(read_clock(), datagram);
   update_process_state();
@@ -100,11 +127,12 @@ void Host::update_process_state() {
 
 void Host::send_burst(const Burst& burst) {
   record_sent(burst);
-  egress_.send_burst(now_, port_, burst);
+  egress_.send_burst(loop_ ? loop_->charge_burst(now_, burst) : now_, port_, burst);
 }
 
 void Host::emit_event(Event event) {
   record_event(event);
+  played_count_ += std::holds_alternative<PlayedEvent>(event);
   has_finished_ |= std::holds_alternative<FinishedEvent>(event);
   if (context_.options.handle_event) context_.events.push_back({get_true_time(), index_, std::move(event)});
 }
@@ -121,18 +149,20 @@ void Host::start_process() {
 
 void Host::end_process(TrueTime planned_end_time) {
   if (!node_) return;
+  action_time_ = kLinkNever;
   finish_record(planned_end_time);
   node_.reset();
+  if (loop_) loop_->discard_datagrams();
   has_finished_ = false;
   timeout_ = kNever;
-  timeout_time_ = action_time_ = kLinkNever;
+  timeout_time_ = kLinkNever;
 }
 
-void Host::resume_process() {
-  is_paused_ = false;
-  for (const BufferedDatagram& datagram : std::exchange(socket_buffer_, {})) {
-    if (node_) pass_datagram({datagram.source, datagram.payload});
-  }
+void Host::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  if (loop_) return loop_->get_cpu().set_paused(now_, is_paused);
+  const auto buffer = std::exchange(pause_buffer_, is_paused ? std::make_unique<SocketBuffer>() : nullptr);
+  while (buffer && buffer->get_datagram_count() > 0 && node_) pass_datagram(buffer->pop_datagram().get_datagram());
 }
 
 void Host::apply_fault(const FaultChange& change) {
@@ -141,6 +171,7 @@ void Host::apply_fault(const FaultChange& change) {
   ingress_.set_profile(condition.link);
   egress_.set_condition(condition);
   context_.network.set_link_rtt(index_, condition.link.rtt);
+  if (loop_) loop_->get_cpu().set_profile(now_, context_.faults.get_cpu_profile(index_));
 
   const bool ends_process = change.action == FaultAction::kKill || change.action == FaultAction::kStop;
   if (ends_process && change.is_undo) {
@@ -153,8 +184,7 @@ void Host::apply_fault(const FaultChange& change) {
     begin_shutdown();
     update_process_state();
   } else if (change.action == FaultAction::kPause) {
-    is_paused_ = true;
-    if (change.is_undo) resume_process();
+    set_paused(!change.is_undo);
   } else if (change.action == FaultAction::kRebind) {
     change_port();
   }

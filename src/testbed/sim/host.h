@@ -2,6 +2,7 @@
 
 #include "testbed/sim/egress.h"
 #include "testbed/sim/ingress.h"
+#include "testbed/sim/server_loop.h"
 
 namespace braidcast {
 
@@ -20,6 +21,9 @@ class Host : protected NodeOutput {
 
   [[nodiscard]] NodeIndex get_index() const { return index_; }
   [[nodiscard]] const LinkCounters& get_uplink_counters() const { return egress_.get_counters(); }
+  // Null unless the host has a finite CPU.
+  [[nodiscard]] const ServerLoop* get_loop() const { return loop_.get(); }
+  [[nodiscard]] int get_played_count() const { return played_count_; }
 
  protected:
   // The process first starts at `start_time`.
@@ -47,25 +51,27 @@ class Host : protected NodeOutput {
   [[nodiscard]] TimePoint read_clock() const { return clock_.read_clock(now_); }
 
  private:
-  struct BufferedDatagram {
-    Endpoint source;
-    Bytes payload;
-  };
-
   void send_burst(const Burst& burst) final;
   void emit_event(Event event) final;
 
   [[nodiscard]] LinkTime get_next_timer_time() const {
-    return is_paused_ ? kLinkNever : std::min(timeout_time_, action_time_);
+    if (is_paused_) return kLinkNever;
+    const LinkTime time = std::min(timeout_time_, action_time_);
+    return loop_ ? loop_->get_next_step_time(time) : time;
   }
   void run_next_timer();
+  void run_loop_step();
+  void run_due_action();
+  void run_due_timeouts();
   void deliver_datagram(const Delivery& delivery);
+  void receive_datagram(const Datagram& datagram);
+  void enqueue_datagram(Datagram datagram);
   void pass_datagram(const Datagram& datagram);
   // Must follow each call into the node.
   void update_process_state();
   void start_process();
   void end_process(TrueTime planned_end_time);
-  void resume_process();
+  void set_paused(bool is_paused);
 
   ShardContext& context_;
   NodeIndex index_;
@@ -73,7 +79,9 @@ class Host : protected NodeOutput {
   bool is_paused_ = false;
   bool has_finished_ = false;
   int start_count_ = 0;
+  int played_count_ = 0;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<ServerLoop> loop_;
   LinkTime now_;
   TimePoint timeout_ = kNever;
   LinkTime timeout_time_ = kLinkNever;
@@ -81,7 +89,7 @@ class Host : protected NodeOutput {
   NodeClockModel clock_;
   Ingress ingress_;
   Egress egress_;
-  std::vector<BufferedDatagram> socket_buffer_;
+  std::unique_ptr<SocketBuffer> pause_buffer_;  // While a host without `loop_` is paused.
 };
 
 }  // namespace braidcast

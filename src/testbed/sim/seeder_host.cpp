@@ -2,10 +2,14 @@
 
 #include <bit>
 
-#include "seeder/seeder.h"
 #include "testbed/check/audited_seeder.h"
 
 namespace braidcast {
+namespace {
+
+constexpr Duration kCpuReadingInterval = 100ms;
+
+}  // namespace
 
 std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
   ShardContext& context = get_context();
@@ -20,10 +24,24 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
   }
   recorder_.emplace(context.collector, make_seeder_profile(context.world, get_index(), config.advertised_endpoint),
                     get_true_time());
-  const NodeFactory create_seeder = [&](NodeOutput& output) { return std::make_unique<Seeder>(config, output); };
+  const NodeFactory create_seeder = [&](NodeOutput& output) {
+    auto seeder = std::make_unique<Seeder>(config, output);
+    seeder_ = seeder.get();
+    if (get_loop() != nullptr) set_action_time(get_true_time() + kCpuReadingInterval);
+    return seeder;
+  };
   NodeOutput& host_output = *this;
   return std::make_unique<AuditedSeeder>([&](NodeOutput& output) { return wrap_node(create_seeder, output); },
                                          config.key, *recorder_, host_output);
+}
+
+void SeederHost::run_action() {
+  const LinkTime running_time = get_loop()->get_cpu().get_times(get_true_time()).running;
+  const double sample = to_seconds(to_true_time(running_time - std::exchange(running_time_, running_time))) /
+                        to_seconds(get_true_time() - std::exchange(reading_time_, get_true_time()));
+  cpu_utilization_ += (sample > cpu_utilization_ ? 0.5 : 0.15) * (sample - cpu_utilization_);
+  seeder_->get_server().set_cpu_utilization(read_clock(), cpu_utilization_);
+  set_action_time(get_true_time() + kCpuReadingInterval);
 }
 
 void SeederHost::record_sent(const Burst& burst) {

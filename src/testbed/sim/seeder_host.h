@@ -1,5 +1,6 @@
 #pragma once
 
+#include "seeder/seeder.h"
 #include "testbed/check/server_recorders.h"
 #include "testbed/sim/host.h"
 
@@ -15,8 +16,14 @@ class SeederHost final : public Host {
   void record_received(const Datagram& datagram) override { recorder_->record_received(datagram); }
   void record_sent(const Burst& burst) override;
   void record_event(const Event& event) override { recorder_->record_event(get_true_time(), event); }
+  // Tells a seeder with a finite CPU how busy it is, as ServingThreads does.
+  void run_action() override;
 
   std::optional<SeederRecorder> recorder_;
+  Seeder* seeder_ = nullptr;  // Null if a test replaced it.
+  LinkTime running_time_{};
+  TrueTime reading_time_ = -kWarmUpDuration;
+  double cpu_utilization_ = 0;
 };
 
 }  // namespace braidcast

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "testbed/check/promise_checker.h"
+#include "testbed/sim/cpu_diagnostics.h"
 #include "testbed/sim/link_diagnostics.h"
 
 namespace braidcast {
@@ -24,6 +25,7 @@ Report run_simulation(const World& world, const SimulationOptions& options) {
   FaultSchedule faults(world);
   Engine engine(world, options, faults, end_time);
   LinkDiagnostics diagnostics(world, faults, engine, options.measures_process);
+  CpuDiagnostics cpu_diagnostics(world, engine);
   std::vector<FaultRecord> fault_records;
   const auto deliver_events = [&] {
     for (const NodeEvent& event : engine.take_events()) options.handle_event(event);
@@ -36,6 +38,7 @@ Report run_simulation(const World& world, const SimulationOptions& options) {
     deliver_events();
     if (now == sample_time) {
       diagnostics.take_sample(now);
+      cpu_diagnostics.take_sample(now);
       if (options.handle_progress) options.handle_progress(now, end_time);
       sample_time += 1s;
     }
@@ -53,6 +56,7 @@ Report run_simulation(const World& world, const SimulationOptions& options) {
   Report report = check_promises(make_check_config(world, StreamTime{kStreamStartUnixTime}), std::move(records));
   report.title = fmt::format("{}, seed {}, simulated", world.get_scenario().name, world.get_scenario().seed);
   diagnostics.add_to_report(report);
+  cpu_diagnostics.add_to_report(report);
   return report;
 }
 

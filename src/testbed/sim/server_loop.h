@@ -1,0 +1,54 @@
+#pragma once
+
+#include "testbed/sim/cpu_model.h"
+#include "testbed/sim/socket_buffer.h"
+
+namespace braidcast {
+
+// Cumulative.
+struct LoopCounters {
+  std::int64_t received_count = 0;  // Messages that were read; media packets are not counted.
+  std::int64_t drop_count = 0;
+  std::int64_t burst_count = 0;
+  std::int64_t lone_message_count = 0;
+  Duration total_age{};  // Of the received messages, when they were read.
+};
+
+// The event loop of a server with a finite CPU, as NodeHost runs it: each iteration reads a bounded number of
+// datagrams, then runs the timers that are due. It decides what the host does next and when, and charges for it.
+class ServerLoop {
+ public:
+  enum class Step : std::uint8_t { kWait, kReadDatagram, kRunTimers };
+
+  ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed);
+
+  // Drops `datagram` if its buffer is full.
+  void enqueue_datagram(const Datagram& datagram);
+  void discard_datagrams();
+
+  // `timer_time` is that of the process's next timer.
+  [[nodiscard]] LinkTime get_next_step_time(LinkTime timer_time) const;
+  // Requires `now` >= get_next_step_time. kReadDatagram requires a call of read_datagram.
+  Step begin_step(LinkTime now);
+  SocketBuffer::Entry read_datagram(LinkTime now, TimePoint clock_reading);
+  // Returns the time at which `burst` leaves.
+  LinkTime charge_burst(LinkTime now, const Burst& burst);
+
+  [[nodiscard]] CpuModel& get_cpu() { return cpu_; }
+  [[nodiscard]] const CpuModel& get_cpu() const { return cpu_; }
+  [[nodiscard]] const LoopCounters& get_counters() const { return counters_; }
+
+ private:
+  CpuModel cpu_;
+  CpuCosts costs_;
+  int buffer_capacity_;
+  SocketBuffer buffer_;
+  LinkTime poll_time_ = -kLinkNever;  // When the latest iteration began.
+  LinkTime send_time_ = -kLinkNever;
+  bool is_iterating_ = false;
+  bool is_overloaded_ = false;
+  int read_count_ = 0;  // In this iteration.
+  LoopCounters counters_;
+};
+
+}  // namespace braidcast
