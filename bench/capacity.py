@@ -2,8 +2,8 @@
 """Measures viewers per server core for Braidcast, nginx, libsrt and a bare UDP_SEGMENT loop."""
 
 import argparse
-import statistics
-from collections.abc import Sequence
+import copy
+import shlex
 from dataclasses import asdict
 from functools import partial
 
@@ -12,32 +12,28 @@ from fanout.nginx import start_nginx
 from fanout.roofline import start_roofline
 from fanout.srt import start_srt
 from fanout.testbed import Measurement, StartFunction, add_testbed_arguments, measure_system
-from harness.environment import SWITCH_VALUES, Row, create_parser, print_progress, run_benchmark, write_results
+from harness.environment import Row, create_parser, print_progress, run_benchmark, write_results
 
-# Viewers per thread in a first run, well below each system's capacity. The roofline runs after Braidcast, whose burst
-# size it uses.
+# Viewers per thread in a first run, well below each system's capacity.
 CALIBRATION_VIEWER_COUNTS = {"braidcast": 600, "braidcast-match": 400, "roofline": 600, "nginx-https": 600,
                              "nginx-http": 1500, "srt": 80}
-UDP_SEGMENT_SYSTEMS = ("braidcast", "braidcast-match", "roofline")
-DEFAULT_BURST_SIZE = 16
 CALIBRATION_RUN_COUNT = 2
 # Of the busier side. Wakeups inflate the cost per viewer on a mostly idle core, and joining viewers need headroom.
-TARGET_LOAD = 0.75
+TARGET_LOAD = 0.78
 
 
 class Case:
     """One row of the table."""
 
-    def __init__(self, arguments: argparse.Namespace, system: str, uses_gro: bool | None, burst_size: int) -> None:
+    def __init__(self, arguments: argparse.Namespace, system: str, variant: str) -> None:
         self.system = system
-        self.uses_gro = uses_gro
+        self.variant = variant
         self.measurements: list[Measurement] = []
         self._arguments = arguments
-        gro_arguments = [] if uses_gro else ["--no-gro"]
         start_functions: dict[str, StartFunction] = {
-            "braidcast": partial(start_braidcast, load_arguments=gro_arguments),
-            "braidcast-match": partial(start_braidcast, load_arguments=gro_arguments + MATCH_ARGUMENTS),
-            "roofline": partial(start_roofline, uses_gro=bool(uses_gro), burst_size=burst_size,
+            "braidcast": start_braidcast,
+            "braidcast-match": partial(start_braidcast, load_arguments=MATCH_ARGUMENTS),
+            "roofline": partial(start_roofline, burst_size=arguments.burst_size,
                                 sender_arguments=arguments.roofline_arguments),
             "nginx-https": partial(start_nginx, uses_tls=True),
             "nginx-http": partial(start_nginx, uses_tls=False),
@@ -61,16 +57,13 @@ class Case:
         print_progress(f"Measuring {self.system} with {self._viewer_count} viewers")
         self.measurements.append(measure_system(self._arguments, self._start_system, self._viewer_count))
 
-    def get_burst_size(self) -> float:
-        return statistics.median(result.burst_size or 0 for result in self.measurements)
-
     def format_row(self) -> Row:
         results = sorted(self.measurements, key=lambda result: result.server_usage.core_load)
         capacities = [result.compute_viewers_per_core(result.server_usage.core_load) for result in results]
         median = results[len(results) // 2]
         return {
             "system": self.system,
-            "UDP_GRO": {True: "yes", False: "no", None: ""}[self.uses_gro],
+            **({"variant": self.variant} if self.variant else {}),
             "viewers per core": capacities[len(results) // 2],
             "range": f"{min(capacities)} to {max(capacities)}",
             "by process time": median.compute_viewers_per_core(median.server_usage.process_load),
@@ -80,27 +73,24 @@ class Case:
             "client cores": round(median.client_usage.process_load, 1),
             "Mbit/s per viewer": round(median.sent_mbps / median.viewer_count, 2),
             "messages per viewer-s": round(median.messages_per_s / median.viewer_count, 1),
-            "burst": round(self.get_burst_size(), 1) or "",
+            "received": round(median.received_messages_per_s / median.viewer_count, 1),
             "skipped": f"{sum(result.skipped_segments for result in results)} of "
                        f"{sum(result.viewer_segments for result in results)}",
             "violations": sum(result.violation_count for result in results),
         }
 
 
-def measure_capacity(arguments: argparse.Namespace) -> None:
-    gro_settings: Sequence[bool | None] = SWITCH_VALUES[arguments.gro]
+def measure_capacity(parser: argparse.ArgumentParser, arguments: argparse.Namespace) -> None:
     cases: list[Case] = []
-    for system in (system for system in CALIBRATION_VIEWER_COUNTS if system in arguments.systems):
-        for uses_gro in gro_settings if system in UDP_SEGMENT_SYSTEMS else [None]:
-            used_sizes = [round(case.get_burst_size()) for case in cases
-                          if case.system == "braidcast" and case.uses_gro == uses_gro]
-            burst_sizes = arguments.burst_sizes or used_sizes or [DEFAULT_BURST_SIZE]
-            for burst_size in burst_sizes if system == "roofline" else [0]:
-                cases.append(Case(arguments, system, uses_gro, burst_size))
-                cases[-1].add_measurement()
+    for variant in arguments.variant or [""]:
+        name, _, options = variant.partition(":")
+        variant_arguments = parser.parse_args(shlex.split(options), copy.copy(arguments))
+        for system in variant_arguments.systems:
+            cases.append(Case(variant_arguments, system, name))
+            cases[-1].add_measurement()
     for case in cases * (arguments.repeats - 1):
         case.add_measurement()
-    details = [{"system": case.system, "uses_gro": case.uses_gro, **asdict(result)}
+    details = [{"system": case.system, "variant": case.variant, **asdict(result)}
                for case in cases for result in case.measurements]
     write_results(arguments, {"Viewers per server core": [case.format_row() for case in cases]}, details)
 
@@ -110,12 +100,13 @@ def main() -> None:
     add_testbed_arguments(parser)
     parser.add_argument("--systems", nargs="+", choices=CALIBRATION_VIEWER_COUNTS,
                         default=list(CALIBRATION_VIEWER_COUNTS), help="systems to measure")
-    parser.add_argument("--gro", choices=SWITCH_VALUES, default="both", help="UDP_GRO at the receivers")
+    parser.add_argument("--variant", action="append", metavar="NAME:OPTIONS",
+                        help="measure with these further options; several variants run in alternation")
     parser.add_argument("--viewers", type=int, help=f"if omitted, as many as load the cores to {TARGET_LOAD}")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each system, in alternation")
-    parser.add_argument("--burst-sizes", nargs="+", type=int, help="of the roofline; if omitted, Braidcast's mean")
+    parser.add_argument("--burst-size", type=int, default=48, help="packets per message of the roofline")
     parser.add_argument("--roofline-arguments", type=str.split, default=[], help="more options for udp_burst_sender")
-    run_benchmark(parser, measure_capacity)
+    run_benchmark(parser, partial(measure_capacity, parser))
 
 
 if __name__ == "__main__":

@@ -32,7 +32,6 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
 def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
     deployment = create_deployment(WARMUP_S)
     deployment.servers = pool.seeders
-    deployment.has_bursts = True
     duration_s = math.ceil(deployment.window_start_s + testbed.arguments.duration_s - time.monotonic()) + 1
     for core, viewers in split_viewers(viewer_count, testbed.client_cores):
         deployment.report_paths.append(testbed.directory / f"report-{core}.json")

@@ -1,9 +1,12 @@
 """nginx, with one keep-alive connection per viewer and one segment per second on each."""
 
 import os
+import shutil
+from pathlib import Path
 
 from fanout.testbed import SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
-from harness.sandbox import run_command, sleep_for
+from harness.environment import BUILD_DIRECTORY
+from harness.sandbox import BenchmarkError, run_command, sleep_for
 from harness.stream import SEGMENT_SIZE
 
 PORT = 8000
@@ -37,6 +40,16 @@ http {{
 """
 
 
+def install_openssl() -> Path:
+    """Returns the directory of the newest OpenSSL 3. Debian 12's lacks AES-GCM with AVX-512, and so slows nginx."""
+    prefix = BUILD_DIRECTORY / "openssl"
+    if not (prefix / "lib" / "libssl.so.3").exists():
+        if shutil.which("micromamba") is None:
+            raise BenchmarkError("micromamba is not installed; expected it, or --openssl-directory")
+        run_command("micromamba", "create", "-y", "-p", prefix, "-c", "conda-forge", "openssl=3")
+    return prefix / "lib"
+
+
 def start_nginx(testbed: Testbed, viewer_count: int, uses_tls: bool) -> Deployment:
     directory = testbed.directory
     # Without loss, Reno sends a segment at once, as CUBIC does. BBR's pacing timers would cost the server more.
@@ -47,7 +60,11 @@ def start_nginx(testbed: Testbed, viewer_count: int, uses_tls: bool) -> Deployme
     (directory / "nginx.conf").write_text(CONFIGURATION.format(
         worker_count=len(testbed.server_cores), host=SERVER_HOST, port=PORT, ssl_flag="ssl" if uses_tls else "",
         affinity_masks=" ".join(f"{1 << core:b}" for core in testbed.server_cores)))
-    command = ["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]
+    library_directory = (testbed.arguments.openssl_directory or install_openssl()).resolve()
+    if not (library_directory / "libssl.so.3").exists():
+        raise BenchmarkError(f"--openssl-directory is {library_directory}; expected a directory with libssl.so.3")
+    command = ["env", f"LD_LIBRARY_PATH={library_directory}", "nginx", "-p", directory, "-c", "nginx.conf", "-e",
+               "stderr"]
     deployment = create_deployment(4 + viewer_count / HANDSHAKES_PER_S / len(testbed.server_cores))
     deployment.servers.append(testbed.start_process(testbed.server, command, cores=testbed.server_cores))
     sleep_for(0.5)

@@ -5,18 +5,19 @@ import json
 import math
 import operator
 import os
-import sys
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from fanout.network import add_software_segmentation, poll_client_input, poll_server_input
 from harness.sandbox import BenchmarkError, Process, Sandbox, connect_veth, sleep_until
 from harness.stream import make_tool_command
 from harness.usage import CpuMeter, CpuUsage, parse_cores
 
 SERVER_HOST = "10.0.0.1"
 CLIENT_HOST = "10.0.0.2"
+MAX_SETUP_TIME_S = 90
 MAX_TCP_BUFFER_SIZE = 8 << 20
 TCP_BUFFER_SIZE = 2 << 20  # A whole segment fits from the first request on.
 
@@ -27,7 +28,10 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--client-core-count", type=int, default=6, help="cores for the viewers")
     parser.add_argument("--threads", type=int, default=1, help="server threads or workers, one per server core")
     parser.add_argument("--duration-s", type=int, default=10, help="length of each measurement")
-    parser.add_argument("--no-rps", action="store_true", help="process the server's input on the clients' cores")
+    parser.add_argument("--network-core-count", type=int, default=2, help="cores for the viewers' network stack")
+    parser.add_argument("--no-offload", action="store_true", help="a network card without UDP segmentation offload")
+    parser.add_argument("--openssl-directory", type=Path,
+                        help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
     parser.add_argument("--seeders", type=int, default=6, help="number of Braidcast seeder processes")
     parser.add_argument("--seeder-per-core", action="store_true",
                         help="instead, one single-threaded seeder on each server core; needs --threads 4 or more")
@@ -50,36 +54,32 @@ class Testbed(Sandbox):
         self.arguments = arguments
         cores = sorted(os.sched_getaffinity(0), reverse=True)
         self.server_cores: list[int] = (arguments.server_cores or cores)[:server_core_count]
-        other_cores = [core for core in cores if core not in self.server_cores]
+        other_cores = [core for core in cores if core not in self.server_cores + (arguments.client_cores or [])]
+        self.network_cores = other_cores[:arguments.network_core_count]
+        other_cores = other_cores[arguments.network_core_count:]
         self.client_cores: list[int] = arguments.client_cores or other_cores[:arguments.client_core_count]
-        if len(self.server_cores) < server_core_count or not self.client_cores:
-            raise BenchmarkError(f"the server cores are {self.server_cores} and the client cores {self.client_cores}; "
-                                 f"expected {server_core_count} and at least 1")
+        if len(self.server_cores) < server_core_count or not self.network_cores or not self.client_cores:
+            raise BenchmarkError(f"the server, network and client cores are {self.server_cores}, {self.network_cores} "
+                                 f"and {self.client_cores}; expected {server_core_count}, at least 1 and at least 1")
 
     def create_network(self) -> None:
         self.server = self.create_namespace("server")
         self.client = self.create_namespace("client")
-        connect_veth(self.server, SERVER_HOST, self.client, CLIENT_HOST)
+        connect_veth(self.server, SERVER_HOST, self.client, CLIENT_HOST, len(self.server_cores))
+        self.client.configure_network("link set veth0 txqueuelen 10000")
         for namespace in (self.server, self.client):
             buffer_sizes = f"4096 {TCP_BUFFER_SIZE} {MAX_TCP_BUFFER_SIZE}"
             namespace.set_parameters(f"net.ipv4.tcp_rmem={buffer_sizes}", f"net.ipv4.tcp_wmem={buffer_sizes}",
                                      "net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.ip_local_port_range=10000 65000")
-        if not self.arguments.no_rps:
-            # A veth processes a packet on the core that sent it. Without steering, the clients' cores would do the
-            # server's receive work, and for TCP also the transmissions that acknowledgments trigger.
-            mask = f"{sum(1 << core for core in self.server_cores):x}"
-            words = [mask[max(0, end - 8):end] for end in range(len(mask), 0, -8)]
-            self.server.run_command("tee", "/sys/class/net/veth0/queues/rx-0/rps_cpus",
-                                    input_text=",".join(reversed(words)))
+        poll_server_input(self.server, self.client, self.server_cores)
+        poll_client_input(self, self.client, self.network_cores, MAX_SETUP_TIME_S + 3 * self.arguments.duration_s)
+        if self.arguments.no_offload:
+            add_software_segmentation(self.server)
 
-    def get_transmit_counters(self) -> tuple[float, int, int]:
-        """Returns the time, and the bytes and messages that the server has sent. A segmented message counts once."""
-        statistics = json.loads(self.server.run_command("ip", "-j", "-s", "link", "show", "veth0"))[0]["stats64"]["tx"]
-        return time.monotonic(), statistics["bytes"], statistics["packets"]
-
-    def sample_burst_size(self) -> float:
-        """Returns the mean number of media datagrams in the server's messages that have any."""
-        return float(self.server.run_command(sys.executable, Path(__file__).with_name("burst_sampler.py")))
+    def read_link_counters(self) -> tuple[float, int, int, int]:
+        """Returns the time, and the server's sent bytes, sent messages and received messages. A burst counts once."""
+        counters = json.loads(self.server.run_command("ip", "-j", "-s", "link", "show", "veth0"))[0]["stats64"]
+        return time.monotonic(), counters["tx"]["bytes"], counters["tx"]["packets"], counters["rx"]["packets"]
 
 
 @dataclass
@@ -90,7 +90,6 @@ class Deployment:
     servers: list[Process] = field(default_factory=list)
     clients: list[Process] = field(default_factory=list)
     report_paths: list[Path] = field(default_factory=list)  # JSON with viewer_segments and skipped_segments.
-    has_bursts: bool = False
 
     def start_client_tool(self, testbed: Testbed, core: int, name: str, **options: object) -> None:
         command = make_tool_command(name, window_start_s=self.window_start_s,
@@ -123,7 +122,7 @@ class Measurement:
     client_core_count: int
     sent_mbps: float
     messages_per_s: float
-    burst_size: float | None
+    received_messages_per_s: float
 
     def compute_viewers_per_core(self, load: float) -> int:
         """Counts only the viewers' worth of segments that arrived."""
@@ -137,23 +136,21 @@ def measure_system(arguments: argparse.Namespace, start_system: StartFunction, v
     with Testbed(arguments, arguments.threads) as testbed:
         testbed.create_network()
         deployment = start_system(testbed, viewer_count)
-        sleep_until(deployment.window_start_s - 1)
-        testbed.check_processes()
-        burst_size = testbed.sample_burst_size() if deployment.has_bursts else None
         sleep_until(deployment.window_start_s)
+        testbed.check_processes()
         profilers = start_profilers(testbed)
         meters = CpuMeter(deployment.servers, testbed.server_cores), CpuMeter(deployment.clients, testbed.client_cores)
-        start_counters = testbed.get_transmit_counters()
+        start_counters = testbed.read_link_counters()
         # The clients of some systems exit at the end of the window.
         sleep_until(deployment.window_start_s + arguments.duration_s - 0.1)
         server_usage, client_usage = (meter.get_usage() for meter in meters)
-        elapsed_s, size, message_count = map(operator.sub, testbed.get_transmit_counters(), start_counters)
+        elapsed_s, size, sent_count, received_count = map(operator.sub, testbed.read_link_counters(), start_counters)
         counts = deployment.sum_reports()
         for profiler in profilers:
             profiler.wait_for_exit()
         testbed.check_processes()
     return Measurement(viewer_count, *counts, server_usage, client_usage, len(testbed.client_cores),
-                       size * 8 / 1e6 / elapsed_s, message_count / elapsed_s, burst_size)
+                       size * 8 / 1e6 / elapsed_s, sent_count / elapsed_s, received_count / elapsed_s)
 
 
 def start_profilers(testbed: Testbed) -> Sequence[Process]:

@@ -16,6 +16,7 @@ from typing import IO, Any
 
 # Keeps other work on the machine from delaying the measured processes.
 NICENESS = -15
+NAMESPACE_PREFIX = os.environ.get("BRAIDCAST_NAMESPACE_PREFIX", "braidcast")
 
 abort_event = threading.Event()
 
@@ -109,7 +110,7 @@ class Sandbox(ExitStack):
         self.processes: list[Process] = []
 
     def create_namespace(self, role: str) -> Namespace:
-        namespace = Namespace(f"braidcast-{role}-{uuid.uuid4().hex[:12]}")
+        namespace = Namespace(f"{NAMESPACE_PREFIX}-{role}-{uuid.uuid4().hex[:12]}")
         run_command("ip", "netns", "add", namespace.name)
         self.callback(run_command, "ip", "netns", "delete", namespace.name)
         namespace.set_parameters("net.ipv6.conf.default.disable_ipv6=1")
@@ -140,9 +141,11 @@ class Sandbox(ExitStack):
             process.check_status()
 
 
-def connect_veth(first: Namespace, first_address: str, second: Namespace, second_address: str) -> None:
+def connect_veth(first: Namespace, first_address: str, second: Namespace, second_address: str,
+                 queue_count: int = 1) -> None:
     """Joins two namespaces by devices named veth0, with MTU 1500. Each routes everything else to the other."""
-    first.configure_network(f"link add veth0 mtu 1500 type veth peer name veth0 mtu 1500 netns {second.name}")
+    settings = f"mtu 1500 numtxqueues {queue_count} numrxqueues {queue_count}"
+    first.configure_network(f"link add veth0 {settings} type veth peer name veth0 {settings} netns {second.name}")
     for namespace, address, peer in ((first, first_address, second_address), (second, second_address, first_address)):
         namespace.configure_network(f"address add {address}/24 dev veth0", "link set veth0 up",
                                     f"route add default via {peer} metric 10")

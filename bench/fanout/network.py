@@ -1,0 +1,64 @@
+"""Makes a veth pair cost the server cores what a network card would: neither the viewers' stack nor interrupts."""
+
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from harness.sandbox import Namespace, Sandbox, run_command
+
+INTERRUPT_INTERVAL_NS = 500_000
+# Sends the frame in argv[2] on the device argv[1]. With PACKET_QDISC_BYPASS, the sending core selects the queue.
+SEND_FRAME_SCRIPT = """
+import socket, sys
+sender = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+sender.setsockopt(263, 20, 1)
+sender.sendto(bytes.fromhex(sys.argv[2]), (sys.argv[1], 0))
+"""
+EXPERIMENTAL_ETHERNET_HEADER = bytes(12) + b"\x88\xb5"
+
+
+def send_frame(namespace: Namespace, device: str, core: int, value: int = 0) -> None:
+    frame = EXPERIMENTAL_ETHERNET_HEADER + value.to_bytes(8, sys.byteorder).ljust(46, b"\0")
+    namespace.run_command("taskset", "-c", core, sys.executable, "-c", SEND_FRAME_SCRIPT, device, frame.hex())
+
+
+def set_device_attribute(namespace: Namespace, pattern: str, value: object) -> None:
+    namespace.run_command("sh", "-c", f"tee /sys/class/net/veth0/{pattern}", input_text=str(value))
+
+
+def poll_server_input(server: Namespace, client: Namespace, server_cores: Sequence[int]) -> None:
+    """Each server core polls one receive queue on a timer, as with interrupt moderation."""
+    # A veth queues to its peer's NAPI ring only if it has no TSO and the peer has GRO.
+    client.run_command("ethtool", "-K", "veth0", "tso", "off")
+    client.run_command("tc", "qdisc", "add", "dev", "veth0", "root", "mq" if len(server_cores) > 1 else "pfifo")
+    server.run_command("ethtool", "-K", "veth0", "gro", "on")
+    set_device_attribute(server, "gro_flush_timeout", INTERRUPT_INTERVAL_NS)
+    set_device_attribute(server, "napi_defer_hard_irqs", 10**9)
+    for core in server_cores:  # A queue's timer stays on the core that started it.
+        send_frame(client, "veth0", core)
+
+
+def poll_client_input(sandbox: Sandbox, client: Namespace, network_cores: Sequence[int], timeout_s: float) -> None:
+    """`network_cores` run the viewers' receive path. They poll for it until the sandbox ends, or for `timeout_s`."""
+    mask = sum(1 << core for core in network_cores)
+    words = (f"{mask >> shift & 0xFFFFFFFF:x}" for shift in reversed(range(0, mask.bit_length(), 32)))
+    set_device_attribute(client, "queues/rx-*/rps_cpus", ",".join(words))
+    program_path = sandbox.directory / "poll_backlog.o"
+    run_command("clang", "-O2", "-target", "bpf", "-I", f"/usr/include/{run_command('gcc', '-dumpmachine').strip()}",
+                "-c", Path(__file__).with_name("poll_backlog.bpf.c"), "-o", program_path)
+    client.configure_network("link add poll0 up type veth peer name poll1", "link set poll1 up")
+    client.run_command("tc", "qdisc", "add", "dev", "poll1", "clsact")
+    sandbox.callback(client.configure_network, "link delete poll0")  # The namespace itself is destroyed later.
+    client.run_command("tc", "filter", "add", "dev", "poll1", "ingress", "bpf", "da", "obj", program_path, "sec", "tc")
+    for core in network_cores:
+        send_frame(client, "poll0", core, time.monotonic_ns() + round(timeout_s * 1e9))
+
+
+def add_software_segmentation(server: Namespace) -> None:
+    """The server cores also split a clone of each UDP message, for a device that discards the packets."""
+    server.configure_network("link add sink0 up txqueuelen 1000 type ifb")
+    server.run_command("ethtool", "-K", "sink0", "tx-udp-segmentation", "off")
+    server.run_command("tc", "-batch", "-", input_text="qdisc add dev veth0 clsact\n"
+                       "filter add dev veth0 egress protocol ip u32 match ip protocol 17 0xff "
+                       "action mirred egress mirror dev sink0\n")
