@@ -5,11 +5,10 @@
 
 #include "capi/event_translator.h"
 #include "common/error.h"
+#include "runtime/hosted_viewer.h"
 #include "runtime/live_delay.h"
-#include "runtime/node_host.h"
 #include "runtime/socket_address.h"
 #include "runtime/stream_link.h"
-#include "viewer/viewer.h"
 
 namespace braidcast {
 namespace {
@@ -22,7 +21,8 @@ ViewerConfig make_viewer_config(std::string_view link_text, int live_delay_ms) {
   if (link.seeders.empty()) throw UserError("link is a token without seeders; expected a braidcast:// link");
   ViewerConfig config{.token = link.token,
                       .entropy = generate_secret(),
-                      .bootstrap_seeders = resolve_endpoints("a seeder in the link", link.seeders)};
+                      .bootstrap_seeders = resolve_endpoints("a seeder in the link", link.seeders),
+                      .bootstrap_addresses = link.seeders};
   if (live_delay_ms != 0) config.live_delay = live_delay_ms * 1ms;
   return config;
 }
@@ -78,7 +78,7 @@ class EmbeddedViewer {
   EventQueue queue_;
   Secret content_secret_{};  // Set before the first event is queued.
   EventLoop loop_;
-  std::optional<HostedNode<Viewer>> viewer_;  // The viewer thread's, and set while `loop_` runs.
+  std::optional<HostedViewer> viewer_;  // The viewer thread's, and set while `loop_` runs.
   std::jthread thread_;
 };
 

@@ -112,9 +112,11 @@ ViewerConfig read_access(const AccessOptions& options) {
   if (options.seeders.empty() && link.seeders.empty()) {
     throw UserError("no seeder is given; expected --seeders or a braidcast:// link");
   }
-  return {.token = link.token,
-          .bootstrap_seeders = options.seeders.empty() ? resolve_endpoints("a seeder in the link", link.seeders)
-                                                       : resolve_endpoints("--seeders", options.seeders)};
+  const std::vector<std::string>& addresses = options.seeders.empty() ? link.seeders : options.seeders;
+  return {
+      .token = link.token,
+      .bootstrap_seeders = resolve_endpoints(options.seeders.empty() ? "a seeder in the link" : "--seeders", addresses),
+      .bootstrap_addresses = addresses};
 }
 
 void add_viewer_options(CLI::App& parser, ViewerOptions& options) {

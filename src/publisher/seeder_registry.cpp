@@ -54,8 +54,12 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   std::erase(unregistered_sources_, source);
   check_contact(now);
   last_heartbeat_time_ = now;
+  if (!is_relayed) move_session(heartbeat.session_id, source);
   Registration& registration = registrations_[source];
-  if (registration.heartbeat.session_id != heartbeat.session_id) registration.session_start_time = now;
+  if (registration.heartbeat.session_id != heartbeat.session_id) {
+    registration.session_start_time = now;
+    remove_session(registration.heartbeat.session_id, source);
+  }
   if (registration.session_start_time == now || !registration.is_live) registration.live_start_time = now;
   registration.heartbeat = heartbeat;
   registration.heartbeat_time = now;
@@ -117,7 +121,9 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
     const Duration silence = now - std::max(registration.heartbeat_time, contact_start_time_);
     if (silence > registration.heartbeat_interval + kListingTimeout) remove_record(registration);
     // The entry outlives its cookies, so that its heartbeats cannot be replayed.
-    entry = !registration.record && silence > kCookieLifetime ? registrations_.erase(entry) : std::next(entry);
+    const bool is_expired = !registration.record && silence > kCookieLifetime;
+    if (is_expired) remove_session(registration.heartbeat.session_id, entry->first);
+    entry = is_expired ? registrations_.erase(entry) : std::next(entry);
   }
   feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_));
   // The seeders that were fed before a silence keep their slots until they have had time to return.
@@ -152,7 +158,14 @@ bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const 
     return false;
   }
   const auto entry = registrations_.find(source);
-  if (entry == registrations_.end()) return registrations_.size() < kMaxRegistrationCount;
+  if (entry == registrations_.end()) {
+    // Peers see a seeder on the publisher's machine at its advertised address, not at the source of its heartbeats.
+    const auto is_same_seeder = [&](const auto& other) {
+      return other.second.is_live && other.second.member_endpoint == source;
+    };
+    return registrations_.size() < kMaxRegistrationCount &&
+           !(is_relayed && std::ranges::any_of(registrations_, is_same_seeder));
+  }
   const Registration& registration = entry->second;
   // A relay can name any source, so it cannot speak for a seeder that reaches the publisher by itself.
   if (is_relayed && !registration.is_relayed &&
@@ -182,6 +195,21 @@ void SeederRegistry::record_unregistered_seeder(TimePoint now, const Endpoint& s
   // More seeders than this would not raise the quorum any further.
   if (!is_discovering || registrations_.contains(source) || std::ssize(unregistered_sources_) > kMaxQuorum) return;
   if (std::ranges::count(unregistered_sources_, source) == 0) unregistered_sources_.push_back(source);
+}
+
+// A seeder whose address has changed must not count as two holders until its previous registration expires.
+void SeederRegistry::move_session(std::uint64_t session_id, const Endpoint& source) {
+  const Endpoint previous_source =
+      std::exchange(session_sources_.try_emplace(session_id, source).first->second, source);
+  if (previous_source == source) return;
+  Registration& previous = registrations_.at(previous_source);
+  set_live(previous, false);
+  remove_record(previous);
+}
+
+void SeederRegistry::remove_session(std::uint64_t session_id, const Endpoint& source) {
+  const auto entry = session_sources_.find(session_id);
+  if (entry != session_sources_.end() && entry->second == source) session_sources_.erase(entry);
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {

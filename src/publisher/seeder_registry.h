@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "publisher/member_directory.h"
 #include "publisher/registration.h"
 
@@ -50,6 +52,8 @@ class SeederRegistry {
   void check_contact(TimePoint now);
   void record_unregistered_seeder(TimePoint now, const Endpoint& source);
   [[nodiscard]] bool is_regaining_contact() const { return count_before_contact_ > 0; }
+  void move_session(std::uint64_t session_id, const Endpoint& source);
+  void remove_session(std::uint64_t session_id, const Endpoint& source);
   void set_live(Registration& registration, bool is_live);
   void update_record(TimePoint now, Registration& registration);
   void remove_record(Registration& registration);
@@ -60,6 +64,7 @@ class SeederRegistry {
   MacKey cookie_key_;
   MemberDirectory directory_;
   Registrations registrations_;
+  absl::flat_hash_map<std::uint64_t, Endpoint> session_sources_;  // Of the direct registrations.
   int live_count_ = 0;
   int fed_count_ = 0;
   int feed_limit_ = 0;

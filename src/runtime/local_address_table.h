@@ -20,6 +20,11 @@ class LocalAddressTable {
     current_[peer] = address;
   }
 
+  void remove_peer(const Endpoint& peer) {
+    current_.erase(peer);
+    previous_.erase(peer);
+  }
+
   // Null if the peer is unknown.
   [[nodiscard]] const Address* find_local_address(const Endpoint& peer) const {
     for (const auto* generation : {&current_, &previous_}) {

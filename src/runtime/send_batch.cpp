@@ -20,16 +20,17 @@ void append_control_value(msghdr& header, int level, int type, const Value& valu
   header.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
-void append_source_address(msghdr& header, const UdpSocket& socket, const Endpoint& destination) {
+bool append_source_address(msghdr& header, const UdpSocket& socket, const Endpoint& destination) {
   const LocalAddressTable* table = socket.get_local_address_table();
   const LocalAddressTable::Address* address = table ? table->find_local_address(destination) : nullptr;
-  if (address == nullptr) return;
+  if (address == nullptr) return false;
   const SocketAddress source = to_socket_address({*address}, socket.get_family());
   if (socket.get_family() == AF_INET) {
     append_control_value(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = source.ipv4.sin_addr});
   } else {
     append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = source.ipv6.sin6_addr});
   }
+  return true;
 }
 
 // Sends a UDP_SEGMENT message as one message per datagram. Returns whether the kernel accepted all of them.
@@ -90,8 +91,13 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
             .msg_iov = &buffers_[first_buffer_index],
             .msg_iovlen = buffers_.size() - first_buffer_index,
             .msg_control = slot.control.data()};
-  append_source_address(header, socket, burst.destination);
-  if (slot.is_segmented) append_control_value(header, SOL_UDP, UDP_SEGMENT, std::uint16_t{kPacketSize});
+  slot.write_control(header, socket);
+}
+
+void SendBatch::Slot::write_control(msghdr& header, const UdpSocket& socket) {
+  header.msg_controllen = 0;
+  has_source = append_source_address(header, socket, to_endpoint(destination));
+  if (is_segmented) append_control_value(header, SOL_UDP, UDP_SEGMENT, std::uint16_t{kPacketSize});
 }
 
 int SendBatch::send_bursts(UdpSocket& socket) {
@@ -108,7 +114,15 @@ int SendBatch::send_bursts(UdpSocket& socket) {
       needs_unsegmented_send = slots_[index].is_segmented && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
       if (needs_unsegmented_send && errno == EIO) socket.disable_gso();
     }
-    if (!needs_unsegmented_send || !send_unsegmented(socket, messages_[index].msg_hdr)) ++refused_count;
+    if (!needs_unsegmented_send || !send_unsegmented(socket, messages_[index].msg_hdr)) {
+      // The kernel rejects a source address that the machine no longer has: IPv4 with ENETUNREACH, IPv6 with EINVAL.
+      if (Slot& slot = slots_[index]; slot.has_source && (errno == ENETUNREACH || errno == EINVAL)) {
+        socket.get_local_address_table()->remove_peer(to_endpoint(slot.destination));
+        slot.write_control(messages_[index].msg_hdr, socket);
+        continue;
+      }
+      ++refused_count;
+    }
     ++index;
   }
   message_count_ = 0;

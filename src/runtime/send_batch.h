@@ -33,8 +33,11 @@ class SendBatch {
   struct Slot {
     SocketAddress destination;
     bool is_segmented;
+    bool has_source;
     // The source address, if any, and then UDP_SEGMENT, if any.
     alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(std::uint16_t))> control;
+
+    void write_control(msghdr& header, const UdpSocket& socket);
   };
 
   std::vector<Slot> slots_;

@@ -1,6 +1,7 @@
 #include "runtime/socket_address.h"
 
 #include <absl/strings/ascii.h>
+#include <arpa/inet.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -62,6 +63,15 @@ bool is_wildcard_address(const Endpoint& endpoint) {
   return endpoint.address == Endpoint{}.address || endpoint.address == Endpoint::from_ipv4(0, 0).address;
 }
 
+bool is_loopback_address(const Endpoint& endpoint) {
+  if (endpoint.is_ipv4()) return endpoint.address[kIpv4Offset] == IN_LOOPBACKNET;
+  return std::memcmp(endpoint.address.data(), &in6addr_loopback, sizeof in6addr_loopback) == 0;
+}
+
+bool can_send_to(const Endpoint& local_endpoint, const Endpoint& destination) {
+  return local_endpoint.address == Endpoint{}.address || local_endpoint.is_ipv4() == destination.is_ipv4();
+}
+
 HostAndPort parse_host_and_port(std::string_view option_name, std::string_view text) {
   const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
   text = {stripped.data(), stripped.size()};
@@ -79,6 +89,12 @@ HostAndPort parse_host_and_port(std::string_view option_name, std::string_view t
     throw UserError("{} is \"{}\"; expected a port from 0 to 65535", option_name, text);
   }
   return result;
+}
+
+bool has_host_name(std::string_view text) {
+  const std::string host = parse_host_and_port("address", text).host;
+  in6_addr address{};
+  return inet_pton(AF_INET, host.c_str(), &address) != 1 && inet_pton(AF_INET6, host.c_str(), &address) != 1;
 }
 
 Endpoint resolve_endpoint(std::string_view option_name, std::string_view text) {

@@ -23,6 +23,10 @@ Endpoint to_endpoint(const SocketAddress& address);
 
 // Whether the address is 0.0.0.0 or ::.
 bool is_wildcard_address(const Endpoint& endpoint);
+// Whether the address is in 127.0.0.0/8 or is ::1.
+bool is_loopback_address(const Endpoint& endpoint);
+// Whether a socket that is bound to `local_endpoint` has the IP version of `destination`.
+bool can_send_to(const Endpoint& local_endpoint, const Endpoint& destination);
 
 struct HostAndPort {
   std::string host;  // Without brackets.
@@ -31,6 +35,9 @@ struct HostAndPort {
 
 // Parses "HOST:PORT" or "[IPV6]:PORT". The functions below throw a UserError that names `option_name`.
 HostAndPort parse_host_and_port(std::string_view option_name, std::string_view text);
+
+// Whether the host of the valid HOST:PORT `text` is not a numeric address.
+bool has_host_name(std::string_view text);
 
 // Returns one address of the host: its first IPv4 address if it has one. Blocks while a name is resolved.
 Endpoint resolve_endpoint(std::string_view option_name, std::string_view text);

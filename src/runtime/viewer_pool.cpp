@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/error.h"
+#include "runtime/host_resolver.h"
 
 namespace braidcast {
 
@@ -21,6 +22,7 @@ class ViewerPool::Worker {
 
   void start_thread() {
     thread_ = std::thread([this] {
+      HostResolver resolver(loop_, make_resolver_config());
       loop_.run_until_stopped();
       slots_.clear();
     });
@@ -45,6 +47,22 @@ class ViewerPool::Worker {
     std::unique_ptr<HostedNode<Viewer>> viewer;
     bool is_finished = false;
   };
+
+  // One resolver serves all viewers of the thread.
+  HostResolverConfig make_resolver_config() {
+    if (slots_.empty()) return {};
+    const auto is_isolated = [](const Slot& slot) {
+      return slot.viewer && slot.viewer->get_node().is_isolated(read_clock());
+    };
+    const auto set_seeders = [this](const std::vector<Endpoint>& seeders) {
+      for (Slot& slot : slots_) {
+        slot.plan.viewer.bootstrap_seeders = seeders;
+        if (slot.viewer) slot.viewer->get_node().set_bootstrap_seeders(seeders);
+      }
+    };
+    return {slots_.front().plan.viewer.bootstrap_addresses,
+            [this, is_isolated] { return std::ranges::any_of(slots_, is_isolated); }, set_seeders};
+  }
 
   void start_viewer(Slot& slot) {
     slot.plan.viewer.entropy = generate_secret();

@@ -20,7 +20,19 @@ CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, con
                              std::uint64_t random_seed)
     : verifier_(verifier), random_(random_seed) {
   candidates_.reserve(kMaxCandidateCount);
-  for (const Endpoint& endpoint : bootstrap_seeders) add_candidate({.endpoint = endpoint}, true);
+  set_bootstrap_seeders(bootstrap_seeders);
+}
+
+void CandidatePool::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
+  const auto is_listed = [&](const Candidate& each) { return std::ranges::count(seeders, each.get_endpoint()) > 0; };
+  // A name whose addresses keep changing must not grow the pool.
+  if (candidates_.size() >= kMaxCandidateCount) {
+    std::erase_if(candidates_, [&](const Candidate& each) {
+      return each.is_bootstrap && !is_listed(each) && each.unanswered_probe_count > 0;
+    });
+  }
+  for (Candidate& candidate : candidates_) candidate.is_bootstrap = is_listed(candidate);
+  for (const Endpoint& endpoint : seeders) add_candidate({.endpoint = endpoint}, true);
 }
 
 Candidate* CandidatePool::find_candidate(const Endpoint& endpoint) {

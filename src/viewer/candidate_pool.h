@@ -36,6 +36,8 @@ class CandidatePool {
  public:
   CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier, std::uint64_t random_seed);
 
+  // The previous bootstrap seeders become ordinary candidates.
+  void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   void add_welcome(const Ticket& ticket, const Welcome& welcome);
   // Probes up to `count` candidates that are not senders: those probed longest ago first.
   void send_probes(TimePoint now, const Fetcher& fetcher, int count, Shortage shortage = Shortage::kNone);

@@ -17,6 +17,7 @@ class SenderSelector {
   void update_senders(TimePoint now, bool is_playing);
 
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
+  [[nodiscard]] CandidatePool& get_pool() { return senders_.get_pool(); }
   [[nodiscard]] int get_candidate_count() const { return senders_.get_pool().get_candidate_count(); }
   // When a seeder last answered, or kDistantPast.
   [[nodiscard]] TimePoint get_contact_time() const { return senders_.get_contact().get_contact_time(); }

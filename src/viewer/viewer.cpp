@@ -9,6 +9,7 @@ namespace {
 
 // A refusal is not authenticated, so it is final only if no seeder serves the viewer for this long.
 constexpr Duration kRefusalTimeout = 1500ms;
+constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kContactWarningDelay = 3s;
 constexpr Duration kContactWarningInterval = 30s;
 
@@ -73,12 +74,19 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   output_.emit_event(FinishedEvent{std::move(error)});
 }
 
+bool Viewer::is_isolated(TimePoint now) const { return now - selector_.get_contact_time() >= kIsolationTimeout; }
+
+void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
+  bootstrap_seeders_ = seeders;
+  selector_.get_pool().set_bootstrap_seeders(seeders);
+}
+
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
   if (contact_time > refusal_time_) refusal_time_ = kNever;
   if (now - refusal_time_ > kRefusalTimeout) return finish_viewer(now, refusal_message_);
 
-  if (warning_time_ == kNever || now - contact_time < 1s) warning_time_ = now + kContactWarningDelay;
+  if (warning_time_ == kNever || !is_isolated(now)) warning_time_ = now + kContactWarningDelay;
   if (now < warning_time_) return;
   warning_time_ = now + kContactWarningInterval;
   std::vector<std::string> addresses;

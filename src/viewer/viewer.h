@@ -14,6 +14,8 @@ struct ViewerConfig {
   Duration live_delay = 4s;
   FetchPolicy policy;
   SignatureCache* signature_cache = nullptr;
+  // The HOST:PORT texts of `bootstrap_seeders`, for a driver that resolves them again.
+  std::vector<std::string> bootstrap_addresses;
 };
 
 struct SenderStatistics {
@@ -49,6 +51,9 @@ class Viewer : public Node, private FetchObserver {
   Viewer(const ViewerConfig& config, NodeOutput& output);
 
   [[nodiscard]] ViewerStatistics get_statistics() const;
+  // Whether no seeder has answered recently.
+  [[nodiscard]] bool is_isolated(TimePoint now) const;
+  void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;

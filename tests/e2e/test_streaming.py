@@ -46,7 +46,8 @@ def test_ipv6_host_names_links_and_sockets_without_offload(deployment, sample_pa
         path = tmp_path / f"standard-output-{len(viewers)}.ts"
         with open(path, "wb") as output:
             viewers[path] = deployment.start_process("watch", [BRAIDCAST, "watch", link, *arguments], stdout=output)
-    deployment.start_seeder(address=allocate_address("[::]"))
+    port = allocate_port()
+    deployment.start_seeder("--advertise", f"[::1]:{port}", address=f"[::]:{port}")
 
     assert publisher.wait(60) == 0
     for path, viewer in viewers.items():

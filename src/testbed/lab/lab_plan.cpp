@@ -12,11 +12,6 @@ constexpr int kFirstSeederPortOffset = 2;
 
 }  // namespace
 
-bool is_loopback_address(const Endpoint& endpoint) {
-  return endpoint.is_ipv4() ? endpoint.address[12] == 127
-                            : endpoint.address == ByteArray<16>{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-}
-
 LabLayout::LabLayout(LabPlan plan)
     : plan_(std::move(plan)),
       world_(apply_overrides(parse_scenario(plan_.scenario_text, plan_.scenario_name), plan_.overrides)),

@@ -1,0 +1,44 @@
+#include "publisher/seeder_registry.h"
+
+#include <gmock/gmock.h>
+
+#include "support/sample_segment.h"
+
+namespace braidcast {
+namespace {
+
+class SeederRegistryTest : public testing::Test {
+ protected:
+  // The first heartbeat obtains the cookie. Returns whether the second is accepted.
+  bool register_seeder(const Endpoint& source, Heartbeat heartbeat, bool is_relayed = false) {
+    heartbeat.sequence = ++sequence_;
+    heartbeat.cookie = registry_.accept_heartbeat(now_, source, heartbeat, is_relayed).cookie;
+    return registry_.accept_heartbeat(now_, source, heartbeat, is_relayed).is_registered;
+  }
+
+  const Signer signer_ = derive_signer(sample::kPublisherKey);
+  SeederRegistry registry_{{.upload_cap = DataRate::from_mbps(100)}, signer_};
+  TimePoint now_{1s};
+  std::uint32_t sequence_ = 0;
+};
+
+TEST_F(SeederRegistryTest, SeederCountsOnceWhileItsAddressChanges) {
+  for (const std::uint32_t address : {1, 2, 1, 3}) {
+    EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(address, 1), {.session_id = 5}));
+    EXPECT_EQ(registry_.get_live_count(), 1);
+  }
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(3, 1), {.session_id = 6}));
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(4, 1), {.session_id = 5}));
+  EXPECT_EQ(registry_.get_live_count(), 2);
+}
+
+TEST_F(SeederRegistryTest, SeederOnLoopbackDoesNotAlsoRegisterThroughARelay) {
+  const Endpoint advertised_endpoint = Endpoint::from_ipv4(9, 1);
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(0x7F000001, 1),
+                              {.session_id = 5, .advertised_endpoint = advertised_endpoint}));
+  EXPECT_FALSE(register_seeder(advertised_endpoint, {.session_id = 6}, true));
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(10, 1), {.session_id = 7}, true));
+}
+
+}  // namespace
+}  // namespace braidcast
