@@ -20,18 +20,19 @@ int run_seed_command(const SeedOptions& options) {
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
                       .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps)};
+  SeederAddressNames names{options.publishers};
   if (!options.advertised_address.empty()) {
-    config.advertised_endpoint = resolve_endpoints("--advertise", {options.advertised_address}).front();
+    names.advertised = {options.advertised_address};
+    config.advertised_endpoint = resolve_endpoints("--advertise", names.advertised).front();
   }
   const RoleConfig role = make_server_role_config(options.server);
   const Endpoint& local_endpoint = role.host.socket.local_endpoint;
   for (const Endpoint& publisher : config.publishers) {
-    const bool is_dual_stack = local_endpoint.address == Endpoint{}.address;
-    if (is_dual_stack || publisher.is_ipv4() == local_endpoint.is_ipv4()) continue;
+    if (can_send_to(local_endpoint, publisher)) continue;
     throw UserError("--publisher {} and --listen {} differ in IP version; expected the same, or --listen [::]:PORT",
                     format_endpoint(publisher), format_endpoint(local_endpoint));
   }
-  return run_seeder(role, config, options.thread_count) ? kExitSuccess : kExitFailure;
+  return run_seeder(role, config, options.thread_count, names) ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "media/file_output.h"
 #include "media/http_output.h"
+#include "runtime/hosted_viewer.h"
 #include "runtime/role_process.h"
 #include "viewer/release_gate.h"
 
@@ -47,7 +48,7 @@ class WatchSession {
   TimePoint last_play_time_ = kDistantPast;
   ReleaseGate release_gate_;
   bool is_skipping_ = false;
-  HostedNode<Viewer> viewer_;
+  HostedViewer viewer_;
 };
 
 }  // namespace braidcast

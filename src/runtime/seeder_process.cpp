@@ -6,7 +6,7 @@
 
 namespace braidcast {
 
-bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count) {
+bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, const SeederAddressNames& names) {
   if (role.host.make_decorator && thread_count > 1) {
     throw UserError("--threads is {}; expected 1 with an emulated link", thread_count);
   }
@@ -18,13 +18,12 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count) {
   NodeHost host(process.get_loop(), host_config);
   log_server_socket(*host.get_socket());
 
-  if (config.advertised_endpoint.port == 0) config.advertised_endpoint = host.get_socket()->get_local_endpoint();
-  if (is_wildcard_address(config.advertised_endpoint)) config.advertised_endpoint.address = {};
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   Seeder seeder(config, host.get_node_output());
   ServingThreads threads(host, host_config.socket, seeder, config, thread_count);
   host.attach_node(threads);
+  SeederAddressUpdater address_updater(host, seeder, config, names);
 
   const auto take_snapshot = [&] {
     SeederStatistics statistics = seeder.get_statistics();

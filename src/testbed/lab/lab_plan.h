@@ -1,7 +1,7 @@
 // What all machines of a run agree on without talking to each other: which nodes each one hosts, and their addresses.
 #pragma once
 
-#include "common/endpoint.h"
+#include "runtime/socket_address.h"
 #include "testbed/check/check_config.h"
 #include "testbed/check/records.h"
 #include "testbed/scenario/world.h"
@@ -57,7 +57,5 @@ class LabLayout {
   World world_;
   TimePoint start_time_;
 };
-
-bool is_loopback_address(const Endpoint& endpoint);
 
 }  // namespace braidcast
