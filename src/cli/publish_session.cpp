@@ -31,7 +31,7 @@ bool PublishSession::run_until_finished() {
 }
 
 void PublishSession::start_input_when_ready() {
-  if (publisher_.get_node().is_ready()) return input_.start_reading();
+  if (publisher_.get_node().is_ready()) return input_.set_reading(true);
   readiness_timer_.set_deadline(read_clock() + kReadinessPollInterval);
 }
 
@@ -40,16 +40,23 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     publisher_.call_node(
         [&](TimePoint now) { publisher_.get_node().append_media(now, chunk->ingest_time, chunk->media); });
   } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
-    publisher_.call_node([&](TimePoint now) { publisher_.get_node().finish_segment(now, end->flags); });
+    publisher_.call_node([&](TimePoint now) { publisher_.get_node().finish_segment(now, end->flags, end->duration); });
+  } else if (const auto* gap = std::get_if<InputGap>(&event)) {
+    publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     process_.handle_common_event(*log);
-  } else {
-    process_.finish_run(std::get<FinishedEvent>(event).error);
+  } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
+    process_.finish_run(finished->error);
   }
 }
 
 MonitorSnapshot PublishSession::take_snapshot() {
-  return make_publisher_snapshot(publisher_.get_node().get_statistics(), publisher_.get_socket_statistics());
+  MonitorSnapshot snapshot =
+      make_publisher_snapshot(publisher_.get_node().get_statistics(), publisher_.get_socket_statistics());
+  if (const std::string problem = input_.get_problem(); !problem.empty()) {
+    snapshot.health_problem += (snapshot.health_problem.empty() ? "" : "; ") + problem;
+  }
+  return snapshot;
 }
 
 }  // namespace braidcast

@@ -3,112 +3,149 @@
 #include <fmt/core.h>
 
 #include <atomic>
+#include <mutex>
 #include <thread>
 
-#include "media/sources/file_source.h"
+#include "media/sources/paced_source.h"
 #include "media/sources/srt_source.h"
 #include "media/sources/udp_source.h"
-#include "media/ts/pacer.h"
-#include "media/ts/packet_framer.h"
+#include "media/ts/filler_gate.h"
 #include "media/ts/segmenter.h"
 
 namespace braidcast {
 namespace {
 
-constexpr Duration kMaxWait = 100ms;  // Bounds the reaction to start_reading and to destruction.
+constexpr Duration kMaxWait = 100ms;  // Bounds the reaction to set_reading and to destruction.
 constexpr Duration kStallWarningDelay = 3s;
+constexpr const char* kFillerCause = "the encoder sends only null packets and tables";
 
 std::unique_ptr<Source> open_source(const std::string& location, const SourceContext& context) {
   const std::optional<InputUrl> url = parse_input_url(location);
-  if (!url) return std::make_unique<FileSource>(location);
+  if (!url) return std::make_unique<PacedSource>(location, context);
   if (url->scheme == "srt") return open_srt_source(*url, context);
   return std::make_unique<UdpSource>(*url, context);
 }
 
 }  // namespace
 
-// Connects a source to the framer, the pacer and the segmenter.
+// Connects a source to the segmenter, and reports what keeps media from arriving.
 class Input::Reader {
  public:
   Reader(const std::string& location, SourceContext context)
       : context_(std::move(context)),
         source_(open_source(location, context_)),
-        pacer_(source_->get_kind() == Source::Kind::kPipe),
-        segmenter_(context_.handle_event),
-        is_started_(source_->get_kind() == Source::Kind::kNetwork),
+        kind_(source_->get_kind()),
+        segmenter_(kind_, [this](InputEvent event) { forward_event(std::move(event)); }),
+        is_reading_(kind_ == InputKind::kNetwork),
         thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
 
-  void start_reading() { is_started_ = true; }
+  void set_reading(bool is_reading) {
+    if (is_reading || kind_ == InputKind::kFile) is_reading_ = is_reading;
+  }
+  void drain_backlog() { should_drain_backlog_ = true; }
+  [[nodiscard]] InputKind get_kind() const { return kind_; }
+  [[nodiscard]] std::string get_problem() const {
+    const std::scoped_lock lock(problem_mutex_);
+    return problem_;
+  }
 
  private:
   void run_thread(const std::stop_token& stop) {
-    while (!is_started_ && !stop.stop_requested()) std::this_thread::sleep_for(kMaxWait);
-    last_data_time_ = context_.read_clock();
     try {
-      while (!stop.stop_requested()) {
-        const TimePoint now = context_.read_clock();
-        if (has_source_ended_ && pacer_.is_empty()) return segmenter_.finish_stream(now);
-        segmenter_.append_packets(now, pacer_.take_due_packets(now));
-        const TimePoint wake_time =
-            std::min({segmenter_.get_next_timeout(), pacer_.get_next_timeout(), now + kMaxWait});
-        if (!pacer_.is_empty()) {
-          std::this_thread::sleep_for(wake_time - now);
-          last_data_time_ = now;
-        } else if (!has_source_ended_) {
-          read_source(wake_time - now);
-        }
-      }
+      wait_until_reading(stop);
+      last_media_time_ = context_.read_clock();
+      if (should_drain_backlog_) source_->drain_backlog();
+      while (!stop.stop_requested() && read_source()) wait_until_reading(stop);
     } catch (const std::exception& error) {
       context_.handle_event(FinishedEvent{error.what()});
     }
   }
 
-  void read_source(Duration timeout) {
-    const SourceData data = source_->read_data(timeout);
-    const TimePoint now = context_.read_clock();
-    has_source_ended_ = data.is_end;
-    report_stall(now, !data.bytes.empty());
-    if (data.starts_new_stream) forward_packets(now, framer_.finish_stream());
-    forward_packets(now, framer_.append_data(data.bytes));
-    if (data.is_end) forward_packets(now, framer_.finish_stream());
+  void wait_until_reading(const std::stop_token& stop) const {
+    while (!is_reading_ && !stop.stop_requested()) std::this_thread::sleep_for(kMaxWait);
   }
 
-  void forward_packets(TimePoint now, const PacketFramer::Result& result) {
-    discarded_size_ += result.discarded_size;
-    if (discarded_size_ > 0 && (has_source_ended_ || discard_warning_limiter_.admit_warning(now))) {
+  // Returns false at the end of the stream.
+  bool read_source() {
+    // While the source holds input back, a timeout can be overdue without being processed, so never wait for 0 ms.
+    const Duration timeout = std::clamp<Duration>(segmenter_.get_next_timeout() - context_.read_clock(), 1ms, kMaxWait);
+    SourceData data = source_->read_data(timeout);
+    report_discarded_bytes(data);
+    for (PacketRun& run : data.runs) forward_run(std::move(run));
+    input_time_ = std::max(input_time_, data.horizon);
+    if (data.is_end) {
+      segmenter_.finish_stream(input_time_);
+      return false;
+    }
+    segmenter_.process_timeouts(input_time_);
+    if (input_time_ >= problem_update_time_ + kMaxWait) update_problem();
+    return true;
+  }
+
+  void forward_run(PacketRun run) {
+    run.ingest_time = input_time_ = std::max(input_time_, run.ingest_time);
+    // Nothing takes over from a file, so it keeps all of its filler.
+    const std::optional<PacketRun> passed =
+        kind_ == InputKind::kFile ? std::move(run) : gate_.filter_run(std::move(run));
+    if (!passed) return;
+    if (!std::exchange(stall_cause_, {}).empty()) {
+      context_.log_info(fmt::format("input resumed after {:.1f} s", to_seconds(input_time_ - last_media_time_)));
+    }
+    last_media_time_ = input_time_;
+    segmenter_.append_packets(input_time_, passed->packets, passed->continuity);
+  }
+
+  void forward_event(InputEvent event) const {
+    if (const auto* gap = std::get_if<InputGap>(&event)) {
+      context_.log_warning(fmt::format("input has a gap: {:.2f} s of media are missing", to_seconds(gap->duration)));
+    }
+    context_.handle_event(std::move(event));
+  }
+
+  void report_discarded_bytes(const SourceData& data) {
+    discarded_size_ += data.discarded_size;
+    if (discarded_size_ > 0 && (data.is_end || discard_warning_limiter_.admit_warning(context_.read_clock()))) {
       context_.log_warning(fmt::format("discarded {} input bytes that form no whole MPEG-TS packet; resynchronizing",
                                        std::exchange(discarded_size_, 0)));
     }
-    if (source_->get_kind() == Source::Kind::kNetwork) {
-      segmenter_.append_packets(now, result.packets);
-    } else {
-      pacer_.append_packets(now, result.packets);
-    }
   }
 
-  void report_stall(TimePoint now, bool has_data) {
-    const Duration silence = now - last_data_time_;
-    if (has_data) {
-      if (std::exchange(is_stalled_, false)) {
-        context_.log_info(fmt::format("input resumed after {:.1f} s", to_seconds(silence)));
-      }
-      last_data_time_ = now;
-    } else if (silence >= kStallWarningDelay && !std::exchange(is_stalled_, true)) {
-      context_.log_warning(fmt::format("no input for {:.0f} s; waiting for the encoder", to_seconds(silence)));
+  void update_problem() {
+    problem_update_time_ = input_time_;
+    std::string problem = segmenter_.get_monitor().get_problem();
+    if (const Duration silence = input_time_ - last_media_time_;
+        silence >= kStallWarningDelay && kind_ != InputKind::kFile) {
+      const std::string cause = find_stall_cause();
+      problem = fmt::format("no input for {:.0f} s; {}", to_seconds(silence), cause);
+      // A source logs its own problems.
+      if (stall_cause_.empty() || (cause != stall_cause_ && cause == kFillerCause)) context_.log_warning(problem);
+      stall_cause_ = cause;
     }
+    const std::scoped_lock lock(problem_mutex_);
+    problem_ = std::move(problem);
+  }
+
+  [[nodiscard]] std::string find_stall_cause() const {
+    if (input_time_ - gate_.get_last_queue_time() < FillerGate::kMaxQueueDuration) return kFillerCause;
+    const std::string problem = source_->get_problem();
+    return problem.empty() ? "waiting for the encoder" : problem;
   }
 
   SourceContext context_;
   std::unique_ptr<Source> source_;
-  PacketFramer framer_;
-  Pacer pacer_;
+  InputKind kind_;
+  FillerGate gate_;
   Segmenter segmenter_;
-  bool has_source_ended_ = false;
-  bool is_stalled_ = false;
-  TimePoint last_data_time_{};
+  TimePoint input_time_ = kDistantPast;  // All input up to this time has been processed.
+  TimePoint last_media_time_{};
+  std::string stall_cause_;         // Empty while media arrives.
   std::size_t discarded_size_ = 0;  // Not yet reported.
   WarningLimiter discard_warning_limiter_;
-  std::atomic<bool> is_started_;
+  TimePoint problem_update_time_ = kDistantPast;
+  mutable std::mutex problem_mutex_;
+  std::string problem_;
+  std::atomic<bool> should_drain_backlog_ = false;
+  std::atomic<bool> is_reading_;
   std::jthread thread_;
 };
 
@@ -117,6 +154,12 @@ Input::Input(const std::string& location, std::function<TimePoint()> read_clock,
 
 Input::~Input() = default;
 
-void Input::start_reading() { reader_->start_reading(); }
+void Input::set_reading(bool is_reading) { reader_->set_reading(is_reading); }
+
+void Input::drain_backlog() { reader_->drain_backlog(); }
+
+InputKind Input::get_kind() const { return reader_->get_kind(); }
+
+std::string Input::get_problem() const { return reader_->get_problem(); }
 
 }  // namespace braidcast

@@ -17,9 +17,18 @@ class Input {
   // Joins the thread, which takes up to 100 ms.
   ~Input();
 
-  // Starts to read a file or pipe; call it once Publisher::is_ready. Thread-safe and idempotent. A network input
-  // starts at construction and never ends.
-  void start_reading();
+  // The remaining functions are thread-safe.
+
+  // A file or pipe is first read at set_reading(true); false pauses only a regular file. A network input starts at
+  // construction and never ends.
+  void set_reading(bool is_reading);
+  // Call it before the first set_reading(true). If a live encoder writes to the pipe, what it has queued by then is
+  // dated back from its live edge instead of paced. Telling such an encoder from `cat FILE` takes at least 0.5 s.
+  void drain_backlog();
+
+  [[nodiscard]] InputKind get_kind() const;
+  // Why viewers do not get an intact stream from this input, or an empty string.
+  [[nodiscard]] std::string get_problem() const;
 
  private:
   class Reader;

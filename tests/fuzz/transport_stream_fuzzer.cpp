@@ -102,21 +102,29 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   SegmentNumber segment_number = 0;
   StreamHub hub;
   const auto player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);
-  Segmenter segmenter([&](const InputEvent& event) {
+  FuzzedDataProvider input(data, size);
+  const InputKind kind = input.PickValueInArray({InputKind::kFile, InputKind::kPipe, InputKind::kNetwork});
+  TimePoint now{};
+  TimePoint ingest_time{};
+  Segmenter segmenter(kind, [&](const InputEvent& event) {
     if (const auto* chunk = std::get_if<MediaChunk>(&event)) {
+      assert_invariant(chunk->ingest_time >= ingest_time && chunk->ingest_time <= now, "ingest times ascend up to now");
+      ingest_time = chunk->ingest_time;
       open_segment.insert(open_segment.end(), chunk->media.begin(), chunk->media.end());
     } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
       segmented.insert(segmented.end(), open_segment.begin(), open_segment.end());
       hub.write_segment({++segment_number, std::make_shared<Bytes>(std::exchange(open_segment, {})), end->flags});
+    } else if (const auto* gap = std::get_if<InputGap>(&event)) {
+      assert_invariant(open_segment.empty() && gap->duration > 0s, "a gap has a duration and lies between segments");
     }
   });
 
-  TimePoint now{};
   const auto append_packets = [&](const PacketFramer::Result& result) {
     framed.insert(framed.end(), result.packets.begin(), result.packets.end());
-    segmenter.append_packets(now, result.packets);
+    const auto continuity =
+        static_cast<Continuity>(kind == InputKind::kNetwork ? input.ConsumeIntegralInRange(0, 3) : 0);
+    segmenter.append_packets(now, result.packets, continuity);
   };
-  FuzzedDataProvider input(data, size);
   PacketGenerator generator(input);
   PacketFramer framer;
   while (input.remaining_bytes() > 0) {
@@ -127,7 +135,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   append_packets(framer.finish_stream());
   segmenter.finish_stream(now);
-  assert_invariant(segmented == framed, "segmenting changes no byte");
+  assert_invariant(kind == InputKind::kNetwork || segmented == framed, "segmenting changes no byte of a file or pipe");
   hub.wait_for_playlist(0s);
   hub.add_player(StreamHub::StartPoint::kPreviousKeyframe);
   return 0;

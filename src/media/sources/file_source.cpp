@@ -26,14 +26,14 @@ FileSource::FileSource(const std::string& path)
   if (S_ISDIR(status.st_mode)) throw UserError("input {} is a directory; expected an MPEG-TS file", name_);
   if (isatty(file_.get()) != 0) throw UserError("input {} is a terminal; expected a pipe from an encoder", name_);
   if (S_ISREG(status.st_mode)) {
-    kind_ = Kind::kRegularFile;
+    kind_ = InputKind::kFile;
     Bytes prefix;
-    while (!is_format_checked_) prefix = FileSource::read_data({}).bytes;
+    while (!is_format_checked_) prefix = read_data({}).bytes;
     pending_bytes_ = std::move(prefix);
   }
 }
 
-SourceData FileSource::read_data(Duration timeout) {
+FileData FileSource::read_data(Duration timeout) {
   if (!wait_for_descriptor(file_.get(), POLLIN, timeout)) return {};
   Bytes bytes = std::exchange(pending_bytes_, {});
   const std::size_t previous_size = bytes.size();

@@ -1,23 +1,29 @@
 #pragma once
 
 #include "common/file_descriptor.h"
-#include "media/sources/source.h"
+#include "media/input_event.h"
 
 namespace braidcast {
 
+struct FileData {
+  Bytes bytes;
+  bool is_end = false;
+};
+
 // A regular file, whose format is checked at construction, or a pipe, whose format is checked when data arrives.
-class FileSource : public Source {
+class FileSource {
  public:
   // `path` is "-" for standard input.
   explicit FileSource(const std::string& path);
 
-  [[nodiscard]] Kind get_kind() const override { return kind_; }
-  SourceData read_data(Duration timeout) override;
+  [[nodiscard]] InputKind get_kind() const { return kind_; }
+  // Waits for at most `timeout`. May return no bytes. Throws UserError, as the constructor does.
+  FileData read_data(Duration timeout);
 
  private:
   std::string name_;
   FileDescriptor file_;
-  Kind kind_ = Kind::kPipe;
+  InputKind kind_ = InputKind::kPipe;
   Bytes pending_bytes_;  // Read for the format check, and not yet returned.
   bool is_format_checked_ = false;
 };

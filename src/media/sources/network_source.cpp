@@ -2,55 +2,130 @@
 
 #include <fmt/core.h>
 
-#include "media/ts/packet.h"
+#include <algorithm>
 
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kMaxStandbyMessageCount = 2048;  // kSenderTimeout at 70 Mbit/s.
+constexpr std::size_t kMaxFeedCount = 8;
+constexpr Duration kIdleFeedTimeout = 3s;
+// Covers the longest wait before a switch.
+constexpr Duration kMaxStandbyQueueDuration = NetworkSource::kSenderTimeout + RtpReceiver::kMergeTimeout + 200ms;
+constexpr Duration kProblemLifetime = 10s;
 
 }  // namespace
 
 SourceData NetworkSource::read_data(Duration timeout) {
-  const TimePoint next_timeout = std::min(rtp_receiver_ ? rtp_receiver_->get_next_timeout() : kNever,
-                                          standby_messages_.empty() ? kNever : last_message_time_ + kSenderTimeout);
-  std::optional<SenderMessage> message = receive_message(std::min(timeout, next_timeout - context_.read_clock()));
-  const TimePoint now = context_.read_clock();
-  SourceData data;
-  if (message && message->sender == sender_) {
-    if (!standby_messages_.empty() && standby_warning_limiter_.admit_warning(now)) {
-      context_.log_warning(fmt::format("ignoring input from {} while {} sends", standby_messages_[0].sender, sender_));
-    }
-    standby_messages_.clear();
-    unwrap_message(now, message->bytes, data.bytes);
-  } else if (message && standby_messages_.size() < kMaxStandbyMessageCount &&
-             (standby_messages_.empty() || standby_messages_[0].sender == message->sender)) {
-    standby_messages_.push_back(std::move(*message));
-  }
-  if (rtp_receiver_) rtp_receiver_->process_timeouts(now, data.bytes);
+  const TimePoint start_time = context_.read_clock();
+  TimePoint wake_time = std::min(start_time + timeout, get_switch_time());
+  for (const Feed& feed : feeds_) wake_time = std::min(wake_time, feed.get_next_timeout());
+  const std::optional<SenderMessage> message = receive_message(wake_time - start_time);
+  // The time after the wait would be wrong if the process was paused since the socket was found empty.
+  now_ = std::max(now_, message ? message->arrival_time : start_time);
 
-  if (data.bytes.empty() && !standby_messages_.empty() && now >= last_message_time_ + kSenderTimeout) {
-    sender_ = standby_messages_[0].sender;
-    // Decided once per sender, because a datagram from the middle of a plain stream can resemble RTP.
-    rtp_receiver_ = parse_rtp_payload(standby_messages_[0].bytes) ? std::optional(RtpReceiver{}) : std::nullopt;
-    if (switch_log_limiter_.admit_warning(now)) {
-      context_.log_info(fmt::format("receiving input from {}{}", sender_, rtp_receiver_ ? " over RTP" : ""));
-    }
-    for (const SenderMessage& standby_message : standby_messages_)
-      unwrap_message(now, standby_message.bytes, data.bytes);
-    standby_messages_.clear();
-    data.starts_new_stream = true;
+  for (Feed& feed : feeds_) feed.process_timeouts(now_);
+  if (message) route_message(*message);
+  SourceData data{.horizon = now_};
+  const auto take_runs = [&] {
+    if (!has_current_feed_) return;
+    std::ranges::move(feeds_.front().get_runs(), std::back_inserter(data.runs));
+    feeds_.front().get_runs().clear();
+    data.discarded_size += feeds_.front().take_discarded_size();
+  };
+  take_runs();
+  if (now_ >= get_switch_time()) {
+    switch_feed();
+    take_runs();
   }
+  trim_standby_feeds();
+  if (!feeds_.empty()) data.horizon = std::min(now_, feeds_.front().get_horizon());
   return data;
 }
 
-void NetworkSource::unwrap_message(TimePoint now, ByteView message, Bytes& output) {
-  last_message_time_ = now;
-  if (rtp_receiver_) {
-    rtp_receiver_->receive_datagram(now, message, output);
-  } else {
-    append_bytes(output, message);
+std::string NetworkSource::get_problem() const {
+  return context_.read_clock() - problem_time_ < kProblemLifetime ? problem_ : "";
+}
+
+void NetworkSource::report_problem(std::string problem) {
+  problem_ = std::move(problem);
+  problem_time_ = context_.read_clock();
+  if (problem_warning_limiter_.admit_warning(problem_time_)) context_.log_warning(problem_);
+}
+
+void NetworkSource::route_message(const SenderMessage& message) {
+  if (message.continuity == Continuity::kBroken) {
+    for (Feed& feed : feeds_) feed.record_overflow(now_);
+    report_problem(
+        "input was lost in a full receive buffer: the publisher was paused, or net.core.rmem_max is too low");
   }
+  const std::optional<RtpPacket> rtp_packet = parse_rtp_packet(message.bytes);
+  auto feed = std::ranges::find_if(feeds_, [&](const Feed& entry) { return entry.owns_message(message, rtp_packet); });
+  if (feed == feeds_.end()) {
+    if (is_rtcp_packet(message.bytes)) return;
+    if (feeds_.size() == kMaxFeedCount) {
+      feeds_.erase(std::ranges::min_element(get_first_standby(), feeds_.end(), {}, &Feed::get_last_media_time));
+    }
+    feed = feeds_.emplace(feeds_.end(), message, rtp_packet);
+  }
+  // A copy that is ahead looks like another stream until this feed reaches its first packet.
+  const auto copy = std::find_if(std::next(feed), feeds_.end(),
+                                 [&](const Feed& entry) { return rtp_packet && entry.has_received(*rtp_packet); });
+  if (copy != feeds_.end()) {
+    feed->merge_feed(now_, *copy);
+    feeds_.erase(copy);
+  }
+  feed->receive_message(message, rtp_packet);
+  if (const std::optional<std::string> format = feed->identify_unsupported_format()) {
+    report_problem(
+        fmt::format("input from {} is {}; expected MPEG-TS with 188-byte packets (ffmpeg: -f mpegts, or -f "
+                    "rtp_mpegts for RTP)",
+                    message.sender, *format));
+  }
+}
+
+void NetworkSource::switch_feed() {
+  const auto successor = find_successor();
+  if (has_current_feed_ && !successor->get_runs().empty()) {
+    // Two feeds that had media at the same time are not one stream that changed its address.
+    const bool has_overlap = successor->get_first_media_time() < feeds_.front().get_last_media_time();
+    Continuity& continuity = successor->get_runs().front().continuity;
+    continuity = std::max(continuity, has_overlap ? Continuity::kBroken : Continuity::kNewSender);
+  }
+  feeds_.splice(feeds_.begin(), feeds_, successor);
+  has_current_feed_ = true;
+  if (switch_log_limiter_.admit_warning(now_)) context_.log_info("receiving input from " + successor->get_name());
+}
+
+void NetworkSource::trim_standby_feeds() {
+  const TimePoint min_time = std::max(get_last_media_time(), now_ - kMaxStandbyQueueDuration);
+  for (auto feed = get_first_standby(); feed != feeds_.end();) {
+    std::deque<PacketRun>& runs = feed->get_runs();
+    for (; !runs.empty() && runs.front().ingest_time < min_time; runs.pop_front()) {
+      if (runs.front().ingest_time <= feed->get_last_media_time() && standby_warning_limiter_.admit_warning(now_)) {
+        context_.log_warning(
+            fmt::format("ignoring input from {} while {} sends", feed->get_name(), feeds_.front().get_name()));
+      }
+    }
+    feed = now_ - feed->get_last_message_time() > kIdleFeedTimeout ? feeds_.erase(feed) : std::next(feed);
+  }
+}
+
+TimePoint NetworkSource::get_last_media_time() const {
+  return has_current_feed_ ? feeds_.front().get_last_media_time() : kDistantPast;
+}
+
+TimePoint NetworkSource::get_switch_time() {
+  if (find_successor() == feeds_.end()) return kNever;
+  return get_last_media_time() + kSenderTimeout + feeds_.front().get_max_wait(get_last_media_time());
+}
+
+// When two encoders stop together, the one that stops a moment later is no successor.
+std::list<Feed>::iterator NetworkSource::find_successor() {
+  const TimePoint silence_time = get_last_media_time();
+  return std::find_if(get_first_standby(), feeds_.end(), [&](const Feed& feed) {
+    const bool has_overlap = feed.get_first_media_time() < silence_time;
+    return feed.get_last_media_time() > silence_time + (has_overlap ? kSenderTimeout / 2 : Duration{});
+  });
 }
 
 }  // namespace braidcast

@@ -1,17 +1,15 @@
 #pragma once
 
-#include "media/sources/rtp_receiver.h"
+#include <list>
+
+#include "media/sources/feed.h"
 #include "media/sources/source.h"
 
 namespace braidcast {
 
-struct SenderMessage {
-  std::string sender;  // Its address and port.
-  Bytes bytes;
-};
-
-// Follows one sender at a time, so that two encoders are never interleaved, and removes RTP headers. Another sender
-// takes over, with all that it has sent meanwhile, when the current one falls silent.
+// Follows one feed at a time, so that two encoders are never interleaved. Another feed takes over, with all that it has
+// sent meanwhile, when the current one has no more media. Every decision uses arrival times, so a backlog is treated as
+// it would have been live.
 class NetworkSource : public Source {
  public:
   // Longer than the gap between frames, and short enough for a viewer's buffer to cover a switch.
@@ -19,22 +17,35 @@ class NetworkSource : public Source {
 
   explicit NetworkSource(SourceContext context) : context_(std::move(context)) {}
 
-  [[nodiscard]] Kind get_kind() const final { return Kind::kNetwork; }
+  [[nodiscard]] InputKind get_kind() const final { return InputKind::kNetwork; }
   SourceData read_data(Duration timeout) final;
+  [[nodiscard]] std::string get_problem() const final;
 
  protected:
-  // Waits for at most `timeout`.
+  // Waits for at most `timeout`. Returns std::nullopt only if no message is queued.
   virtual std::optional<SenderMessage> receive_message(Duration timeout) = 0;
   [[nodiscard]] const SourceContext& get_context() const { return context_; }
+  // Logs why an encoder's stream is kept out, and keeps it for get_problem.
+  void report_problem(std::string problem);
 
  private:
-  void unwrap_message(TimePoint now, ByteView message, Bytes& output);
+  void route_message(const SenderMessage& message);
+  void switch_feed();
+  void trim_standby_feeds();
+  // Of the current feed.
+  [[nodiscard]] TimePoint get_last_media_time() const;
+  // When the successor takes over, or kNever.
+  TimePoint get_switch_time();
+  std::list<Feed>::iterator find_successor();
+  std::list<Feed>::iterator get_first_standby() { return std::next(feeds_.begin(), has_current_feed_ ? 1 : 0); }
 
   SourceContext context_;
-  std::string sender_;
-  TimePoint last_message_time_ = kDistantPast;
-  std::optional<RtpReceiver> rtp_receiver_;
-  std::vector<SenderMessage> standby_messages_;  // From one other sender, since the current one's last message.
+  std::list<Feed> feeds_;  // The first is the current one, if has_current_feed_.
+  bool has_current_feed_ = false;
+  TimePoint now_ = kDistantPast;  // All messages up to this time have been received.
+  std::string problem_;
+  TimePoint problem_time_ = kDistantPast;
+  WarningLimiter problem_warning_limiter_;
   WarningLimiter standby_warning_limiter_;
   WarningLimiter switch_log_limiter_;
 };

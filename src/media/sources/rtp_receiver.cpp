@@ -2,18 +2,34 @@
 
 #include <bitstream/ietf/rtp.h>
 
+#include <string_view>
+#include <utility>
+
 #include "media/ts/packet.h"
 
 namespace braidcast {
 namespace {
 
-constexpr int kMaxMisorder = 100;  // RFC 3550, Appendix A.1: an older packet means that the sender restarted.
-constexpr std::size_t kMaxBufferedCount = 1024;
+// RFC 3550, Appendix A.1.
+constexpr int kMaxMisorder = 100;
+constexpr int kMaxDropout = 3000;
+// RFC 5761, Section 4: RTCP packet types, in the byte that holds RTP's marker and payload type.
+constexpr std::uint8_t kFirstRtcpType = 192;
+constexpr std::uint8_t kLastRtcpType = 223;
+constexpr std::size_t kMaxBufferedCount = 16'384;  // kMergeTimeout at 40 Mbit/s, with one transport packet in each.
+constexpr Duration kDigestLifetime = 1s;
+constexpr Duration kCopyLifetime = 10s;  // A second path counts as present for this long after its last packet.
 constexpr std::size_t kWordSize = 4;
 
 }  // namespace
 
-std::optional<ByteView> parse_rtp_payload(ByteView datagram) {
+bool is_rtcp_packet(ByteView datagram) {
+  return datagram.size() >= kWordSize && rtp_check_hdr(datagram.data()) && datagram[1] >= kFirstRtcpType &&
+         datagram[1] <= kLastRtcpType;
+}
+
+std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
+  if (is_rtcp_packet(datagram)) return std::nullopt;
   if (datagram.size() < RTP_HEADER_SIZE || !rtp_check_hdr(datagram.data())) return std::nullopt;
   std::size_t header_size = RTP_HEADER_SIZE + kWordSize * rtp_get_cc(datagram.data());
   if (rtp_check_extension(datagram.data())) {
@@ -24,36 +40,67 @@ std::optional<ByteView> parse_rtp_payload(ByteView datagram) {
   if (datagram.size() <= header_size + padding_size) return std::nullopt;
   const ByteView payload = datagram.subspan(header_size, datagram.size() - header_size - padding_size);
   if (payload.size() % kTsPacketSize != 0 || payload[0] != kTsSyncByte) return std::nullopt;
-  return payload;
-}
-
-void RtpReceiver::receive_datagram(TimePoint now, ByteView datagram, Bytes& output) {
-  const std::optional<ByteView> payload = parse_rtp_payload(datagram);
-  if (!payload) return;
   const std::uint16_t sequence_number = rtp_get_seqnum(datagram.data());
-  int distance = static_cast<std::int16_t>(sequence_number - next_sequence_number_);
-  if (ssrc_ != rtp_get_int_ssrc(datagram.data()) || distance < -kMaxMisorder) {
-    process_timeouts(kNever, output);
-    ssrc_ = rtp_get_int_ssrc(datagram.data());
-    next_sequence_number_ = sequence_number;
-    distance = 0;
-  }
-  if (distance >= 0)
-    packets_.emplace(next_sequence_number_ + distance, Packet{now, {payload->begin(), payload->end()}});
-  process_timeouts(now, output);
+  const std::string_view text(reinterpret_cast<const char*>(payload.data()), payload.size());
+  const std::uint64_t header_fields = std::uint64_t{rtp_get_timestamp(datagram.data())} << 16 | sequence_number;
+  return RtpPacket{rtp_get_int_ssrc(datagram.data()), sequence_number, payload,
+                   std::hash<std::string_view>{}(text) ^ header_fields};
 }
 
-void RtpReceiver::process_timeouts(TimePoint now, Bytes& output) {
-  while (!packets_.empty() && (packets_.begin()->first == next_sequence_number_ || now >= get_next_timeout() ||
-                               packets_.size() > kMaxBufferedCount)) {
-    const auto node = packets_.extract(packets_.begin());
-    append_bytes(output, node.mapped().payload);
-    next_sequence_number_ = node.key() + 1;
-  }
+// A second copy shows only after its delay, so one is assumed at first.
+RtpReceiver::RtpReceiver(TimePoint now, const RtpPacket& first_packet)
+    : ssrc_(first_packet.ssrc),
+      next_sequence_number_(first_packet.sequence_number),
+      merge_end_time_(now + kDigestLifetime) {}
+
+bool RtpReceiver::is_in_sequence(const RtpPacket& packet) const {
+  const std::int64_t number = extend_sequence_number(packet);
+  const std::int64_t highest_number = payloads_.empty() ? next_sequence_number_ : payloads_.rbegin()->first;
+  return packet.ssrc == ssrc_ && number >= next_sequence_number_ - kMaxMisorder &&
+         number < highest_number + kMaxDropout;
 }
 
-TimePoint RtpReceiver::get_next_timeout() const {
-  return packets_.empty() ? kNever : packets_.begin()->second.arrival_time + kReorderTimeout;
+void RtpReceiver::expect_copies(TimePoint now) { merge_end_time_ = now + kCopyLifetime; }
+
+void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
+  const std::int64_t number = extend_sequence_number(packet);
+  if (is_on_probation_) next_sequence_number_ = std::min(next_sequence_number_, number);
+  if (number < next_sequence_number_ || payloads_.contains(number)) return expect_copies(now);
+  payloads_.emplace(number, PacketRun{now, {packet.payload.begin(), packet.payload.end()}});
+  digests_.insert(packet.digest);
+  digest_expiry_times_.emplace_back(now + kDigestLifetime, packet.digest);
+}
+
+std::optional<PacketRun> RtpReceiver::take_payload(TimePoint now) {
+  for (; !digest_expiry_times_.empty() && digest_expiry_times_.front().first <= now; digest_expiry_times_.pop_front()) {
+    digests_.erase(digest_expiry_times_.front().second);
+  }
+  while (!payloads_.empty()) {
+    const std::int64_t number = payloads_.begin()->first;
+    const std::int64_t missing_count = number - next_sequence_number_;
+    // A new source and a large jump each need two packets in sequence, so that a stray packet changes nothing.
+    const bool is_valid = (!is_on_probation_ && missing_count <= kMaxMisorder) || payloads_.contains(number + 1);
+    const TimePoint arrival_time = get_next_arrival_time();
+    const bool can_wait = now < arrival_time + get_max_wait(arrival_time) && payloads_.size() <= kMaxBufferedCount;
+    if (can_wait && (missing_count > 0 || !is_valid)) break;
+
+    PacketRun run = std::move(payloads_.extract(payloads_.begin()).mapped());
+    if (!is_valid) continue;
+    // A packet that filled a hole does not make the packets behind it younger.
+    run.ingest_time = std::min(arrival_time, get_next_arrival_time());
+    if (!std::exchange(is_on_probation_, false) && missing_count > 0) run.continuity = Continuity::kAfterLoss;
+    next_sequence_number_ = number + 1;
+    return run;
+  }
+  return std::nullopt;
+}
+
+TimePoint RtpReceiver::get_next_arrival_time() const {
+  return payloads_.empty() ? kNever : payloads_.begin()->second.ingest_time;
+}
+
+std::int64_t RtpReceiver::extend_sequence_number(const RtpPacket& packet) const {
+  return next_sequence_number_ + static_cast<std::int16_t>(packet.sequence_number - next_sequence_number_);
 }
 
 }  // namespace braidcast

@@ -1,37 +1,65 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
+#include <unordered_set>
 
-#include "common/bytes.h"
-#include "common/time.h"
+#include "media/ts/packet_run.h"
 
 namespace braidcast {
 
-// Returns the payload if `datagram` is RTP (RFC 3550) that carries whole transport packets (RFC 2250, Section 2).
-std::optional<ByteView> parse_rtp_payload(ByteView datagram);
+struct RtpPacket {
+  std::uint32_t ssrc = 0;
+  std::uint16_t sequence_number = 0;
+  ByteView payload;
+  std::size_t digest = 0;  // Of the sequence number, the timestamp and the payload, which all copies share.
+};
 
-// Puts one sender's RTP payloads in sequence and removes duplicates. Performs no I/O and reads no clock.
+// Returns the packet if `datagram` is RTP (RFC 3550) that carries whole transport packets (RFC 2250, Section 2).
+std::optional<RtpPacket> parse_rtp_packet(ByteView datagram);
+// Whether `datagram` is RTCP on the port of RTP (RFC 5761, Section 4).
+bool is_rtcp_packet(ByteView datagram);
+
+// Puts the packets of one SSRC and one run of sequence numbers in order, and merges their copies, as SMPTE ST 2022-7
+// does. A sender that restarts gets a new receiver. Performs no I/O and reads no clock.
 class RtpReceiver {
  public:
   // How long later packets wait for a missing one.
   static constexpr Duration kReorderTimeout = 50ms;
+  // The same, while a second copy of the stream may be up to 500 ms behind.
+  static constexpr Duration kMergeTimeout = 600ms;
 
-  // Both append the payloads that are next in sequence to `output`.
-  void receive_datagram(TimePoint now, ByteView datagram, Bytes& output);
-  void process_timeouts(TimePoint now, Bytes& output);
+  // `first_packet` still has to be passed to receive_packet.
+  RtpReceiver(TimePoint now, const RtpPacket& first_packet);
 
-  [[nodiscard]] TimePoint get_next_timeout() const;
+  // Whether `packet` has this SSRC and a valid sequence number (RFC 3550, Appendix A.1).
+  [[nodiscard]] bool is_in_sequence(const RtpPacket& packet) const;
+  // Whether a copy of `packet` arrived in the last second.
+  [[nodiscard]] bool has_received(const RtpPacket& packet) const { return digests_.contains(packet.digest); }
+  // Records that a second copy of the stream arrives.
+  void expect_copies(TimePoint now);
+
+  void receive_packet(TimePoint now, const RtpPacket& packet);
+  // Returns the next payload, if it is in sequence or has waited until `now` in vain.
+  std::optional<PacketRun> take_payload(TimePoint now);
+
+  // When the next payload arrived, or kNever.
+  [[nodiscard]] TimePoint get_next_arrival_time() const;
+  [[nodiscard]] Duration get_max_wait(TimePoint arrival_time) const {
+    return arrival_time < merge_end_time_ ? kMergeTimeout : kReorderTimeout;
+  }
 
  private:
-  struct Packet {
-    TimePoint arrival_time;
-    Bytes payload;
-  };
+  [[nodiscard]] std::int64_t extend_sequence_number(const RtpPacket& packet) const;
 
-  std::optional<std::uint32_t> ssrc_;
-  std::int64_t next_sequence_number_ = 0;  // Extended beyond 16 bits.
-  std::map<std::int64_t, Packet> packets_;
+  std::uint32_t ssrc_;
+  std::int64_t next_sequence_number_;  // Extended beyond 16 bits.
+  TimePoint merge_end_time_;
+  bool is_on_probation_ = true;
+  std::map<std::int64_t, PacketRun> payloads_;
+  std::unordered_set<std::size_t> digests_;
+  std::deque<std::pair<TimePoint, std::size_t>> digest_expiry_times_;
 };
 
 }  // namespace braidcast

@@ -1,12 +1,15 @@
 #pragma once
 
 #include "media/input_event.h"
+#include "media/ts/packet_run.h"
 
 namespace braidcast {
 
 struct SourceData {
-  Bytes bytes;
-  bool starts_new_stream = false;  // `bytes` come from another sender than the previous ones.
+  std::vector<PacketRun> runs;
+  // All input that arrived before this time has been returned. It lags while there is a backlog.
+  TimePoint horizon = kDistantPast;
+  std::size_t discarded_size = 0;  // Bytes that belong to no whole packet.
   bool is_end = false;
 };
 
@@ -31,16 +34,18 @@ class WarningLimiter {
   TimePoint next_time_ = kDistantPast;
 };
 
-// The bytes of an encoder. Constructors and read_data throw UserError.
+// The packets of an encoder. Constructors and read_data throw UserError.
 class Source {
  public:
-  enum class Kind : std::uint8_t { kRegularFile, kPipe, kNetwork };
-
   virtual ~Source() = default;
 
-  [[nodiscard]] virtual Kind get_kind() const = 0;
-  // Waits for at most `timeout`. May return no bytes.
+  [[nodiscard]] virtual InputKind get_kind() const = 0;
+  // Waits for at most `timeout`. May return no packets.
   virtual SourceData read_data(Duration timeout) = 0;
+  // See Input::drain_backlog.
+  virtual void drain_backlog() {}
+  // What has recently kept an encoder's stream out, or an empty string.
+  [[nodiscard]] virtual std::string get_problem() const { return {}; }
 };
 
 }  // namespace braidcast

@@ -207,13 +207,17 @@ class SrtSource : public NetworkSource {
       return std::nullopt;
     }
     Bytes bytes(SRT_LIVE_MAX_PLSIZE);
-    const int size = srt_recvmsg(event->fd, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()));
+    SRT_MSGCTRL control = srt_msgctrl_default;
+    const int size =
+        srt_recvmsg2(event->fd, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()), &control);
     if (size <= 0) {
       if ((event->events & SRT_EPOLL_ERR) != 0) end_connection(event->fd);
       return std::nullopt;
     }
     bytes.resize(size);
-    return SenderMessage{poller_.get_peers().at(event->fd), std::move(bytes)};
+    return SenderMessage{
+        poller_.get_peers().at(event->fd), std::move(bytes),
+        get_context().read_clock() - Duration{std::max<std::int64_t>(srt_time_now() - control.srctime, 0)}};
   }
 
   std::string name_;

@@ -3,6 +3,8 @@
 #include <net/if.h>
 #include <netinet/in.h>
 
+#include <cstring>
+
 #include "common/error.h"
 #include "media/descriptor_wait.h"
 
@@ -35,6 +37,19 @@ void join_multicast_group(int socket, const InputUrl& url, const ResolvedAddress
   }
 }
 
+template <typename Value>
+Value read_control_value(const cmsghdr& entry) {
+  Value value{};
+  std::memcpy(&value, CMSG_DATA(&entry), sizeof(value));
+  return value;
+}
+
+// The kernel stamps datagrams with the wall clock. A step of that clock misdates only those that are queued.
+Duration compute_age(timeval timestamp) {
+  const auto now = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
+  return std::max<Duration>(now - timestamp.tv_sec * 1s - timestamp.tv_usec * 1us, 0s);
+}
+
 }  // namespace
 
 UdpSource::UdpSource(const InputUrl& url, SourceContext context) : NetworkSource(std::move(context)) {
@@ -43,7 +58,9 @@ UdpSource::UdpSource(const InputUrl& url, SourceContext context) : NetworkSource
   const ResolvedAddress address = url.resolve_address();
   socket_ = FileDescriptor(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (socket_.is_open() && is_multicast_address(address)) join_multicast_group(socket_.get(), url, address);
-  if (!socket_.is_open() ||
+  const int is_enabled = 1;
+  if (!socket_.is_open() || setsockopt(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof(is_enabled)) != 0 ||
+      setsockopt(socket_.get(), SOL_SOCKET, SO_RXQ_OVFL, &is_enabled, sizeof(is_enabled)) != 0 ||
       setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(kReceiveBufferSize)) != 0 ||
       bind(socket_.get(), address.get_pointer(), address.size) != 0) {
     throw UserError("cannot listen on input {}: {}", url.display_name, format_errno());
@@ -53,9 +70,33 @@ UdpSource::UdpSource(const InputUrl& url, SourceContext context) : NetworkSource
 std::optional<SenderMessage> UdpSource::receive_message(Duration timeout) {
   if (!wait_for_descriptor(socket_.get(), POLLIN, timeout)) return std::nullopt;
   ResolvedAddress sender;
-  const ssize_t size = recvfrom(socket_.get(), buffer_.data(), buffer_.size(), 0, sender.get_pointer(), &sender.size);
-  if (size <= 0) return std::nullopt;
-  return SenderMessage{sender.format_address(), {buffer_.begin(), buffer_.begin() + size}};
+  iovec vector{buffer_.data(), buffer_.size()};
+  alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(drop_count_))> control{};
+  msghdr header{.msg_name = sender.get_pointer(),
+                .msg_namelen = sender.size,
+                .msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  const ssize_t size = recvmsg(socket_.get(), &header, 0);
+  if (size < 0) return std::nullopt;
+  sender.size = header.msg_namelen;
+  if (std::memcmp(sender.get_pointer(), last_sender_.get_pointer(), sender.size) != 0) {
+    last_sender_ = sender;
+    last_sender_name_ = sender.format_address();
+  }
+
+  SenderMessage message{last_sender_name_, {buffer_.begin(), buffer_.begin() + size}, get_context().read_clock()};
+  for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
+    if (entry->cmsg_type == SCM_TIMESTAMP) {
+      message.arrival_time -= compute_age(read_control_value<timeval>(*entry));
+    } else if (entry->cmsg_type == SO_RXQ_OVFL) {
+      // The count is that of the moment at which this datagram was queued, so it locates the loss exactly.
+      const auto drop_count = read_control_value<std::uint32_t>(*entry);
+      if (std::exchange(drop_count_, drop_count) != drop_count) message.continuity = Continuity::kBroken;
+    }
+  }
+  return message;
 }
 
 }  // namespace braidcast

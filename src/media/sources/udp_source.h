@@ -16,6 +16,9 @@ class UdpSource : public NetworkSource {
 
   FileDescriptor socket_;
   Bytes buffer_ = Bytes(UINT16_MAX);
+  std::uint32_t drop_count_ = 0;
+  ResolvedAddress last_sender_;
+  std::string last_sender_name_;
 };
 
 }  // namespace braidcast

@@ -42,6 +42,8 @@ bool has_packets_of_size(ByteView prefix, std::size_t packet_size) {
   return false;
 }
 
+}  // namespace
+
 std::string_view identify_format(ByteView prefix) {
   if (has_packets_of_size(prefix, 192)) return "192-byte M2TS";
   if (has_packets_of_size(prefix, 204)) return "MPEG-TS with 204-byte packets";
@@ -53,8 +55,6 @@ std::string_view identify_format(ByteView prefix) {
   }
   return "in an unknown format";
 }
-
-}  // namespace
 
 void check_input_format(const std::string& input_name, ByteView prefix) {
   if (prefix.empty()) throw UserError("input {} is empty; expected MPEG-TS", input_name);

@@ -79,4 +79,19 @@ std::optional<bool> detect_keyframe(StreamKind kind, ByteView prefix, bool has_r
   return std::nullopt;
 }
 
+bool lacks_parameter_sets(StreamKind kind, ByteView prefix) {
+  const bool is_h264 = kind == StreamKind::kH264Video;
+  if (!is_h264 && kind != StreamKind::kHevcVideo) return false;
+  bool has_sps = false;
+  bool has_pps = false;
+  while (!prefix.empty()) {
+    const ByteView unit = take_unit(prefix);
+    if (unit.empty()) continue;
+    const std::uint8_t type = is_h264 ? h264nalst_get_type(unit[0]) : h265nalst_get_type(unit[0]);
+    has_sps |= type == (is_h264 ? H264NAL_TYPE_SPS : H265NAL_TYPE_SPS);
+    has_pps |= type == (is_h264 ? H264NAL_TYPE_PPS : H265NAL_TYPE_PPS);
+  }
+  return !has_sps || !has_pps;
+}
+
 }  // namespace braidcast

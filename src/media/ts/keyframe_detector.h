@@ -9,4 +9,7 @@ namespace braidcast {
 // their parameter sets. For a video codec that is not parsed, `has_random_access_indicator` decides.
 std::optional<bool> detect_keyframe(StreamKind kind, ByteView prefix, bool has_random_access_indicator);
 
+// Whether the access unit that starts with `prefix` is H.264 or HEVC without an SPS or without a PPS.
+bool lacks_parameter_sets(StreamKind kind, ByteView prefix);
+
 }  // namespace braidcast

@@ -1,12 +1,12 @@
 #include "media/ts/pacer.h"
 
+#include <utility>
+
 #include "common/error.h"
 
 namespace braidcast {
 namespace {
 
-// A file that falls further behind, because the process was paused, continues from the present instead of in a burst.
-constexpr Duration kMaxFileLag = 1s;
 // Several seconds at the highest bitrate that fits in segments.
 constexpr std::size_t kMaxSizeWithoutClock = 32 << 20;
 
@@ -14,7 +14,7 @@ constexpr std::size_t kMaxSizeWithoutClock = 32 << 20;
 
 void Pacer::append_packets(TimePoint now, ByteView packets) {
   if (packets.empty()) return;
-  runs_.push_back({now, {}});
+  runs_.push_back({get_arrival_time(now), {}});
   // Tables directly before a clock sample wait with it, because they may be the first bytes of its segment.
   Bytes tables;
   visit_packets(packets, [&](TsPacket packet) {
@@ -36,18 +36,54 @@ void Pacer::append_packets(TimePoint now, ByteView packets) {
   }
 }
 
-Bytes Pacer::take_due_packets(TimePoint now) {
-  if (get_next_timeout() > now) return {};
-  Bytes packets = std::move(runs_.front().packets);
+std::optional<PacketRun> Pacer::take_due_run(TimePoint now) {
+  if (get_next_timeout() > now) return std::nullopt;
+  PacketRun run{runs_.front().due_time, std::move(runs_.front().packets)};
   runs_.pop_front();
-  return packets;
+  return run;
 }
 
+void Pacer::begin_backlog(TimePoint now, std::optional<ClockReading> live_edge) {
+  if (!origin_ && !live_edge) return;
+  backlog_.emplace(ClockReading{now, last_reading_.position});
+  has_new_origin_ = live_edge.has_value();
+  if (live_edge) last_reading_.time = live_edge->time - live_edge->position;
+}
+
+void Pacer::resume_at(TimePoint now) {
+  const Duration delay = now - std::min(get_next_timeout(), now);
+  for (Run& run : runs_) run.due_time += delay;
+  last_reading_.time = runs_.empty() ? now : runs_.back().due_time;
+  if (origin_) origin_ = last_reading_.time - last_reading_.position + (is_pipe_ ? kMaxPipeLead : 0s);
+  backlog_.reset();
+}
+
+TimePoint Pacer::update_horizon(TimePoint now) {
+  if (backlog_ && backlog_->has_caught_up({now, last_reading_.position})) backlog_.reset();
+  return std::min(get_next_timeout(), get_arrival_time(now));
+}
+
+TimePoint Pacer::get_arrival_time(TimePoint now) const { return backlog_ ? std::min(last_reading_.time, now) : now; }
+
 TimePoint Pacer::compute_due_time(TimePoint now, const ClockSample& clock) {
-  const Duration lag = origin_ ? now - (*origin_ + clock.position) : Duration{};
+  if (std::exchange(has_new_origin_, false)) {
+    last_reading_.position = clock.position;
+    origin_ = last_reading_.time - clock.position;
+  }
+  const TimePoint clock_time = last_reading_.time + (clock.position - last_reading_.position);
+  if (clock_time >= now || clock.is_discontinuity) backlog_.reset();
+
   // A stalled encoder may catch up without delay, but a restarted one has nothing to catch up on.
+  const Duration lag = origin_ ? now - (*origin_ + clock.position) : Duration{};
   if (!origin_ || (is_pipe_ ? clock.is_discontinuity && lag > 0s : lag > kMaxFileLag)) origin_ = now - clock.position;
-  return *origin_ + clock.position - (is_pipe_ ? kMaxPipeLead : 0s);
+  const TimePoint paced_time = *origin_ + clock.position - (is_pipe_ ? kMaxPipeLead : 0s);
+  if (paced_time > now) last_throttled_position_ = clock.position;
+  last_reading_ = {std::max(paced_time, backlog_ ? clock_time : now), clock.position};
+  return last_reading_.time;
+}
+
+bool Pacer::is_throttling() const {
+  return last_throttled_position_ && last_reading_.position - *last_throttled_position_ <= kMaxPipeLead;
 }
 
 }  // namespace braidcast

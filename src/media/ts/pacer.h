@@ -2,38 +2,57 @@
 
 #include <deque>
 
-#include "media/ts/stream_parser.h"
+#include "media/ts/backlog_probe.h"
+#include "media/ts/packet_run.h"
 
 namespace braidcast {
 
-// Releases packets at the rate of the stream's own clock. Performs no I/O and reads no clock.
+// Releases packets at the rate of the stream's own clock, and gives them their ingest times. Performs no I/O and reads
+// no clock.
 class Pacer {
  public:
   // A pipe may come from a live encoder, so it is delayed only beyond this lead. A regular file gets no lead.
   static constexpr Duration kMaxPipeLead = 1s;
+  // A file that falls further behind continues from the present instead of in a burst.
+  static constexpr Duration kMaxFileLag = 1s;
 
   explicit Pacer(bool is_pipe) : is_pipe_(is_pipe) {}
 
   // `packets` holds whole packets. Throws UserError if the stream goes on without timestamps.
   void append_packets(TimePoint now, ByteView packets);
   // Returns the next run of packets, or nothing if it is not yet due.
-  Bytes take_due_packets(TimePoint now);
+  std::optional<PacketRun> take_due_run(TimePoint now);
 
+  // Dates the next packets by the stream's clock, as if the writer had never been blocked, until it has caught up.
+  // `live_edge`, if known, is a reading of that clock counted from the next packets' first one.
+  void begin_backlog(TimePoint now, std::optional<ClockReading> live_edge = std::nullopt);
+  // Makes the next packets due from `now` on, instead of in a burst.
+  void resume_at(TimePoint now);
+  // Returns the earliest ingest time that a later run can have.
+  TimePoint update_horizon(TimePoint now);
+
+  // Whether the writer was ahead of real time, as that of a file is.
+  [[nodiscard]] bool is_throttling() const;
   [[nodiscard]] bool is_empty() const { return runs_.empty(); }
   [[nodiscard]] TimePoint get_next_timeout() const { return runs_.empty() ? kNever : runs_.front().due_time; }
 
  private:
   struct Run {
-    TimePoint due_time;
+    TimePoint due_time;  // Also the ingest time.
     Bytes packets;
   };
 
   TimePoint compute_due_time(TimePoint now, const ClockSample& clock);
+  [[nodiscard]] TimePoint get_arrival_time(TimePoint now) const;
 
   bool is_pipe_;
   StreamParser parser_;
   std::deque<Run> runs_;
   std::optional<TimePoint> origin_;  // When the clock's position was 0.
+  ClockReading last_reading_;        // With its due time.
+  std::optional<Duration> last_throttled_position_;
+  std::optional<CatchUpDetector> backlog_;
+  bool has_new_origin_ = false;  // last_reading_.time is that of the next clock sample.
   std::size_t size_since_clock_ = 0;
 };
 

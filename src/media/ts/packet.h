@@ -35,6 +35,15 @@ class TsPacket {
     return tsaf_get_pcr(data_);
   }
 
+  // Whether the adaptation field pads the packet, as it does at the end of a PES packet (Section 2.4.3.5).
+  [[nodiscard]] bool has_stuffing() const {
+    constexpr std::uint8_t kOtherFieldFlags = 0x0F;  // OPCR, splice countdown, private data and extension.
+    if (!has_flags()) return ts_has_adaptation(data_);
+    const std::uint8_t flags = data_[TS_HEADER_SIZE_AF - 1];
+    const std::size_t used_size = tsaf_has_pcr(data_) ? TS_HEADER_SIZE_PCR : TS_HEADER_SIZE_AF;
+    return flags == 0 || ((flags & kOtherFieldFlags) == 0 && get_header_size() > used_size);
+  }
+
   [[nodiscard]] ByteView get_payload() const {
     if (!ts_has_payload(data_) || get_header_size() >= kTsPacketSize) return {};
     return get_bytes().subspan(get_header_size());

@@ -4,6 +4,7 @@
 #include <bitstream/mpeg/psi/pmt.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -90,18 +91,48 @@ bool ProgramTracker::read_packet(TsPacket packet) {
   }
   append_bytes(buffer.packets, packet.get_bytes());
   append_payload(entry->first, buffer, payload);
+  return select_program();
+}
 
-  const auto best = std::ranges::max_element(
-      programs_, {}, [](const auto& candidate) { return get_boundary_priority(candidate.second.boundary_stream); });
-  if (best == programs_.end() || best->second == selected_program_) return false;
-  selected_program_ = best->second;
-  return true;
+bool ProgramTracker::set_active_pids(const std::set<std::uint16_t>& active_pids) {
+  std::set<std::uint16_t> pids;
+  for (const auto& [number, program] : programs_) {
+    for (const ElementaryStream& stream : program.streams) pids.insert(stream.pid);
+  }
+  if (std::erase_if(pids, [&](std::uint16_t pid) { return active_pids.contains(pid); }) == 0) return false;
+  silent_pids_ = std::move(pids);
+  return select_program();
+}
+
+bool ProgramTracker::add_active_pid(std::uint16_t pid) { return silent_pids_.erase(pid) > 0 && select_program(); }
+
+bool ProgramTracker::select_program() {
+  const auto get_rank = [&](const ElementaryStream& stream) {
+    return std::pair(!silent_pids_.contains(stream.pid), get_boundary_priority(stream));
+  };
+  std::optional<Program> best;
+  std::optional<ElementaryStream> preferred;
+  for (const auto& [number, program] : programs_) {
+    for (const ElementaryStream& stream : program.streams) {
+      if (!preferred || get_boundary_priority(stream) > get_boundary_priority(*preferred)) preferred = stream;
+      if (best && get_rank(stream) <= get_rank(best->boundary_stream)) continue;
+      best = program;
+      best->boundary_stream = stream;
+    }
+  }
+  if (!best) return false;
+  silent_stream_ = preferred == best->boundary_stream ? std::nullopt : preferred;
+  return std::exchange(selected_program_, *best) != *best;
+}
+
+bool ProgramTracker::lists_stream(const ElementaryStream& stream) const {
+  return std::ranges::any_of(programs_,
+                             [&](const auto& entry) { return std::ranges::count(entry.second.streams, stream) > 0; });
 }
 
 Bytes ProgramTracker::get_table_packets() const {
-  Bytes packets = buffers_.at(PAT_PID).valid_packets;
-  const auto pmt = buffers_.find(selected_program_.pmt_pid);
-  if (pmt != buffers_.end()) append_bytes(packets, pmt->second.valid_packets);
+  Bytes packets;
+  for (const auto& [pid, buffer] : buffers_) append_bytes(packets, buffer.valid_packets);
   return packets;
 }
 
@@ -147,9 +178,9 @@ bool ProgramTracker::parse_pmt(std::uint16_t pid, std::uint8_t* section) {
   Program program{.number = pmt_get_program(section), .pmt_pid = pid, .pcr_pid = pmt_get_pcrpid(section)};
   for (std::uint8_t index = 0; std::uint8_t* entry = pmt_get_es(section, index); ++index) {
     program.streams.push_back(parse_stream(entry));
+    program.pmt_entries.emplace_back(entry, entry + PMT_ES_SIZE + pmtn_get_desclength(entry));
   }
   if (program.streams.empty()) return false;
-  program.boundary_stream = *std::ranges::max_element(program.streams, {}, get_boundary_priority);
   programs_[program.number] = program;
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string_view>
 
 #include "media/ts/packet.h"
@@ -23,7 +24,9 @@ struct Program {
   std::uint16_t pmt_pid = kNullPid;
   std::uint16_t pcr_pid = kNullPid;
   std::vector<ElementaryStream> streams;
-  ElementaryStream boundary_stream;  // The first video stream, else the first audio stream, else the first stream.
+  std::vector<Bytes> pmt_entries;  // For each of `streams`, with its descriptors.
+  // Only in the selected program: the first video stream, else the first audio stream, else the first stream.
+  ElementaryStream boundary_stream;
 
   bool operator==(const Program&) const = default;
 };
@@ -35,10 +38,21 @@ class ProgramTracker {
   // Returns whether the selected program changed.
   bool read_packet(TsPacket packet);
 
-  // The lowest-numbered program with video, else the lowest-numbered one. It has no streams until a PMT arrives.
+  // Marks all listed streams but `active_pids` as silent, unless none would remain. Returns as read_packet does.
+  bool set_active_pids(const std::set<std::uint16_t>& active_pids);
+  // Marks one stream as not silent. Returns as read_packet does.
+  bool add_active_pid(std::uint16_t pid);
+
+  // The lowest-numbered program with video, else with audio, else with any stream, where silent streams do not count.
+  // It has no streams until a PMT arrives.
   [[nodiscard]] const Program& get_program() const { return selected_program_; }
+  // The stream that would set the boundaries if it were not silent.
+  [[nodiscard]] const std::optional<ElementaryStream>& get_silent_stream() const { return silent_stream_; }
+  [[nodiscard]] bool lists_stream(const ElementaryStream& stream) const;
+  // The programs whose PMT has arrived, by number.
+  [[nodiscard]] const std::map<std::uint16_t, Program>& get_programs() const { return programs_; }
   [[nodiscard]] std::size_t get_program_count() const { return pmt_pids_.size(); }
-  // The packets of the latest PAT, then those of the selected program's latest PMT.
+  // The packets of the latest PAT, then those of the latest PMT on each PID.
   [[nodiscard]] Bytes get_table_packets() const;
 
  private:
@@ -48,6 +62,7 @@ class ProgramTracker {
     Bytes valid_packets;  // The value of `packets` when the last valid section ended.
   };
 
+  bool select_program();
   void append_payload(std::uint16_t pid, SectionBuffer& buffer, ByteView payload);
   bool parse_pat(std::uint8_t* section);
   bool parse_pmt(std::uint16_t pid, std::uint8_t* section);
@@ -56,6 +71,8 @@ class ProgramTracker {
   std::map<std::uint16_t, std::uint16_t> pmt_pids_;          // By program number.
   std::map<std::uint16_t, Program> programs_;                // By program number.
   Program selected_program_;
+  std::set<std::uint16_t> silent_pids_;
+  std::optional<ElementaryStream> silent_stream_;
 };
 
 }  // namespace braidcast

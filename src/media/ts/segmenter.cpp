@@ -7,120 +7,169 @@ namespace braidcast {
 namespace {
 
 constexpr std::uint16_t kPatPid = 0;
-// Muxers repeat the PAT every 100 ms, so an older one is not the keyframe's.
-constexpr Duration kHoldTimeout = 150ms;
-constexpr std::size_t kMaxHeldSize = 2048 * kTsPacketSize;
+// The PAT repeats within 500 ms (ETSI TR 101 290, Section 5.2.1), so only a stall leaves a candidate this old.
+constexpr Duration kCandidateTimeout = 750ms;
+constexpr std::size_t kMaxCandidateSize = 2048 * kTsPacketSize;
+// A frame is complete if only other streams have continued for this long.
+constexpr Duration kMaxPacketInterval = 300ms;
 // Leaves room for the frame that crosses it.
 constexpr std::size_t kLargeSegmentSize = kMaxSegmentSize / 4 * 3;
+// A clean splice whose first frame is late by less than this has lost nothing.
+constexpr Duration kSpliceTolerance = 200ms;
 
 }  // namespace
 
-void Segmenter::append_packets(TimePoint now, ByteView packets) {
+void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity continuity) {
+  if (continuity == Continuity::kBroken && last_frame_) {
+    if (!incomplete_frame_time_) release_all_packets(hold_time_);
+    begin_gap();
+    release_all_packets(now);
+    parser_.restart_stream();
+  }
+  if (continuity == Continuity::kAfterLoss) parser_.record_loss();
+  has_new_sender_ |= continuity == Continuity::kNewSender;
   process_timeouts(now);
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
-  emit_chunk();
+  if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
+  if (monitor_.lacks_frames()) is_in_gap_ = false;
+  writer_.emit_chunk();
 }
 
 void Segmenter::finish_stream(TimePoint now) {
-  release_held_packets();
-  if (!segment_) {
-    open_segment(now);
-    handle_event_(MediaChunk{.ingest_time = now});
-  }
-  segment_->flags.is_end_of_stream = true;
-  finish_segment();
+  release_all_packets(now);
+  writer_.finish_stream(now);
 }
 
 void Segmenter::process_timeouts(TimePoint now) {
-  if (!held_packets_.empty() && now >= hold_time_ + kHoldTimeout) release_held_packets();
-  if (segment_ && now >= segment_->ingest_time + kSegmentTimeout) finish_segment();
-  emit_chunk();
+  for (TimePoint timeout = get_next_timeout(); timeout <= now; timeout = get_next_timeout()) {
+    if (timeout == get_hold_deadline()) {
+      release_all_packets(timeout);
+    } else {
+      writer_.finish_segment();
+    }
+  }
+  writer_.emit_chunk();
 }
 
 TimePoint Segmenter::get_next_timeout() const {
-  return std::min(segment_ ? segment_->ingest_time + kSegmentTimeout : kNever,
-                  held_packets_.empty() ? kNever : hold_time_ + kHoldTimeout);
+  return std::min(writer_.get_ingest_time() + kSegmentTimeout, get_hold_deadline());
+}
+
+TimePoint Segmenter::get_hold_deadline() const {
+  if (held_packets_.empty()) return kNever;
+  return hold_time_ + (incomplete_frame_time_ ? kFrameTimeout : kCandidateTimeout);
 }
 
 void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
-
-  // The cut goes before the whole run of tables that contains the PAT: a restarted ffmpeg sends its SDT first.
-  const bool is_pat = packet.get_pid() == kPatPid;
-  const bool is_table = packet.get_pid() < kFirstElementaryPid && !analysis.has_boundary_payload;
-  if (is_table && !is_after_table_ && !holds_frame_start_ && (is_pat || !holds_pat_)) release_held_packets();
-  is_after_table_ = is_table;
-
+  update_candidate(now, packet, analysis.has_boundary_payload);
   if (held_packets_.empty()) hold_time_ = now;
   append_bytes(held_packets_, packet.get_bytes());
-  holds_pat_ |= is_pat;
-  holds_frame_start_ |= analysis.has_boundary_payload && packet.starts_unit();
 
+  if (analysis.has_boundary_payload) {
+    incomplete_frame_time_ =
+        analysis.ends_frame && (analysis.frame || !has_new_sender_) ? std::nullopt : std::optional(now);
+  } else if (!candidate_ && !has_new_sender_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
+    incomplete_frame_time_.reset();
+  }
   if (analysis.frame) assign_frame(now, *analysis.frame);
-  const bool may_begin_segment = holds_frame_start_ || is_table || (holds_pat_ && !analysis.has_boundary_payload);
-  if (analysis.frame || !may_begin_segment || held_packets_.size() >= kMaxHeldSize) release_held_packets();
+  if (candidate_ && (analysis.frame || held_packets_.size() - candidate_->offset >= kMaxCandidateSize)) {
+    candidate_.reset();
+  }
+  if (!incomplete_frame_time_ || held_packets_.size() >= kLargeSegmentSize) release_packets(now);
 }
 
-void Segmenter::assign_frame(TimePoint now, const Frame& frame) {
+// The cut goes before the whole run of tables that contains the PAT: a restarted ffmpeg sends its SDT first.
+void Segmenter::update_candidate(TimePoint now, TsPacket packet, bool has_boundary_payload) {
+  const bool is_pat = packet.get_pid() == kPatPid;
+  const bool is_table = packet.get_pid() < kFirstElementaryPid && !has_boundary_payload;
+  const bool starts_tables = !std::exchange(is_after_table_, is_table) && is_table;
+  const bool starts_frame = has_boundary_payload && packet.starts_unit();
+  if (candidate_ && candidate_->has_frame_start) return;
+
+  const bool has_pat = candidate_ && candidate_->has_pat;
+  if ((starts_tables && (is_pat || !has_pat)) || (starts_frame && !candidate_)) {
+    // A second PAT shows that the multiplex continues without the frame.
+    if (has_pat && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) incomplete_frame_time_.reset();
+    candidate_ = CutCandidate{.offset = held_packets_.size(), .ingest_time = now};
+  } else if (!is_table && !starts_frame && (!has_pat || has_boundary_payload)) {
+    candidate_.reset();
+  }
+  if (!candidate_) return;
+  candidate_->has_pat |= is_pat;
+  candidate_->has_frame_start = starts_frame;
+}
+
+void Segmenter::assign_frame(TimePoint now, Frame frame) {
+  if (!is_in_gap_ && is_stream_broken(frame)) {
+    if (!frame.follows_loss && !has_new_sender_) release_packets(now);  // The frame before a splice is whole.
+    begin_gap();
+  }
+  has_new_sender_ = false;
   has_pending_discontinuity_ |= frame.is_discontinuity;
-  if (frame.is_keyframe) {
-    keyframe_interval_ = frame.position - keyframe_position_.value_or(frame.position);
-    keyframe_position_ = frame.position;
+  const bool can_cut = candidate_ && candidate_->has_frame_start;  // Otherwise a timeout released the frame's start.
+  if (can_cut) release_packets(now);
+
+  // The smaller of two intervals ignores a pause before the frame.
+  const Duration previous_interval = last_frame_ ? last_frame_->frame.interval : Duration{};
+  const Duration duration = previous_interval > 0s ? std::min(frame.interval, previous_interval) : frame.interval;
+  // What preceded the first frame of a substitute stream may hold its keyframe, so viewers start there.
+  if (!last_frame_ && parser_.get_tables().get_silent_stream()) writer_.finish_segment();
+  const std::uint16_t pid = parser_.get_tables().get_program().boundary_stream.pid;
+  const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
+  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, duration};
+
+  const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();
+  frame.is_discontinuity = has_pending_discontinuity_;
+  const bool is_cut = planner_.add_frame(frame, has_new_pid || size_since_planned_cut_ >= kLargeSegmentSize);
+  if (is_cut) size_since_planned_cut_ = 0;
+  if (!can_cut || (is_in_gap_ && !is_entry_point)) return;
+
+  if (std::exchange(has_pending_discontinuity_, false) && kind_ != InputKind::kFile) {
+    writer_.report_gap(*last_frame_, std::exchange(has_discarded_packets_, false) ? Duration{} : kSpliceTolerance);
   }
-  if (!holds_frame_start_) return;  // The hold timed out, so the frame's start is already emitted.
-
-  // A segment that has only tables and other streams so far can still start with this frame.
-  const std::uint16_t boundary_pid = parser_.get_tables().get_program().boundary_stream.pid;
-  const auto has_frame_data = [&] { return segment_->first_frame_position || segment_->payload_pids[boundary_pid]; };
-  if (segment_ && has_frame_data() && should_cut_before(now, frame)) finish_segment();
-  if (!segment_) open_segment(hold_time_);
-  if (!has_frame_data()) {
-    segment_->flags.starts_with_keyframe = frame.is_keyframe || monitor_.lacks_keyframes();
-    segment_->flags.is_discontinuity = std::exchange(has_pending_discontinuity_, false);
+  if (std::exchange(is_in_gap_, false) && !candidate_->has_pat) {
+    // The gap took the tables, without which a player discards the keyframe.
+    const Bytes tables = parser_.get_tables().get_table_packets();
+    held_packets_.insert(held_packets_.begin(), tables.begin(), tables.end());
   }
-  if (!segment_->first_frame_position) segment_->first_frame_position = frame.position;
+  frame.is_keyframe = is_entry_point;
+  writer_.begin_frame(frame, pid, is_cut);
 }
 
-bool Segmenter::should_cut_before(TimePoint now, const Frame& frame) const {
-  if (has_pending_discontinuity_ || segment_->size >= kLargeSegmentSize) return true;
-  if (now - segment_->ingest_time >= kMaxDuration) return true;
-
-  const Duration start_position = segment_->first_frame_position.value_or(frame.position);
-  const Duration duration = frame.position - start_position;
-  // Groups of pictures share a segment only while another one fits.
-  if (frame.is_keyframe) return !segment_->flags.starts_with_keyframe || duration + keyframe_interval_ > kMaxDuration;
-
-  if (duration + frame.interval > kMaxDuration) return true;
-  const Duration next_keyframe_position = keyframe_position_.value_or(Duration{}) + keyframe_interval_;
-  const bool is_keyframe_near =
-      next_keyframe_position > frame.position && next_keyframe_position - start_position <= kMaxDuration;
-  return duration + frame.interval / 2 >= kTargetDuration && !is_keyframe_near;
+// A decoder conceals a short loss better than a wait for the next keyframe would.
+bool Segmenter::is_stream_broken(const Frame& frame) const {
+  if (kind_ != InputKind::kNetwork || !last_frame_) return false;
+  if (frame.is_discontinuity || (has_new_sender_ && frame.follows_loss)) return true;
+  return (has_new_sender_ || frame.follows_loss) && frame.interval > last_frame_->frame.interval + kMaxConcealedLoss;
 }
 
-void Segmenter::release_held_packets() {
-  visit_packets(held_packets_, [&](TsPacket packet) {
-    if (segment_ && segment_->size + kTsPacketSize > kMaxSegmentSize) finish_segment();
-    if (!segment_) open_segment(hold_time_);
-    if (chunk_.media.empty()) chunk_.ingest_time = hold_time_;
-    append_bytes(chunk_.media, packet.get_bytes());
-    segment_->size += kTsPacketSize;
-    if (!packet.get_payload().empty()) segment_->payload_pids.set(packet.get_pid());
-  });
-  held_packets_.clear();
-  holds_pat_ = holds_frame_start_ = false;
+void Segmenter::begin_gap() {
+  writer_.finish_segment();
+  is_in_gap_ = has_pending_discontinuity_ = true;
 }
 
-void Segmenter::open_segment(TimePoint ingest_time) { segment_ = OpenSegment{.ingest_time = ingest_time}; }
-
-void Segmenter::finish_segment() {
-  emit_chunk();
-  handle_event_(SegmentEnd{segment_->flags});
-  segment_.reset();
+void Segmenter::release_packets(TimePoint now) {
+  const std::size_t size = candidate_ ? std::exchange(candidate_->offset, 0) : held_packets_.size();
+  if (size == 0) return;
+  if (is_in_gap_) {
+    has_discarded_packets_ = true;
+  } else {
+    // The wait for the rest of a stalled frame must not use up its play deadline.
+    last_ingest_time_ = std::max({last_ingest_time_, hold_time_, now - kSegmentTimeout});
+    writer_.write_packets(last_ingest_time_, ByteView(held_packets_).first(size), last_frame_);
+    size_since_planned_cut_ += size;
+  }
+  held_packets_.erase(held_packets_.begin(), held_packets_.begin() + static_cast<std::ptrdiff_t>(size));
+  if (candidate_) hold_time_ = candidate_->ingest_time;
 }
 
-void Segmenter::emit_chunk() {
-  if (!chunk_.media.empty()) handle_event_(std::exchange(chunk_, {}));
+void Segmenter::release_all_packets(TimePoint now) {
+  candidate_.reset();
+  incomplete_frame_time_.reset();
+  is_after_table_ = false;
+  release_packets(now);
 }
 
 }  // namespace braidcast

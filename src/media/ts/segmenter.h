@@ -1,67 +1,77 @@
 // Cuts MPEG-TS into segments of about 1 s without changing a byte.
 //
-// Packets are passed on as they arrive, except those that could begin the next segment: a PAT and what follows it until
-// the next video data, and the start of a frame until its picture type is known. Two timers bound the wait. One
-// releases the held packets; the other ends a segment whose encoder has stalled, because a segment's play deadline
-// counts from its first byte.
+// Packets are passed on frame by frame. Held back are an incomplete frame, and the packets that could begin the next
+// segment: a PAT and what follows it until the next video data. The bytes alone determine the cuts. Only a stalled
+// encoder causes an additional one, which moves no other, because a play deadline counts from a segment's first byte.
+//
+// Where a network stream breaks, the incomplete frame and everything up to the next keyframe become a reported gap.
 #pragma once
 
-#include <bitset>
-
+#include "media/ts/cut_planner.h"
+#include "media/ts/packet_run.h"
+#include "media/ts/segment_writer.h"
 #include "media/ts/stream_monitor.h"
 
 namespace braidcast {
 
-// Performs no I/O and reads no clock. `now` must be non-decreasing.
+// Performs no I/O and reads no clock. `now` is the time up to which input has been appended, so it lags while a backlog
+// is read. It must be non-decreasing.
 class Segmenter {
  public:
-  static constexpr Duration kTargetDuration = 1s;
-  // How far a segment may run to end at a keyframe, in stream time, or at any frame, in wall time.
-  static constexpr Duration kMaxDuration = 1100ms;
-  // From a segment's first byte until it ends wherever it stands.
+  // From a segment's first byte until it ends after its last complete frame.
   static constexpr Duration kSegmentTimeout = 1250ms;
+  // From a frame's first byte until it is passed on although incomplete. A standby has taken over by then.
+  static constexpr Duration kFrameTimeout = 2500ms;
 
-  explicit Segmenter(const InputEventHandler& handle_event) : handle_event_(handle_event), monitor_(handle_event) {}
+  Segmenter(InputKind kind, const InputEventHandler& handle_event)
+      : kind_(kind), monitor_(handle_event), writer_(handle_event) {}
 
   // `packets` holds whole packets.
-  void append_packets(TimePoint now, ByteView packets);
+  void append_packets(TimePoint now, ByteView packets, Continuity continuity = Continuity::kContinuous);
   void finish_stream(TimePoint now);
 
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] const StreamMonitor& get_monitor() const { return monitor_; }
 
  private:
-  struct OpenSegment {
+  // Where the segment begins if the next frame starts one.
+  struct CutCandidate {
+    std::size_t offset = 0;  // In held_packets_.
     TimePoint ingest_time{};
-    std::size_t size = 0;
-    std::bitset<kPidCount> payload_pids;
-    std::optional<Duration> first_frame_position;
-    SegmentFlags flags;
+    bool has_pat = false;
+    bool has_frame_start = false;
   };
 
   void append_packet(TimePoint now, TsPacket packet);
-  void assign_frame(TimePoint now, const Frame& frame);
-  [[nodiscard]] bool should_cut_before(TimePoint now, const Frame& frame) const;
-  void release_held_packets();
-  void open_segment(TimePoint ingest_time);
-  void finish_segment();
-  void emit_chunk();
+  void update_candidate(TimePoint now, TsPacket packet, bool has_boundary_payload);
+  void assign_frame(TimePoint now, Frame frame);
+  [[nodiscard]] bool is_stream_broken(const Frame& frame) const;
+  void begin_gap();
+  // Passes on the held packets before the candidate, or discards them within a gap.
+  void release_packets(TimePoint now);
+  void release_all_packets(TimePoint now);
+  [[nodiscard]] TimePoint get_hold_deadline() const;
 
-  InputEventHandler handle_event_;
+  InputKind kind_;
   StreamParser parser_;
   StreamMonitor monitor_;
-  std::optional<OpenSegment> segment_;
-  MediaChunk chunk_;  // Bytes of segment_ that are not yet emitted.
+  CutPlanner planner_;
+  SegmentWriter writer_;
+  std::size_t size_since_planned_cut_ = 0;
+  std::optional<IngestedFrame> last_frame_;
 
   Bytes held_packets_;
   TimePoint hold_time_{};
-  bool holds_pat_ = false;
-  bool holds_frame_start_ = false;
+  TimePoint last_ingest_time_ = kDistantPast;
+  std::optional<CutCandidate> candidate_;
+  std::optional<TimePoint> incomplete_frame_time_;  // Of the latest packet of a frame that may continue.
   bool is_after_table_ = false;
 
   bool has_pending_discontinuity_ = false;
-  std::optional<Duration> keyframe_position_;
-  Duration keyframe_interval_{};
+  bool has_new_sender_ = false;  // Since the last frame.
+  bool is_in_gap_ = false;
+  bool has_discarded_packets_ = false;  // In this gap.
 };
 
 }  // namespace braidcast

@@ -13,7 +13,9 @@ constexpr Duration kMaxKeyframeInterval = 20s;
 constexpr int kMaxFrameCountBetweenKeyframes = 400;
 constexpr Duration kRateWindow = 8s;
 constexpr double kReportedRateChange = 0.5;
-constexpr DataSize kMaxSizeWithoutClock{static_cast<std::int64_t>(kMaxSegmentSize)};
+constexpr Duration kMaxTimeWithoutTables = 3s;
+constexpr Duration kMaxTimeWithoutFrames = 10s;
+constexpr Duration kMaxArrivalInterval = 500ms;  // A longer one is a stall.
 
 std::string format_program(const ProgramTracker& tables) {
   const Program& program = tables.get_program();
@@ -28,18 +30,40 @@ std::string format_program(const ProgramTracker& tables) {
 }  // namespace
 
 void StreamMonitor::observe_packet(const PacketAnalysis& analysis, const ProgramTracker& tables) {
-  if (analysis.changes_program) handle_event_(LogEvent{.message = format_program(tables)});
+  if (analysis.changes_program) observe_program(tables);
   if (analysis.follows_packet_loss) ++window_loss_count_;
   if (analysis.frame) observe_frame(*analysis.frame);
   if (analysis.clock) observe_clock(*analysis.clock);
-  const DataSize previous_size = std::exchange(window_size_, window_size_ + DataSize{kTsPacketSize});
-  if (!window_start_ && previous_size < kMaxSizeWithoutClock && window_size_ >= kMaxSizeWithoutClock) {
-    log_warning(fmt::format("input has no PAT, PMT or timestamps in its first {} bytes; players cannot start",
-                            window_size_.bytes));
+  window_size_ += DataSize{kTsPacketSize};
+}
+
+void StreamMonitor::observe_arrival(TimePoint now, const ProgramTracker& tables) {
+  time_without_frames_ += std::min(now - last_arrival_time_.value_or(now), kMaxArrivalInterval);
+  last_arrival_time_ = now;
+  const bool has_tables = !tables.get_program().streams.empty();
+  if (time_without_frames_ < (has_tables ? kMaxTimeWithoutFrames : kMaxTimeWithoutTables) || lacks_frames()) return;
+  report_problem(Problem::kNoFrames, has_tables
+                                         ? "input has no frames on the PIDs that its PMT lists; players cannot start"
+                                         : "input has no valid PAT and PMT; players cannot start");
+}
+
+void StreamMonitor::observe_program(const ProgramTracker& tables) {
+  problems_.erase(Problem::kSilentStream);
+  if (const std::optional<ElementaryStream>& stream = tables.get_silent_stream()) {
+    const std::string message = fmt::format("input has no readable {} on PID {:#x}, although its PMT lists it",
+                                            stream->codec_name, stream->pid);
+    log_warning(message);
+    // A multiplex may well have a program that is off the air.
+    if (stream->is_video() && !tables.get_program().boundary_stream.is_video()) {
+      problems_[Problem::kSilentStream] = message;
+    }
   }
+  handle_event_(LogEvent{.message = format_program(tables)});
 }
 
 void StreamMonitor::observe_frame(const Frame& frame) {
+  time_without_frames_ = {};
+  problems_.erase(Problem::kNoFrames);
   if (frame.is_discontinuity) {
     log_warning(fmt::format("input has a discontinuity at {:.1f} s: the encoder restarted or its source changed",
                             to_seconds(frame.position)));
@@ -47,22 +71,37 @@ void StreamMonitor::observe_frame(const Frame& frame) {
   const Duration interval = frame.position - keyframe_position_;
   ++frame_count_since_keyframe_;
   if (frame.is_keyframe) {
-    if (interval > kLongKeyframeInterval && !std::exchange(has_reported_keyframe_interval_, true)) {
-      log_warning(
-          fmt::format("the keyframe interval is {:.3g} s, which delays joins and recovery after a skip by as "
-                      "much; set the encoder to 1 or 2 s",
-                      to_seconds(interval)));
-    }
-    keyframe_position_ = frame.position;
-    frame_count_since_keyframe_ = 0;
-    lacks_keyframes_ = false;
-  } else if (interval > kMaxKeyframeInterval && frame_count_since_keyframe_ > kMaxFrameCountBetweenKeyframes &&
-             !std::exchange(lacks_keyframes_, true)) {
+    observe_keyframe(frame);
+  } else if (frame_count_since_keyframe_ > kMaxFrameCountBetweenKeyframes &&
+             (interval > kMaxKeyframeInterval || interval == 0s)) {  // It is 0 without timestamps.
+    report_problem(Problem::kNoKeyframes,
+                   fmt::format("input has had no keyframe for {:.0f} s, so viewers now join at any frame and may see "
+                               "no picture; set the encoder's keyframe interval to 1 or 2 s",
+                               to_seconds(interval)));
+  }
+}
+
+void StreamMonitor::observe_keyframe(const Frame& frame) {
+  const Duration interval = frame.position - std::exchange(keyframe_position_, frame.position);
+  if (interval > kLongKeyframeInterval && !std::exchange(has_reported_keyframe_interval_, true)) {
     log_warning(
-        fmt::format("input has had no keyframe for {:.0f} s, so viewers now join at any frame and may see no "
-                    "picture; set the encoder's keyframe interval to 1 or 2 s",
+        fmt::format("the keyframe interval is {:.3g} s, which delays joins and recovery after a skip by as "
+                    "much; set the encoder to 1 or 2 s",
                     to_seconds(interval)));
   }
+  frame_count_since_keyframe_ = 0;
+  problems_.erase(Problem::kNoKeyframes);
+
+  if (!frame.lacks_parameter_sets) {
+    parameter_set_position_ = frame.position;
+    problems_.erase(Problem::kNoParameterSets);
+    return;
+  }
+  const std::string message =
+      "input has keyframes without parameter sets (SPS and PPS), so a viewer that joins there sees no picture; set the "
+      "encoder to repeat them with each keyframe";
+  if (!std::exchange(has_reported_parameter_sets_, true)) log_warning(message);
+  if (frame.position - parameter_set_position_ > kLongKeyframeInterval) problems_[Problem::kNoParameterSets] = message;
 }
 
 void StreamMonitor::observe_clock(const ClockSample& clock) {
@@ -74,16 +113,21 @@ void StreamMonitor::observe_clock(const ClockSample& clock) {
       handle_event_(LogEvent{.message = fmt::format("input bitrate is {:.3g} Mbit/s", media_rate.to_mbps())});
       reported_media_rate_ = media_rate;
     }
+    problems_.erase(Problem::kPacketLoss);
     if (window_loss_count_ > 0) {
-      log_warning(
-          fmt::format("input has {} continuity counter error(s) in {:.0f} s: packets are lost before the "
-                      "publisher; srt:// repairs such loss",
-                      window_loss_count_, to_seconds(duration)));
+      report_problem(Problem::kPacketLoss,
+                     fmt::format("input has {} continuity counter error(s) in {:.0f} s: packets are lost before the "
+                                 "publisher; srt:// repairs such loss",
+                                 window_loss_count_, to_seconds(duration)));
     }
   }
   window_start_ = clock.position;
   window_size_ = {};
   window_loss_count_ = 0;
+}
+
+void StreamMonitor::report_problem(Problem problem, const std::string& message) {
+  if (problems_.try_emplace(problem, message).second) log_warning(message);
 }
 
 void StreamMonitor::log_warning(std::string message) const {

@@ -12,8 +12,16 @@ namespace {
 
 // Parameter sets and SEI before the first slice take under 3 kB, even with an encoder's settings string.
 constexpr std::size_t kMaxPrefixSize = 16'384;
+// Parameter sets, SEI and the picture may each have a PES packet.
+constexpr int kMaxPesCountPerFrame = 4;
+// The boundary stream is silent once another stream has advanced this far beyond its expected frame. It exceeds the 1 s
+// by which a multiplexer may skew two streams (ITU-T H.222.0, Section 2.4.2.7).
+constexpr Duration kMaxSilence = 2s;
+// Assumed after a stream's first frame, which may be that of a slide show.
+constexpr Duration kUnknownFrameInterval = 4s;
 
 std::optional<std::uint64_t> parse_decoding_timestamp(ByteView header) {
+  if (header.size() < PES_HEADER_SIZE_NOPTS) return std::nullopt;
   if (!pes_validate(header.data()) || !pes_validate_header(header.data())) return std::nullopt;
   if (header.size() >= PES_HEADER_SIZE_PTSDTS && pes_has_dts(header.data())) return pes_get_dts(header.data());
   if (header.size() >= PES_HEADER_SIZE_PTS && pes_has_pts(header.data())) return pes_get_pts(header.data());
@@ -26,41 +34,94 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   const Program& program = tables_.get_program();
   const ElementaryStream previous_stream = program.boundary_stream;
   PacketAnalysis analysis{.changes_program = tables_.read_packet(packet)};
-  if (analysis.changes_program) has_pcr_ = false;
   if (program.boundary_stream != previous_stream) {
-    has_new_boundary_stream_ = has_frames_;
-    partial_frame_.reset();
-    continuity_counter_.reset();
+    // In a multiplex, the PMT of a preferred program may merely have arrived later than another.
+    has_new_boundary_stream_ = has_frames_ && !tables_.lists_stream(previous_stream);
+    if (!has_new_boundary_stream_) frame_timeline_.change_clock({});
+    reset_boundary_stream();
   }
   const std::uint16_t pid = packet.get_pid();
   if (pid == kNullPid) return analysis;
+  analysis.changes_program |= packet.starts_unit() && track_activity(packet);
+  if (analysis.changes_program) last_pcr_.reset();
 
   analysis.has_boundary_payload =
       pid == program.boundary_stream.pid && !packet.get_payload().empty() && !is_duplicate(packet);
   const bool has_counter_jump = analysis.has_boundary_payload && advance_continuity_counter(packet);
   // The indicator permits the jump (ITU-T H.222.0, Section 2.4.3.5).
   analysis.follows_packet_loss = has_counter_jump && !packet.has_discontinuity_indicator();
+  has_loss_ |= analysis.follows_packet_loss;
   if (has_counter_jump || (pid == program.pcr_pid && packet.has_discontinuity_indicator())) {
     frame_timeline_.suspect_discontinuity();
     clock_timeline_.suspect_discontinuity();
   }
 
   std::optional<std::uint64_t> clock_timestamp = pid == program.pcr_pid ? packet.get_pcr() : std::nullopt;
-  has_pcr_ |= clock_timestamp.has_value();
+  if (clock_timestamp) last_pcr_ = clock_timestamp;
   if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt) {
-    const std::optional<std::uint64_t> timestamp = partial_frame_->timestamp;
-    const bool is_jump = timestamp && frame_timeline_.add_timestamp(*timestamp);
-    analysis.frame = {frame_timeline_.get_position(), frame_timeline_.get_last_step(), *is_keyframe,
-                      std::exchange(has_new_boundary_stream_, false) || is_jump};
-    if (!has_pcr_) clock_timestamp = timestamp;
-    has_frames_ = true;
-    partial_frame_.reset();
+    if (!last_pcr_) clock_timestamp = partial_frame_->timestamp;
+    analysis.frame = finish_frame(*is_keyframe, packet.is_scrambled());
   }
+  analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && !has_loss_ && packet.has_stuffing();
   if (clock_timestamp) {
     const bool is_jump = clock_timeline_.add_timestamp(*clock_timestamp);
     analysis.clock = {clock_timeline_.get_position(), is_jump};
   }
   return analysis;
+}
+
+void StreamParser::record_loss() {
+  has_loss_ = true;
+  frame_timeline_.suspect_discontinuity();
+}
+
+void StreamParser::restart_stream() {
+  reset_boundary_stream();
+  frame_timeline_.change_clock({});
+  clock_timeline_.suspect_discontinuity();
+}
+
+// Replaces a boundary stream that has no readable PES packets, until it has again. Returns whether it changed.
+bool StreamParser::track_activity(TsPacket packet) {
+  const std::uint16_t pid = packet.get_pid();
+  if (pid == tables_.get_program().boundary_stream.pid) return false;
+  const auto timestamp = packet.is_scrambled() ? std::nullopt : parse_decoding_timestamp(packet.get_payload());
+  if (!timestamp && !packet.is_scrambled()) return false;
+
+  const Ticks silence = timestamp ? silence_detector_.add_timestamp(pid, *timestamp) : Ticks{};
+  const Duration step = frame_timeline_.get_last_step();
+  const bool is_silent = silence > kMaxSilence + (has_frame_timestamps_ && step == 0s ? kUnknownFrameInterval : step);
+  const bool has_changed =
+      tables_.add_active_pid(pid) || (is_silent && tables_.set_active_pids(silence_detector_.get_active_pids()));
+  if (has_changed) {
+    frame_timeline_.change_clock(std::max(silence, Ticks{}));
+    reset_boundary_stream();
+  }
+  return has_changed;
+}
+
+void StreamParser::reset_boundary_stream() {
+  partial_frame_.reset();
+  continuity_counter_.reset();
+  silence_detector_.end_silence();
+  has_frame_timestamps_ = false;
+}
+
+Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
+  const PartialFrame frame = std::exchange(partial_frame_, std::nullopt).value();
+  if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
+  has_frame_timestamps_ |= frame.timestamp.has_value();
+  has_frames_ = true;
+  const std::optional<std::uint64_t> timestamp = has_frame_timestamps_ && !is_scrambled ? frame.timestamp : last_pcr_;
+  const bool is_jump = timestamp && frame_timeline_.add_timestamp(*timestamp);
+  const StreamKind kind = tables_.get_program().boundary_stream.kind;
+  return {.position = frame_timeline_.get_position(),
+          .interval = frame_timeline_.get_last_step(),
+          .is_keyframe = is_keyframe,
+          .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
+          .timestamp = frame_timeline_.get_timestamp(),
+          .follows_loss = std::exchange(has_loss_, false),
+          .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
 }
 
 // A packet may be sent twice (ITU-T H.222.0, Section 2.4.3.3). A restarted encoder may also repeat the counter.
@@ -83,6 +144,7 @@ std::optional<bool> StreamParser::extend_frame(TsPacket packet) {
   if (packet.starts_unit()) {
     // A PES packet with parameter sets but no picture belongs to the frame that follows it.
     if (!partial_frame_) partial_frame_ = PartialFrame{};
+    ++partial_frame_->pes_count;
     partial_frame_->pes_header.clear();
     partial_frame_->is_header_complete = false;
     partial_frame_->has_random_access_indicator |= packet.has_random_access_indicator();
@@ -91,13 +153,17 @@ std::optional<bool> StreamParser::extend_frame(TsPacket packet) {
   PartialFrame& frame = *partial_frame_;
   const ElementaryStream& stream = tables_.get_program().boundary_stream;
   const bool is_keyframe_by_indicator = frame.has_random_access_indicator || !stream.is_video();
-  if (packet.is_scrambled()) return is_keyframe_by_indicator;
+  if (packet.is_scrambled() || frame.pes_count > kMaxPesCountPerFrame) return is_keyframe_by_indicator;
 
   ByteView payload = packet.get_payload();
   if (!frame.is_header_complete) {
     append_bytes(frame.pes_header, payload);
     const ByteView header = frame.pes_header;
     if (header.size() < PES_HEADER_SIZE_NOPTS) return std::nullopt;
+    if (!pes_validate(header.data())) {
+      partial_frame_.reset();
+      return std::nullopt;
+    }
     const std::size_t header_size = PES_HEADER_SIZE_NOPTS + pes_get_headerlength(header.data());
     if (header.size() < header_size) return std::nullopt;
     frame.is_header_complete = true;

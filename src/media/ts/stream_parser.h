@@ -1,7 +1,7 @@
 #pragma once
 
 #include "media/ts/program_tracker.h"
-#include "media/ts/timeline.h"
+#include "media/ts/silence_detector.h"
 
 namespace braidcast {
 
@@ -11,6 +11,9 @@ struct Frame {
   Duration interval{};  // From the previous frame.
   bool is_keyframe = false;
   bool is_discontinuity = false;
+  std::uint64_t timestamp = 0;        // The stream's own value at `position`, in 90 kHz ticks.
+  bool follows_loss = false;          // Packets are missing since the previous frame's start.
+  bool lacks_parameter_sets = false;  // Set only for a keyframe.
 };
 
 // A reading of the program's PCR, or of the DTS in a stream without one.
@@ -23,6 +26,7 @@ struct PacketAnalysis {
   bool changes_program = false;
   bool has_boundary_payload = false;  // It carries new data of the boundary stream.
   bool follows_packet_loss = false;   // By the boundary stream's continuity counter.
+  bool ends_frame = false;            // It visibly ends an undamaged frame. One frame end in 184 is not visible.
   std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
   std::optional<ClockSample> clock;
 };
@@ -31,6 +35,10 @@ struct PacketAnalysis {
 class StreamParser {
  public:
   PacketAnalysis read_packet(TsPacket packet);
+  // Records that packets are missing before the next one, which the 4-bit continuity counters may not show.
+  void record_loss();
+  // Records that the next packet does not continue the previous ones.
+  void restart_stream();
 
   [[nodiscard]] const ProgramTracker& get_tables() const { return tables_; }
 
@@ -41,8 +49,12 @@ class StreamParser {
     Bytes prefix;  // Of the elementary stream data.
     std::optional<std::uint64_t> timestamp;
     bool has_random_access_indicator = false;
+    int pes_count = 0;
   };
 
+  bool track_activity(TsPacket packet);
+  void reset_boundary_stream();
+  Frame finish_frame(bool is_keyframe, bool is_scrambled);
   [[nodiscard]] bool is_duplicate(TsPacket packet) const;
   bool advance_continuity_counter(TsPacket packet);
   std::optional<bool> extend_frame(TsPacket packet);
@@ -53,7 +65,10 @@ class StreamParser {
   std::optional<PartialFrame> partial_frame_;
   std::optional<std::uint8_t> continuity_counter_;
   Bytes previous_payload_;  // Of the boundary stream.
-  bool has_pcr_ = false;
+  SilenceDetector silence_detector_;
+  std::optional<std::uint64_t> last_pcr_;
+  bool has_frame_timestamps_ = false;  // In the current boundary stream.
+  bool has_loss_ = false;              // Since the last frame.
   bool has_frames_ = false;
   bool has_new_boundary_stream_ = false;
 };

@@ -6,6 +6,19 @@
 
 namespace braidcast {
 
+// The unit of PTS, DTS and the base of the PCR.
+using Ticks = std::chrono::duration<std::int64_t, std::ratio<1, 90'000>>;
+
+// A step of the timestamps by more than this, next to lost packets, is an outage or another source, not a damaged
+// frame.
+inline constexpr std::chrono::milliseconds kMaxConcealedLoss = 200ms;
+
+// Returns `later` - `earlier` modulo 2^33, sign-extended.
+constexpr Ticks subtract_timestamps(std::uint64_t later, std::uint64_t earlier) {
+  constexpr int kUnusedBitCount = 64 - 33;
+  return Ticks{static_cast<std::int64_t>((later - earlier) << kUnusedBitCount) >> kUnusedBitCount};
+}
+
 // Turns 33-bit, 90 kHz timestamps that wrap and restart into a position that never decreases.
 class Timeline {
  public:
@@ -13,14 +26,18 @@ class Timeline {
   bool add_timestamp(std::uint64_t timestamp);
   // Records other evidence of a splice or a restart, which makes a smaller jump count as a discontinuity.
   void suspect_discontinuity() { is_suspected_ = true; }
+  // The next timestamp is on another clock, and lies `elapsed_time` after the previous one.
+  void change_clock(Ticks elapsed_time);
 
-  [[nodiscard]] Duration get_position() const;
-  [[nodiscard]] Duration get_last_step() const;
+  [[nodiscard]] Duration get_position() const { return std::chrono::round<Duration>(position_); }
+  [[nodiscard]] Duration get_last_step() const { return std::chrono::round<Duration>(step_); }
+  // The timestamp at get_position.
+  [[nodiscard]] std::uint64_t get_timestamp() const { return last_timestamp_.value_or(0); }
 
  private:
   std::optional<std::uint64_t> last_timestamp_;
-  std::int64_t position_ticks_ = 0;
-  std::int64_t step_ticks_ = 0;
+  Ticks position_{};
+  Ticks step_{};
   bool is_suspected_ = false;
 };
 

@@ -32,14 +32,14 @@ SegmentRecorder ingest_file(const std::string& path) {
   FileSource source(path);
   PacketFramer framer;
   Pacer pacer(false);
-  Segmenter segmenter(recorder.make_handler());
+  Segmenter segmenter(InputKind::kFile, recorder.make_handler());
   for (bool is_end = false; !is_end;) {
-    const SourceData data = source.read_data(1s);
+    const FileData data = source.read_data(1s);
     is_end = data.is_end;
     pacer.append_packets(recorder.now, framer.append_data(data.bytes).packets);
     while (!pacer.is_empty()) {
       recorder.now = std::max(recorder.now, std::min(pacer.get_next_timeout(), segmenter.get_next_timeout()));
-      segmenter.append_packets(recorder.now, pacer.take_due_packets(recorder.now));
+      segmenter.append_packets(recorder.now, pacer.take_due_run(recorder.now).value_or(PacketRun{}).packets);
     }
   }
   segmenter.finish_stream(recorder.now);
@@ -66,6 +66,7 @@ TEST_P(SampleStreamTest, IsCutAtItsKeyframesInRealTimeWithoutChange) {
                           static_cast<double>(std::filesystem::file_size(get_sample_path("gop_1s.ts")));
   EXPECT_NEAR(to_seconds(recorder.now.time_since_epoch()), prefix_s + sample.duration_s, 0.4);
   EXPECT_THAT(recorder.log, HasSubstr(sample.log_text));
+  EXPECT_TRUE(recorder.gaps.empty());
   if (!sample.log_text.starts_with("warning")) {
     EXPECT_THAT(recorder.log, Not(HasSubstr("warning")));
   }
@@ -87,7 +88,7 @@ std::size_t get_crash_offset() {
 const Sample kSamples[] = {
     {"gop_1s", "K{12}"},
     {"gop_2s", "(K-){6}"},
-    {"gop_250_frames", "(K-{9}){2}", 20, "warning: the keyframe interval is 10 s, which delays joins and recovery"},
+    {"gop_250_frames", "(K-{10}){2}", 20, "warning: the keyframe interval is 10 s, which delays joins and recovery"},
     {"fps_29_97", "K{12}"},
     {"fps_50", "K{12}"},
     {"b_frames", "(K-){6}"},
@@ -100,7 +101,7 @@ const Sample kSamples[] = {
     {"encoder_restart", "K{12}D-(K-){2}", 18, "warning: input has a discontinuity at 12.0 s"},
     {"encoder_crash_mid_packet", "K{7}D-(K-){5}", 12, "warning: input has a discontinuity", get_crash_offset},
     {"starts_mid_packet", "K{12}", 12, "", [] { return std::size_t{0}; }},
-    {"starts_mid_gop", "--(K-){5}", 11.6},
+    {"starts_mid_gop", "---(K-){5}", 11.6},
     {"no_random_access_indicator", "(K-){6}"},
     {"multi_program", "K{12}", 12, "2 program(s); program 1 (H.264, AAC) sets the segment boundaries"},
     {"mpeg2_video", "(K-){3}K", 6, "MPEG-2 video"},
@@ -108,7 +109,8 @@ const Sample kSamples[] = {
     {"open_gop", "(K-){3}-?", 6},
     {"intra_refresh", "(K-){3}", 6},
     {"fps_1", "(K-){3}", 5},
-    {"fps_0_25", "(K-+){2}", 12, "warning: the keyframe interval is 8 s"},
+    // Its first video packet follows 5.6 s of its 16 s of audio.
+    {"fps_0_25", "K{6}(K-+){2}", 16, "warning: the keyframe interval is 8 s"},
     {"unusual_pids", "K{6}", 6, "program 4711 (H.264, AAC) sets the segment boundaries, by H.264 on PID 0x1ff0"},
 };
 

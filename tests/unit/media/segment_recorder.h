@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <stdexcept>
 
 #include "media/input_event.h"
 #include "media/ts/packet.h"
@@ -12,6 +13,7 @@ struct RecordedSegment {
   TimePoint end_time{};
   Bytes media;
   SegmentFlags flags;
+  Duration duration{};
 };
 
 // Collects input events as a publisher would receive them.
@@ -19,6 +21,7 @@ struct SegmentRecorder {
   TimePoint now{};
   std::optional<RecordedSegment> open_segment;
   std::vector<RecordedSegment> segments;
+  std::vector<Duration> gaps;
   std::string log;
   std::string error;
 
@@ -27,8 +30,12 @@ struct SegmentRecorder {
       if (!open_segment) open_segment = RecordedSegment{.ingest_time = chunk->ingest_time};
       append_bytes(open_segment->media, chunk->media);
     } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
-      segments.push_back({open_segment.value().ingest_time, now, std::move(open_segment->media), end->flags});
+      segments.push_back(
+          {open_segment.value().ingest_time, now, std::move(open_segment->media), end->flags, end->duration});
       open_segment.reset();
+    } else if (const auto* gap = std::get_if<InputGap>(&event)) {
+      if (open_segment) throw std::logic_error("InputGap inside a segment");
+      gaps.push_back(gap->duration);
     } else if (const auto* entry = std::get_if<LogEvent>(&event)) {
       log += (entry->level == LogEvent::Level::kWarning ? "warning: " : "") + entry->message + '\n';
     } else {

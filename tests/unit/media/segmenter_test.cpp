@@ -1,51 +1,10 @@
-#include "media/ts/segmenter.h"
-
-#include <gmock/gmock.h>
-
 #include "common/random.h"
-#include "segment_recorder.h"
-#include "stream_builder.h"
+#include "segmenter_fixture.h"
 
 namespace braidcast {
 namespace {
 
 using testing::HasSubstr;
-
-class SegmenterTest : public testing::Test {
- protected:
-  void advance_time(Duration time) {
-    while (segmenter.get_next_timeout() <= TimePoint{time}) {
-      recorder.now = segmenter.get_next_timeout();
-      segmenter.process_timeouts(recorder.now);
-    }
-    recorder.now = TimePoint{time};
-  }
-
-  void send_packets(Duration time, ByteView packets) {
-    advance_time(time);
-    segmenter.append_packets(recorder.now, packets);
-    append_bytes(input, packets);
-  }
-
-  // Sends frames in real time from `start_time`, each keyframe after the tables.
-  void send_frames(Duration start_time, int frame_count, int group_size, Duration interval = 40ms) {
-    for (int index = 0; index < frame_count; ++index) {
-      const Duration time = start_time + index * interval;
-      if (index % group_size == 0) send_packets(time, builder.build_tables());
-      send_packets(time, builder.build_frame(time, index % group_size == 0));
-    }
-  }
-
-  void finish_stream() {
-    segmenter.finish_stream(recorder.now);
-    EXPECT_TRUE(recorder.join_media() == input);
-  }
-
-  StreamBuilder builder;
-  SegmentRecorder recorder;
-  Segmenter segmenter{recorder.make_handler()};
-  Bytes input;
-};
 
 TEST_F(SegmenterTest, EmitsEachFrameAsItArrives) {
   send_frames(0s, 10, 25);
@@ -132,14 +91,29 @@ TEST_F(SegmenterTest, EndsWithAnEmptySegmentOnlyAfterAFlush) {
   EXPECT_TRUE(recorder.segments[1].flags.is_end_of_stream);
 }
 
-TEST_F(SegmenterTest, CutsBetweenFramesOnWallTimeWhenTheEncoderIsSlow) {
+TEST_F(SegmenterTest, AddsCutsBetweenFramesWhenTheEncoderIsSlowAndMovesNone) {
   send_packets(0s, builder.build_tables());
   for (int index = 0; index < 50; ++index) send_packets(index * 100ms, builder.build_frame(index * 40ms, index == 0));
   finish_stream();
-  EXPECT_EQ(recorder.format_flags(), "K----");
-  for (const RecordedSegment& segment : recorder.segments) {
-    EXPECT_LE(segment.end_time - segment.ingest_time, Segmenter::kMaxDuration);
+  ASSERT_EQ(recorder.format_flags(), "K---");
+  for (std::size_t index = 0; index < recorder.segments.size(); ++index) {
+    const RecordedSegment& segment = recorder.segments[index];
+    EXPECT_EQ(segment.duration, index % 2 == 0 ? 520ms : 480ms);
+    EXPECT_LE(segment.end_time - segment.ingest_time, Segmenter::kSegmentTimeout);
   }
+}
+
+TEST_F(SegmenterTest, KeepsAnIncompleteFrameOutOfAStalledSegment) {
+  send_frames(0s, 10, 25);
+  const Bytes complete_frames = input;
+  send_packets(400ms, ByteView(builder.build_frame(400ms, false)).first(2 * kTsPacketSize));
+  advance_time(400ms + Segmenter::kFrameTimeout - 1ms);
+  ASSERT_EQ(recorder.segments.size(), 1);
+  EXPECT_EQ(recorder.join_media(), complete_frames);
+  EXPECT_EQ(recorder.segments[0].duration, 400ms);
+  advance_time(400ms + Segmenter::kFrameTimeout);
+  EXPECT_EQ(recorder.segments.size(), 2);
+  EXPECT_EQ(recorder.join_media(), input);
 }
 
 TEST_F(SegmenterTest, SplitsAFrameAboveTheMaximumSegmentSize) {
@@ -166,6 +140,7 @@ TEST_F(SegmenterTest, TellsAnOutageFromAStaticPicture) {
   send_frames(8s, 25, 25);
   finish_stream();
   EXPECT_EQ(recorder.format_flags(), "KKD");
+  EXPECT_THAT(recorder.gaps, testing::ElementsAre(3s));
 }
 
 TEST_F(SegmenterTest, ReportsPacketLossBeforeThePublisher) {
@@ -186,6 +161,7 @@ TEST_F(SegmenterTest, LetsViewersJoinAStreamWithoutKeyframes) {
 
 TEST_F(SegmenterTest, KeepsEveryByteAndItsLimitsOnDamagedInput) {
   Random random(1);
+  segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
   for (Duration time{}; time < 600s; time += random.draw_between(Duration{0ms}, Duration{700ms})) {
     Bytes packets = builder.build_second(time, random.draw_bernoulli(0.5));
     for (int count = 0; count < 60; ++count) {

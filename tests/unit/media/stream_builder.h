@@ -14,6 +14,7 @@
 namespace braidcast {
 
 inline const Bytes kSps{0, 0, 0, 1, 0x67, 0x42, 0x11, 0x22};
+inline const Bytes kPps{0, 0, 0, 1, 0x68, 0xCE, 0x11, 0x22};
 inline const Bytes kIdrSlice{0, 0, 1, 0x65, 0x88, 0x11, 0x22};
 inline const Bytes kPredictedSlice{0, 0, 1, 0x41, 0x9A, 0x11, 0x22};
 
@@ -42,7 +43,9 @@ struct StreamBuilder {
       ts_set_cc(packet.data(), counters[pid]++);
       if (starts_unit) ts_set_unitstart(packet.data());
       const std::size_t size = std::min<std::size_t>(payload.size(), kTsPacketSize - TS_HEADER_SIZE);
-      std::copy_n(payload.begin(), size, packet.begin() + TS_HEADER_SIZE);
+      const std::size_t header_size = kTsPacketSize - size;
+      if (header_size > TS_HEADER_SIZE) ts_set_adaptation(packet.data(), header_size - TS_HEADER_SIZE - 1);
+      std::copy_n(payload.begin(), size, &packet[header_size]);
       payload = payload.subspan(size);
       append_bytes(packets, packet);
     }
@@ -88,7 +91,7 @@ struct StreamBuilder {
   }
 
   Bytes build_frame(Duration timestamp, bool is_keyframe, std::size_t size = 600) {
-    Bytes data = is_keyframe ? join_bytes({kSps, kIdrSlice}) : kPredictedSlice;
+    Bytes data = is_keyframe ? join_bytes({kSps, kPps, kIdrSlice}) : kPredictedSlice;
     data.resize(size, 0x55);
     return build_pes(video_pid, timestamp, data);
   }

@@ -114,7 +114,7 @@ Duration pace_packets(Pacer& pacer, Duration arrival_time, ByteView packets) {
   Bytes output;
   while (!pacer.is_empty()) {
     now = std::max(now, pacer.get_next_timeout());
-    append_bytes(output, pacer.take_due_packets(now));
+    append_bytes(output, pacer.take_due_run(now).value().packets);
   }
   EXPECT_TRUE(std::ranges::equal(output, packets));
   return now.time_since_epoch();
@@ -139,6 +139,51 @@ TEST(PacerTest, DelaysAPipeOnlyBeyondOneSecondOfLead) {
   // Another file follows after a pause.
   EXPECT_EQ(pace_packets(pacer, 30s, builder.build_second(0s, true)), 30s);
   EXPECT_EQ(pace_packets(pacer, 30s, builder.build_second(1s, true)), 30'960ms);
+}
+
+// Returns the ingest time of one frame that is read at `read_time`.
+Duration date_frame(Pacer& pacer, Duration read_time, ByteView packets) {
+  pacer.update_horizon(TimePoint{read_time});
+  pacer.append_packets(TimePoint{read_time}, packets);
+  TimePoint ingest_time = kNever;
+  while (const auto run = pacer.take_due_run(TimePoint{read_time})) ingest_time = run->ingest_time;
+  return ingest_time.time_since_epoch();
+}
+
+TEST(PacerTest, DatesABacklogByTheStreamsClockWhileTheWriterCatchesUp) {
+  for (const int speed : {1, 3, 1000}) {
+    StreamBuilder builder;
+    Pacer pacer(true);
+    EXPECT_EQ(date_frame(pacer, 0s, join_bytes({builder.build_tables(), builder.build_frame(50s, true)})), 0s);
+    pacer.begin_backlog(TimePoint{14s});
+    for (Duration position = 40ms; position < 30s; position += 40ms) {
+      const Duration read_time = std::max<Duration>(position, 14s + position / speed);
+      const bool has_stopped_gaining = speed == 1 && position >= 500ms;
+      ASSERT_EQ(date_frame(pacer, read_time, builder.build_frame(50s + position, false)),
+                has_stopped_gaining ? read_time : position)
+          << "speed=" << speed;
+    }
+  }
+}
+
+TEST(BacklogProbeTest, FindsTheLiveEdgeOnlyOfAWriterThatRunsOut) {
+  for (const Duration backlog : {7s, 3600s}) {
+    StreamBuilder builder;
+    BacklogProbe probe(TimePoint{backlog});
+    TimePoint now{backlog};
+    Duration position{};
+    for (Bytes packets = builder.build_tables(); !probe.append_packets(now, packets); position += 40ms) {
+      packets = builder.build_frame(50s + position, false);
+      now = std::max(now + 1ms, TimePoint{position});
+    }
+    ASSERT_EQ(probe.get_live_edge().has_value(), backlog == 7s);
+    if (!probe.get_live_edge()) continue;
+    Pacer pacer(true);
+    pacer.begin_backlog(now, probe.get_live_edge());
+    pacer.append_packets(now, probe.get_packets());
+    EXPECT_EQ(pacer.take_due_run(now).value().ingest_time, TimePoint{0s});
+    EXPECT_EQ(date_frame(pacer, position, builder.build_frame(50s + position, false)), position);
+  }
 }
 
 TEST(PacerTest, RefusesAStreamWithoutTimestamps) {

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <utility>
+
+#include "media/sources/rtp_receiver.h"
+#include "media/ts/filler_gate.h"
+#include "media/ts/packet_framer.h"
+
+namespace braidcast {
+
+struct SenderMessage {
+  std::string sender;  // Its address and port.
+  Bytes bytes;
+  TimePoint arrival_time{};
+  Continuity continuity = Continuity::kContinuous;  // kBroken means that the socket overflowed, for all its senders.
+};
+
+// One stream that reaches a network input: the datagrams of one sender, or the copies of one RTP stream. Turns them
+// into a queue of whole transport packets. Performs no I/O and reads no clock.
+class Feed {
+ public:
+  // `rtp_packet`, here and below, is the result of parse_rtp_packet for `message`.
+  Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
+
+  [[nodiscard]] bool owns_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) const;
+  [[nodiscard]] bool has_received(const RtpPacket& packet) const { return rtp_ && rtp_->has_received(packet); }
+  // Takes over the senders of `copy`, which carries the same RTP stream.
+  void merge_feed(TimePoint now, const Feed& copy);
+
+  void receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
+  void record_overflow(TimePoint now) { overflow_time_ = now; }
+  void process_timeouts(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  std::deque<PacketRun>& get_runs() { return runs_; }
+  std::size_t take_discarded_size() { return std::exchange(discarded_size_, 0); }
+
+  [[nodiscard]] const std::string& get_name() const { return name_; }
+  // The arrival time of the oldest message that is not yet in the queue, or kNever.
+  [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
+  [[nodiscard]] Duration get_max_wait(TimePoint time) const { return rtp_ ? rtp_->get_max_wait(time) : Duration{}; }
+  [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
+  [[nodiscard]] TimePoint get_first_media_time() const { return first_media_time_; }
+  [[nodiscard]] TimePoint get_last_media_time() const { return last_media_time_; }
+  // Names what the sender sends, in words that follow "input is", if that is not MPEG-TS.
+  [[nodiscard]] std::optional<std::string> identify_unsupported_format() const;
+
+ private:
+  void append_data(TimePoint arrival_time, ByteView data, Continuity continuity);
+
+  std::string name_;
+  std::set<std::string> senders_;
+  std::optional<RtpReceiver> rtp_;
+  PacketFramer framer_;
+  MediaDetector media_detector_;
+  std::deque<PacketRun> runs_;
+  Continuity continuity_ = Continuity::kContinuous;  // For the next run.
+  std::size_t discarded_size_ = 0;
+  Bytes unframed_prefix_;                 // The first bytes since the last whole packet.
+  std::size_t last_datagram_offset_ = 0;  // In unframed_prefix_.
+  TimePoint overflow_time_ = kDistantPast;
+  TimePoint last_message_time_ = kDistantPast;
+  TimePoint last_packet_time_ = kDistantPast;
+  TimePoint first_media_time_ = kNever;
+  TimePoint last_media_time_ = kDistantPast;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,37 @@
+#include "media/ts/backlog_probe.h"
+
+namespace braidcast {
+namespace {
+
+// A writer has caught up once it takes longer than kGainTimeout to gain kMinGain on real time.
+constexpr Duration kMinGain = 50ms;
+constexpr Duration kGainTimeout = 500ms;
+// A writer that is still gaining at one of these limits reads from a file.
+constexpr Duration kMaxBacklogDuration = 60s;
+constexpr std::size_t kMaxBacklogSize = 128 << 20;
+constexpr Duration kMaxProbeDuration = 10s;
+
+Duration compute_gain(ClockReading earlier, ClockReading later) {
+  return (later.position - earlier.position) - (later.time - earlier.time);
+}
+
+}  // namespace
+
+bool CatchUpDetector::has_caught_up(ClockReading reading) {
+  if (compute_gain(best_reading_, reading) >= kMinGain) best_reading_ = reading;
+  return reading.time - best_reading_.time >= kGainTimeout;
+}
+
+bool BacklogProbe::append_packets(TimePoint now, ByteView packets) {
+  append_bytes(packets_, packets);
+  visit_packets(packets, [&](TsPacket packet) {
+    if (const std::optional<ClockSample> clock = parser_.read_packet(packet).clock) position_ = clock->position;
+  });
+  const ClockReading reading{now, position_};
+  if (compute_gain(live_edge_, reading) > 0s || packets_.empty()) live_edge_ = reading;
+  is_live_ = detector_.has_caught_up(reading);
+  return is_live_ || position_ > kMaxBacklogDuration || packets_.size() > kMaxBacklogSize ||
+         now - start_time_ > kMaxProbeDuration;
+}
+
+}  // namespace braidcast

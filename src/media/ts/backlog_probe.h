@@ -1,0 +1,49 @@
+// A pipe holds 64 kB, so the backlog of a live encoder waits inside the encoder, and at first looks like a file. The
+// difference is that it runs out.
+#pragma once
+
+#include "media/ts/stream_parser.h"
+
+namespace braidcast {
+
+struct ClockReading {
+  TimePoint time{};
+  Duration position{};  // Of the stream's clock.
+};
+
+// Tells when a pipe that is read without delay no longer delivers faster than real time.
+class CatchUpDetector {
+ public:
+  explicit CatchUpDetector(ClockReading start) : best_reading_(start) {}
+
+  bool has_caught_up(ClockReading reading);
+
+ private:
+  ClockReading best_reading_;  // The last one that gained on real time.
+};
+
+// Reads ahead in a pipe until it is known whether the writer is live. Performs no I/O and reads no clock.
+class BacklogProbe {
+ public:
+  explicit BacklogProbe(TimePoint now) : start_time_(now), detector_({now, {}}), live_edge_{now, {}} {}
+
+  // `packets` holds whole packets, or none. Returns whether the probe is finished.
+  bool append_packets(TimePoint now, ByteView packets);
+
+  // The reading that arrived with the least delay, if the writer is live.
+  [[nodiscard]] std::optional<ClockReading> get_live_edge() const {
+    return is_live_ ? std::optional(live_edge_) : std::nullopt;
+  }
+  [[nodiscard]] ByteView get_packets() const { return packets_; }
+
+ private:
+  TimePoint start_time_;
+  CatchUpDetector detector_;
+  ClockReading live_edge_;
+  StreamParser parser_;
+  Duration position_{};
+  Bytes packets_;
+  bool is_live_ = false;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <bitset>
+
+#include "media/input_event.h"
+#include "media/ts/stream_parser.h"
+
+namespace braidcast {
+
+struct IngestedFrame {
+  Frame frame;
+  std::uint16_t pid = kNullPid;
+  TimePoint ingest_time{};
+  Duration duration{};  // An estimate, since the next frame has not arrived.
+};
+
+// Turns packets and cuts into input events, and accounts for media time: each instant is in one segment or one gap.
+class SegmentWriter {
+ public:
+  explicit SegmentWriter(InputEventHandler handle_event) : handle_event_(std::move(handle_event)) {}
+
+  // Opens a segment if none is open, and another at kMaxSegmentSize. `last_frame` is the last that starts in
+  // `packets` or before them.
+  void write_packets(TimePoint ingest_time, ByteView packets, const std::optional<IngestedFrame>& last_frame);
+  // Announces that the next packets start `frame` of the stream on `pid`, and cuts before them if `is_cut`.
+  void begin_frame(const Frame& frame, std::uint16_t pid, bool is_cut);
+  // Emits the packets that were written.
+  void emit_chunk();
+  // Ends the open segment, if any, after the last written frame.
+  void finish_segment();
+  void finish_stream(TimePoint now);
+  // Ends the open segment, and reports the media that is missing before `next`. If only arrival times can measure
+  // that, it has to exceed `tolerance`.
+  void report_gap(const IngestedFrame& next, Duration tolerance);
+
+  // The ingest time of the open segment, or kNever.
+  [[nodiscard]] TimePoint get_ingest_time() const { return segment_ ? segment_->ingest_time : kNever; }
+
+ private:
+  struct OpenSegment {
+    TimePoint ingest_time{};
+    std::size_t size = 0;
+    std::bitset<kPidCount> payload_pids;
+  };
+
+  void finish_segment_at(Duration end_position);
+
+  InputEventHandler handle_event_;
+  std::optional<OpenSegment> segment_;
+  SegmentFlags flags_;  // Of the open segment, or else the next.
+  Duration start_position_{};
+  MediaChunk chunk_;
+  std::optional<IngestedFrame> last_frame_;
+};
+
+}  // namespace braidcast
