@@ -48,6 +48,14 @@ CommandRunner configure_seed_command(CLI::App& parser) {
       ->type_name("HOST:PORT");
   add_number_option(parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
                     "Threads that serve clients; they share the upload cap");
+  SocketConfig& socket = options->server.role.host.socket;
+  CLI::Option* zero_copy =
+      parser.add_flag("--zero-copy", socket.uses_zero_copy, "Send with MSG_ZEROCOPY; for physical network cards");
+  parser
+      .add_option("--packet-ring", socket.packet_ring_device,
+                  "Send through a PACKET_TX_RING on this device; needs CAP_NET_RAW, and bypasses the firewall")
+      ->excludes(zero_copy)
+      ->type_name("DEVICE");
   parser.footer(
       "Runs until SIGTERM or SIGINT, which move its viewers to other seeders first.\n\nExample:\n"
       "  braidcast seed --key keys/seeder.key --publisher origin:7000 --listen [::]:7100 --upload-cap-mbps 900");

@@ -26,6 +26,8 @@ ReceiveBatch::ReceiveBatch()
       messages_(kMessageCapacity) {}
 
 std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socket) {
+  // Completions make the socket ready too.
+  if (const ZeroCopyArena* arena = socket.get_zero_copy_arena()) arena->discard_completions();
   // The kernel overwrote the lengths of the messages that it filled.
   for (int index = 0; index < message_count_; ++index) {
     Slot& slot = slots_[index];

@@ -5,10 +5,12 @@
 #include <bit>
 #include <stdexcept>
 
+#include "runtime/clock.h"
+
 namespace braidcast {
 namespace {
 
-constexpr int kMaxBurstDatagramCount = kMaxBurstPacketCount + 1;
+constexpr int kMaxBurstDatagramCount = 64;  // UDP_MAX_SEGMENTS.
 
 template <typename Value>
 void append_control_value(msghdr& header, int level, int type, const Value& value) {
@@ -20,9 +22,13 @@ void append_control_value(msghdr& header, int level, int type, const Value& valu
   header.msg_controllen += CMSG_SPACE(sizeof value);
 }
 
-bool append_source_address(msghdr& header, const UdpSocket& socket, const Endpoint& destination) {
+const LocalAddressTable::Address* find_source_address(const UdpSocket& socket, const Endpoint& destination) {
   const LocalAddressTable* table = socket.get_local_address_table();
-  const LocalAddressTable::Address* address = table ? table->find_local_address(destination) : nullptr;
+  return table ? table->find_local_address(destination) : nullptr;
+}
+
+bool append_source_address(msghdr& header, const UdpSocket& socket, const Endpoint& destination) {
+  const LocalAddressTable::Address* address = find_source_address(socket, destination);
   if (address == nullptr) return false;
   const SocketAddress source = to_socket_address({*address}, socket.get_family());
   if (socket.get_family() == AF_INET) {
@@ -34,13 +40,14 @@ bool append_source_address(msghdr& header, const UdpSocket& socket, const Endpoi
 }
 
 // Sends a UDP_SEGMENT message as one message per datagram. Returns whether the kernel accepted all of them.
-bool send_unsegmented(const UdpSocket& socket, const msghdr& burst) {
+bool send_unsegmented(const UdpSocket& socket, const msghdr& burst, std::size_t segment_size) {
   std::array<iovec, kMaxBurstDatagramCount> buffers;
   std::array<mmsghdr, kMaxBurstDatagramCount> messages;
   int count = 0;
   for (const iovec& run : std::span(burst.msg_iov, burst.msg_iovlen)) {
-    for (std::size_t offset = 0; offset < run.iov_len; offset += kPacketSize, ++count) {
-      buffers[count] = {static_cast<std::uint8_t*>(run.iov_base) + offset, std::min(kPacketSize, run.iov_len - offset)};
+    for (std::size_t offset = 0; offset < run.iov_len; offset += segment_size, ++count) {
+      buffers[count] = {static_cast<std::uint8_t*>(run.iov_base) + offset,
+                        std::min(segment_size, run.iov_len - offset)};
       msghdr& header = messages[count].msg_hdr = burst;
       header.msg_iov = &buffers[count];
       header.msg_iovlen = 1;
@@ -67,24 +74,52 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
   if (datagram_count == 0) return;
   references_parts_ |= packet_count > 0;
 
+  ZeroCopyArena* arena = socket.get_zero_copy_arena();
+  if (arena != nullptr && !arena->can_store_burst(burst, packet_count)) arena = nullptr;
   const std::size_t first_buffer_index = buffers_.size();
   for (const PacketSelection& selection : burst.selections) {
+    const std::uint8_t* part = arena ? arena->store_part(*selection.part) : selection.part->get_packets(0).data();
     for (PacketMask packets = selection.packets; packets != 0;) {
       const int first_index = std::countr_zero(packets);
       const int run_length = std::countr_one(packets >> first_index);
-      const ByteView run = selection.part->get_packets(first_index, run_length);
-      buffers_.push_back({const_cast<std::uint8_t*>(run.data()), run.size()});
+      buffers_.push_back({const_cast<std::uint8_t*>(part + first_index * kPacketSize), run_length * kPacketSize});
       packets &= ~make_prefix_mask(first_index + run_length);
     }
   }
-  if (!burst.message.empty()) {
-    const auto copy = copied_messages_.insert(copied_messages_.end(), burst.message.begin(), burst.message.end());
-    buffers_.push_back({&*copy, burst.message.size()});
+  if (const ByteView message = burst.message; !message.empty()) {
+    const std::uint8_t* copy = arena
+                                   ? arena->store_bytes(message)
+                                   : &*copied_messages_.insert(copied_messages_.end(), message.begin(), message.end());
+    buffers_.push_back({const_cast<std::uint8_t*>(copy), message.size()});
   }
+  add_message(socket, burst.destination, first_buffer_index, datagram_count > 1 ? kPacketSize : 0, arena != nullptr);
+}
 
+void SendBatch::add_datagrams(const UdpSocket& socket, const Endpoint& destination, ByteView datagrams,
+                              std::size_t segment_size) {
+  if (datagrams.size() > kMaxBurstDatagramCount * segment_size)
+    throw std::length_error("a message exceeds 64 datagrams");
+  buffers_.push_back({const_cast<std::uint8_t*>(datagrams.data()), datagrams.size()});
+  add_message(socket, destination, buffers_.size() - 1, datagrams.size() > segment_size ? segment_size : 0, false);
+}
+
+void SendBatch::add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
+                            std::size_t segment_size, bool is_zero_copy) {
   Slot& slot = slots_[message_count_];
-  slot.destination = to_socket_address(burst.destination, socket.get_family());
-  slot.is_segmented = datagram_count > 1;
+  slot.segment_size = static_cast<std::uint16_t>(segment_size);
+  if (PacketRing* ring = socket.get_packet_ring()) {
+    Endpoint source = socket.get_local_endpoint();
+    if (const LocalAddressTable::Address* address = find_source_address(socket, destination)) source.address = *address;
+    if (ring->add_message(read_clock(), source, destination, std::span(buffers_).subspan(first_buffer_index),
+                          slot.segment_size)) {
+      buffers_.resize(first_buffer_index);
+      copied_messages_.resize(referenced_copy_size_);
+      return;
+    }
+  }
+  referenced_copy_size_ = copied_messages_.size();
+  slot.destination = to_socket_address(destination, socket.get_family());
+  slot.is_zero_copy = is_zero_copy;
   msghdr& header = messages_[message_count_++].msg_hdr;
   header = {.msg_name = &slot.destination,
             .msg_namelen = sizeof slot.destination,
@@ -97,39 +132,57 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
 void SendBatch::Slot::write_control(msghdr& header, const UdpSocket& socket) {
   header.msg_controllen = 0;
   has_source = append_source_address(header, socket, to_endpoint(destination));
-  if (is_segmented) append_control_value(header, SOL_UDP, UDP_SEGMENT, std::uint16_t{kPacketSize});
+  if (segment_size != 0) append_control_value(header, SOL_UDP, UDP_SEGMENT, segment_size);
+}
+
+int SendBatch::send_messages(UdpSocket& socket, int index) {
+  Slot& slot = slots_[index];
+  if (socket.uses_gso() || slot.segment_size == 0) {
+    int count = 1;
+    while (socket.uses_gso() && index + count < message_count_ &&
+           slots_[index + count].is_zero_copy == slot.is_zero_copy)
+      ++count;
+    int sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], count, slot.is_zero_copy ? MSG_ZEROCOPY : 0);
+    // Too many messages are outstanding, or this one has too many fragments.
+    if (sent_count <= 0 && slot.is_zero_copy) sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], 1, 0);
+    if (sent_count > 0) return sent_count;
+    // EIO: the device has no checksum offload. EINVAL or EMSGSIZE: this route's MTU is below the packet size.
+    if (slot.segment_size == 0 || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) return 0;
+    if (errno == EIO) socket.disable_gso();
+  }
+  return send_unsegmented(socket, messages_[index].msg_hdr, slot.segment_size) ? 1 : 0;
 }
 
 int SendBatch::send_bursts(UdpSocket& socket) {
+  if (PacketRing* ring = socket.get_packet_ring()) ring->flush_messages();
   int refused_count = 0;
   for (int index = 0; index < message_count_;) {
-    bool needs_unsegmented_send = !socket.uses_gso() && slots_[index].is_segmented;
-    if (!needs_unsegmented_send) {
-      const int count = socket.uses_gso() ? message_count_ - index : 1;
-      if (const int sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], count, 0); sent_count > 0) {
-        index += sent_count;
-        continue;
-      }
-      // EIO: the device has no checksum offload. EINVAL or EMSGSIZE: this route's MTU is below the packet size.
-      needs_unsegmented_send = slots_[index].is_segmented && (errno == EIO || errno == EINVAL || errno == EMSGSIZE);
-      if (needs_unsegmented_send && errno == EIO) socket.disable_gso();
-    }
-    if (!needs_unsegmented_send || !send_unsegmented(socket, messages_[index].msg_hdr)) {
-      // The kernel rejects a source address that the machine no longer has: IPv4 with ENETUNREACH, IPv6 with EINVAL.
-      if (Slot& slot = slots_[index]; slot.has_source && (errno == ENETUNREACH || errno == EINVAL)) {
-        socket.get_local_address_table()->remove_peer(to_endpoint(slot.destination));
-        slot.write_control(messages_[index].msg_hdr, socket);
-        continue;
-      }
+    Slot& slot = slots_[index];
+    if (const int sent_count = send_messages(socket, index); sent_count > 0) {
+      index += sent_count;
+    } else if (slot.has_source && (errno == ENETUNREACH || errno == EINVAL)) {
+      // The machine no longer has the source address. IPv4 reports that with ENETUNREACH, and IPv6 with EINVAL.
+      socket.get_local_address_table()->remove_peer(to_endpoint(slot.destination));
+      slot.write_control(messages_[index].msg_hdr, socket);
+    } else {
       ++refused_count;
+      ++index;
     }
-    ++index;
   }
+  if (ZeroCopyArena* arena = socket.get_zero_copy_arena(); arena && references_parts_) arena->reclaim_memory();
+  referenced_copy_size_ = 0;
   message_count_ = 0;
   references_parts_ = false;
   buffers_.clear();
   copied_messages_.clear();
   return refused_count;
+}
+
+bool send_segmented_message(UdpSocket& socket, const Endpoint& destination, ByteView datagrams,
+                            std::size_t segment_size) {
+  thread_local SendBatch batch;
+  batch.add_datagrams(socket, destination, datagrams, segment_size);
+  return batch.send_bursts(socket) == 0;
 }
 
 }  // namespace braidcast

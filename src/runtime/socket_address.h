@@ -21,6 +21,11 @@ union SocketAddress {
 SocketAddress to_socket_address(const Endpoint& endpoint, int family);
 Endpoint to_endpoint(const SocketAddress& address);
 
+// The 4 or 16 bytes of the address.
+inline ByteView view_address(const Endpoint& endpoint) {
+  return ByteView(endpoint.address).last(endpoint.is_ipv4() ? 4 : 16);
+}
+
 // Whether the address is 0.0.0.0 or ::.
 bool is_wildcard_address(const Endpoint& endpoint);
 // Whether the address is in 127.0.0.0/8 or is ::1.

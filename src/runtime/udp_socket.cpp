@@ -71,6 +71,8 @@ UdpSocket::UdpSocket(const SocketConfig& config)
   }
   check_system_call(getsockname(descriptor, &address.generic, &address_size), "getsockname");
   local_endpoint_ = to_endpoint(address);
+  if (config.uses_zero_copy) zero_copy_arena_ = std::make_unique<ZeroCopyArena>(descriptor);
+  if (!config.packet_ring_device.empty()) packet_ring_ = std::make_unique<PacketRing>(config.packet_ring_device);
 }
 
 UdpSocket UdpSocket::open_receive_queue(SocketConfig config, DataSize buffer_size) const {
@@ -79,6 +81,8 @@ UdpSocket UdpSocket::open_receive_queue(SocketConfig config, DataSize buffer_siz
   config.local_endpoint = local_endpoint_;
   config.buffer_size = buffer_size;
   config.reuses_port = true;
+  config.uses_zero_copy = false;
+  config.packet_ring_device.clear();
   UdpSocket socket(config);
   if (local_addresses_) socket.local_addresses_ = local_addresses_;
   return socket;
@@ -90,7 +94,11 @@ DataSize UdpSocket::read_buffer_size() const {
 }
 
 std::uint64_t UdpSocket::read_receive_drop_count() const {
-  return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(get_descriptor(), SO_MEMINFO)[SK_MEMINFO_DROPS];
+  return read_socket_memory_value(get_descriptor(), SK_MEMINFO_DROPS);
+}
+
+std::uint32_t read_socket_memory_value(int descriptor, int index) {
+  return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(descriptor, SO_MEMINFO)[index];
 }
 
 void raise_descriptor_limit(std::size_t socket_count) {

@@ -4,6 +4,8 @@
 
 #include "common/file_descriptor.h"
 #include "runtime/local_address_table.h"
+#include "runtime/packet_ring.h"
+#include "runtime/zero_copy_arena.h"
 
 namespace braidcast {
 
@@ -20,6 +22,12 @@ struct SocketConfig {
   bool uses_gso = true;
   bool reuses_port = false;      // SO_REUSEPORT.
   bool uses_timestamps = false;  // SO_TIMESTAMP, for the `arrival_time` of each Datagram.
+  // MSG_ZEROCOPY saves the kernel's copy of each burst. It is off because it is slower where the kernel must copy after
+  // all, as on loopback or a container's veth. Turn it on for a physical network card. See journal/send-backends.md.
+  bool uses_zero_copy = false;
+  // A PACKET_TX_RING on this device saves the UDP and IP layers. It is off because it needs CAP_NET_RAW and bypasses
+  // the firewall. Turn it on only where the machine has no output rules, NAT or IPsec. See journal/send-backends.md.
+  std::string packet_ring_device;
 };
 
 // A bound, non-blocking UDP socket. SendBatch and ReceiveBatch perform its I/O.
@@ -44,6 +52,9 @@ class UdpSocket {
 
   // Null unless the socket listens on a fixed port of a wildcard address.
   [[nodiscard]] LocalAddressTable* get_local_address_table() const { return local_addresses_.get(); }
+  // Each is null unless it is configured.
+  [[nodiscard]] ZeroCopyArena* get_zero_copy_arena() const { return zero_copy_arena_.get(); }
+  [[nodiscard]] PacketRing* get_packet_ring() const { return packet_ring_.get(); }
 
  private:
   int family_;
@@ -51,7 +62,12 @@ class UdpSocket {
   Endpoint local_endpoint_;
   bool uses_gso_ = false;
   std::shared_ptr<LocalAddressTable> local_addresses_;
+  std::unique_ptr<ZeroCopyArena> zero_copy_arena_;
+  std::unique_ptr<PacketRing> packet_ring_;
 };
+
+// `index` is one of the SK_MEMINFO constants.
+std::uint32_t read_socket_memory_value(int descriptor, int index);
 
 // Raises the soft limit on open files to the hard limit. Throws UserError if that is too low for `socket_count`.
 void raise_descriptor_limit(std::size_t socket_count);

@@ -1,0 +1,43 @@
+"""`seed --packet-ring`, between two network namespaces."""
+import re
+
+from namespaces import Machine
+from streams import assert_same_bytes
+
+
+def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_path, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.touch()
+    server = Machine(deployment, hosts_path)
+    client = Machine(deployment, hosts_path, neighbor=server)
+    # Without the offload, the kernel completes the checksums from the frames' headers, and the client verifies them.
+    server.run_command("ethtool", "--offload", "eth0", "tx", "off")
+    client.run_command("ethtool", "--offload", "eth0", "rx", "off")
+    server.configure_network("address add 192.0.2.1/24 dev eth0", "address add 2001:db8::1/64 dev eth0 nodad",
+                             "route add default via 192.0.2.2")
+    client.configure_network("address add 192.0.2.2/24 dev eth0", "address add 2001:db8::2/64 dev eth0 nodad",
+                             "address add 198.51.100.1 dev lo", "route add 192.0.2.1 dev eth0 src 198.51.100.1")
+    for port in range(7100, 7103):
+        server.start_role("seed", "--key", deployment.seeder_key_path, "--publisher", "127.0.0.1:7000", "--listen",
+                          f"[::]:{port}", "--upload-cap-mbps", 100, "--packet-ring", "eth0").wait_for_log("listening")
+    viewers = [client.start_role("watch", "--token-file", deployment.token_path, "--seeders", f"{host}:7100",
+                                 "--output", deployment.make_path_prefix("watch").with_suffix(".ts"))
+               for host in ("192.0.2.1", "[2001:db8::1]")]
+    publisher = server.start_role("publish", "--key", deployment.publisher_key_path, "--listen", "127.0.0.1:7000",
+                                  "--input", sample_path)
+
+    assert [process.wait(60) for process in (publisher, *viewers)] == [0, 0, 0]
+    for viewer in viewers:
+        assert_same_bytes(viewer.output_path, sample_path)
+    sent, received = (dict(re.findall(r"(\w+) +(\d+)", machine.run_command("nstat", "-asz")))
+                      for machine in (server, client))
+    assert received["UdpInErrors"] == received["Udp6InErrors"] == received["IpInHdrErrors"] == "0"
+    # The server's IP layer sees only what it sends through its sockets.
+    assert int(received["Ip6InOctets"]) > 100_000 + int(sent["Ip6OutOctets"])
+    assert int(received["IpExtInOctets"]) > 1_000_000 + int(sent["IpExtOutOctets"]) - int(sent["IpExtInOctets"])
+
+
+def test_an_unknown_device_is_a_usage_error(deployment):
+    seeder = deployment.start_seeder("--packet-ring", "absent0")
+    assert seeder.wait(30) == 2
+    assert '--packet-ring is "absent0"; expected the name of a network device' in seeder.read_log()
