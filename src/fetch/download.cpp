@@ -22,6 +22,12 @@ void Download::apply_header(const PacketHeader& header, bool is_verified) {
   }
 }
 
+void Download::supply_part(TimePoint now, const PacketHeader& header) {
+  mark_known(now, header.part_index);
+  apply_header(header, true);
+  parts_[header.part_index].is_supplied = true;
+}
+
 void Download::apply_commit(TimePoint now, const Commit& commit) {
   packet_count_ = std::min(compute_packet_count(commit.media_size), kMaxPacketCount);
   has_commit_ = has_end_ = is_end_verified_ = true;
@@ -32,13 +38,13 @@ bool Download::has_all_parts() const {
   const int part_count = (packet_count_ - 1) / kPacketsPerPart + 1;
   return is_end_verified_ && std::ssize(parts_) >= part_count &&
          std::all_of(parts_.begin(), parts_.begin() + part_count,
-                     [](const PartDownload& part) { return part.assembler.get_part() != nullptr; });
+                     [](const PartDownload& part) { return part.is_supplied || part.assembler.get_part() != nullptr; });
 }
 
 PacketMask Download::get_missing_packets(int part_index) const {
   if (part_index >= known_part_count_) return 0;
   const PartDownload& part = parts_[part_index];
-  return make_position_mask(part_index, std::min(planned_count, packet_count_)) & ~part.assembler.get_stored_mask() &
+  return make_position_mask(part_index, std::min(planned_count, packet_count_)) & ~part.get_stored_mask() &
          ~part.pending;
 }
 

@@ -25,6 +25,11 @@ struct PartDownload {
   PacketMask hedged = 0;  // Requested in the last round, with the copies that it calls for.
   // The sender of each stored packet; for a missing one, the sender that last failed to deliver it.
   std::array<PathId, kPacketsPerPart> senders{};
+  bool is_supplied = false;  // The owner has it from elsewhere.
+
+  [[nodiscard]] PacketMask get_stored_mask() const {
+    return is_supplied ? ~PacketMask{0} : assembler.get_stored_mask();
+  }
 };
 
 // The state of one segment that is being fetched.
@@ -50,6 +55,8 @@ class Download {
   // Records what a packet's header says of the segment's end. A header that is not verified never overrides one that
   // is.
   void apply_header(const PacketHeader& header, bool is_verified);
+  // Treats the part with the verified `header` as complete.
+  void supply_part(TimePoint now, const PacketHeader& header);
   void apply_commit(TimePoint now, const Commit& commit);
 
   [[nodiscard]] bool has_commit() const { return has_commit_; }

@@ -110,6 +110,11 @@ void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadli
   download->ingest_time = ingest_time;
 }
 
+void Fetcher::supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part) {
+  if (Download* download = find_download(state_.downloads, segment))
+    download->supply_part(now, part->get_manifest().header);
+}
+
 void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;

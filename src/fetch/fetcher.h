@@ -62,6 +62,8 @@ class Fetcher {
   // present segment, updates the times. Only viewers need `ingest_time`, to schedule an early fetch.
   void add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time = {});
   void remove_segment(TimePoint now, SegmentNumber segment);
+  // Treats the part of an added `segment` at the index of `part` as complete. `part` may have another segment number.
+  void supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part);
   // For a seeder: replaces the segments that it fetches in the background. They are newest first, and none is added.
   void set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments);
   [[nodiscard]] bool has_segment(SegmentNumber segment) const { return find_segment(segment) != nullptr; }

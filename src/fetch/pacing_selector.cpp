@@ -21,7 +21,8 @@ constexpr Duration kMinQueueDelay = 60ms;  // More than the usual jitter of both
 bool is_queue_overflowing(const FetchState& state) {
   const RateController& controller = state.rate_controller;
   const bool is_certain = controller.is_burst_limit_confirmed() || state.count_live_rounds() >= kSufficientRoundCount;
-  return (controller.get_max_burst_size() < BurstSizer::kInitialBurstSize && is_certain) || controller.has_heavy_loss();
+  return (controller.get_max_burst_size() < BurstSizer::kInitialBurstSize && is_certain) ||
+         (state.has_small_senders && controller.has_heavy_loss());  // Their bursts are too short to lose a tail.
 }
 
 bool is_link_constrained(const FetchState& state) {

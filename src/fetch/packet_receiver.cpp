@@ -21,7 +21,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
   if (download == nullptr || header->part_index >= download->get_parts().size()) return result;
   PartDownload& part = download->get_part(header->part_index);
   if ((part.requested & packet) == 0) return result;
-  if ((part.assembler.get_stored_mask() & packet) != 0) {
+  if ((part.get_stored_mask() & packet) != 0) {
     ++counts_.duplicate;
     return result;
   }
@@ -36,7 +36,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
     result.timeout = now;
   }
   if (job != nullptr && path.is_last_resort()) job->received &= ~(corrupt_packets & packet);
-  if ((part.assembler.get_stored_mask() & packet) == 0) return result;
+  if ((part.get_stored_mask() & packet) == 0) return result;
 
   const Manifest* manifest = part.assembler.get_manifest();
   download->apply_header(*header, manifest != nullptr);

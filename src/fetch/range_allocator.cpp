@@ -229,7 +229,7 @@ void RangeAllocator::request_range(Path& path, Download& download, int first_pos
     const int limit_position = start_position + path.get_available_count(send_time, 0.9);
     const PacketMask packets = make_position_mask(part_index, std::min(end_position, limit_position)) &
                                ~make_position_mask(part_index, start_position);
-    if (packets == 0) continue;
+    if (packets == 0 || download.get_part(part_index).is_supplied) continue;
     state_.request_packets(path, download, part_index, packets, send_time, state_.compute_request_copy_count(0.012));
   }
 }

@@ -37,6 +37,15 @@ void JobList::add_job(TimePoint now, const Job& job, const std::optional<Request
   const TimePoint due_time = now + std::max<Duration>(job.send_delay - compute_origin_age(now, timing), 0ms);
   position = jobs_.insert(position, {job.segment, job.packets, due_time, deadline, job.id, job.part_index, is_repair});
   if (job.is_train && timing) position->train_interval_us = static_cast<std::uint16_t>(timing->train_interval.count());
+  if (position != jobs_.begin() && !job.is_train && pacing_rate_ > DataRate{})
+    (position - 1)->awaits_next_part |= is_one_burst(*(position - 1), *position);
+}
+
+bool JobList::is_one_burst(const PendingJob& first, const PendingJob& second) {
+  return first.segment == second.segment && first.part_index + 1 == second.part_index &&
+         first.due_time == second.due_time && first.packets >> (kPacketsPerPart - 1) != 0 &&
+         (second.packets & 1) != 0 &&
+         std::popcount(first.packets) + std::popcount(second.packets) <= kMaxBurstPacketCount;
 }
 
 void JobList::cancel_job(JobId id) {
@@ -75,10 +84,9 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
 BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count) const {
   BurstPlan plan;
   const TimePoint priority_limit = compute_priority_limit(now);
-  bool has_paced_job = false;
   for (int index = 0; index < std::ssize(jobs_) && plan.job_indexes.size() < kStatusJobCount; ++index) {
     const PendingJob& job = jobs_[index];
-    if (get_due_time(job) > now || (has_paced_job && is_paced(job))) continue;
+    if (get_due_time(job) > now) continue;
     if (get_priority(job) > priority_limit) continue;
     if (job.part_index == kCommitPartIndex) {
       if (plan.commit != nullptr) continue;
@@ -96,7 +104,6 @@ BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int ma
       }
       plan.selections.push_back({part, job.packets});
       plan.packet_count += packet_count;
-      has_paced_job |= is_paced(job);
     }
     plan.job_indexes.push_back(index);
     plan.due_time = std::min(plan.due_time, get_due_time(job));
@@ -105,16 +112,8 @@ BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int ma
 }
 
 void JobList::complete_burst(TimePoint now, const BurstPlan& plan) {
-  const auto start_job = [&](PendingJob& job) {
-    if (is_paced(job)) {
-      job.due_time = get_due_time(job);
-      pacing_time_ = now + kMaxIpPacketSize * std::popcount(job.packets) / pacing_rate_;
-    }
-    job.state = State::kScheduled;  // The rest of a split job is not paced again.
-  };
   if (plan.job_indexes.empty()) {
     PendingJob& job = jobs_[plan.split_job_index];
-    start_job(job);
     job.packets &= ~plan.selections.front().packets;
     if (const Duration interval{job.train_interval_us}; interval > 0us)
       job.due_time = std::max(job.due_time + interval * plan.packet_count, now + interval / 2);
@@ -122,13 +121,12 @@ void JobList::complete_burst(TimePoint now, const BurstPlan& plan) {
   int erased_count = 0;
   for (const int index : plan.job_indexes) {
     auto* job = jobs_.begin() + (index - erased_count++);
-    start_job(*job);
     record_sent_job(job->id);
     jobs_.erase(job);
   }
 }
 
-bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job) {
+bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job) const {
   const bool is_commit_job = job.part_index == kCommitPartIndex;
   bool has_content = false;
   if (is_commit_job) {
@@ -136,7 +134,8 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
   } else if (const Part* part = window.find_part(job.segment, job.part_index)) {
     job.packets &= make_prefix_mask(part->get_packet_count());
     if (job.packets == 0) return false;
-    has_content = true;
+    job.awaits_next_part = job.awaits_next_part && !part->get_manifest().header.is_last_part;
+    has_content = !job.awaits_next_part || window.find_part(job.segment, job.part_index + 1) != nullptr;
   } else if (const int part_count = window.get_part_count(job.segment); part_count > 0) {
     if (job.part_index >= part_count) return false;
   }
@@ -144,8 +143,11 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
     job.state = State::kWaiting;
     job.is_repair = false;
   } else if (job.state == State::kWaiting) {
-    job.state = is_commit_job ? State::kScheduled : State::kPaced;
+    job.state = State::kScheduled;
     job.due_time = now;
+    // The client's other senders got the part at about the same time, and send its earlier packets.
+    if (pacing_rate_ > DataRate{} && !is_commit_job && !job.awaits_next_part)
+      job.due_time += kMaxIpPacketSize * std::countr_zero(job.packets) / pacing_rate_;
   }
   return true;
 }
@@ -162,14 +164,9 @@ JobKind JobList::get_kind(const PendingJob& job) {
   return delay <= kSpareDeadlineDelay ? JobKind::kBackground : JobKind::kSpare;
 }
 
-bool JobList::is_paced(const PendingJob& job) const { return job.state == State::kPaced && pacing_rate_ > DataRate{}; }
+TimePoint JobList::get_due_time(const PendingJob& job) { return job.state == State::kWaiting ? kNever : job.due_time; }
 
-TimePoint JobList::get_due_time(const PendingJob& job) const {
-  if (job.state == State::kWaiting) return kNever;
-  return is_paced(job) ? std::max(job.due_time, pacing_time_) : job.due_time;
-}
-
-TimePoint JobList::get_priority(const PendingJob& job) const {
+TimePoint JobList::get_priority(const PendingJob& job) {
   if (get_kind(job) != JobKind::kForeground) return job.deadline - kBackgroundDeadlineDelay;
   return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
 }

@@ -54,7 +54,6 @@ class JobList {
   enum class State : std::uint8_t {
     kScheduled,  // Due at `due_time`, if its content exists by then.
     kWaiting,    // Its content did not exist at `due_time`.
-    kPaced,      // Its part arrived late, at `due_time`.
   };
 
   struct PendingJob {
@@ -66,24 +65,25 @@ class JobList {
     std::uint8_t part_index = 0;
     bool is_repair = false;
     State state = State::kScheduled;
+    bool awaits_next_part = false;
     std::uint16_t train_interval_us = 0;  // If not 0, `due_time` is that of the next packet only.
   };
 
   // Sets the state of a job whose `due_time` has passed. Returns false if the job selects nothing.
-  static bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job);
+  bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job) const;
   // How many may leave now. Requires a due job. The result may exceed its size.
   [[nodiscard]] static int count_due_packets(TimePoint now, const PendingJob& job);
   [[nodiscard]] static JobKind get_kind(const PendingJob& job);
-  [[nodiscard]] bool is_paced(const PendingJob& job) const;
-  [[nodiscard]] TimePoint get_due_time(const PendingJob& job) const;
+  // Whether they are one range across the boundary of two parts, which should leave as one message.
+  [[nodiscard]] static bool is_one_burst(const PendingJob& first, const PendingJob& second);
+  [[nodiscard]] static TimePoint get_due_time(const PendingJob& job);
   // Lower is more urgent. Requires a due job.
-  [[nodiscard]] TimePoint get_priority(const PendingJob& job) const;
+  [[nodiscard]] static TimePoint get_priority(const PendingJob& job);
   // The highest get_priority() of a job in the next burst.
   [[nodiscard]] TimePoint compute_priority_limit(TimePoint now) const;
   void record_sent_job(JobId id);
 
   DataRate pacing_rate_;
-  TimePoint pacing_time_ = kDistantPast;  // No paced job is due before it.
   absl::InlinedVector<JobId, kStatusJobCount> sent_jobs_;
   absl::InlinedVector<PendingJob, 4> jobs_;  // By deadline.
   JobReplayFilter replay_filter_;

@@ -100,7 +100,7 @@ TEST_F(ServerJobsTest, CountsJobsPastTheEndAsSentWithoutAMessage) {
 TEST_F(ServerJobsTest, PacesOnlyJobsWhosePartsArrivedLate) {
   TestClient client = connect_client();
   const DataRate pacing_rate = kMaxIpPacketSize * 8 / Duration{125ms};
-  send_request(client, {.pacing_rate = pacing_rate, .jobs = {client.make_job(0, 0xFF), client.make_job(1, 0xFF)}});
+  send_request(client, {.pacing_rate = pacing_rate, .jobs = {client.make_job(0, 0xFF), client.make_job(0, 0xFF00)}});
   advance_time(100ms);
   const TimePoint arrival = now;
   add_all_parts();
@@ -109,6 +109,18 @@ TEST_F(ServerJobsTest, PacesOnlyJobsWhosePartsArrivedLate) {
   advance_time(500ms);
   ASSERT_THAT(sent, ElementsAre(match_burst(arrival, 8), match_burst(arrival + 10ms, 1), testing::_));
   EXPECT_NEAR(to_milliseconds(sent[2].time - arrival), 125, 1);
+}
+
+TEST_F(ServerJobsTest, SendsARangeAcrossTwoPartsAsOneBurst) {
+  TestClient client = connect_client();
+  add_part(0);
+  send_request(client, {.pacing_rate = DataRate::from_mbps(20),
+                        .jobs = {client.make_job(0, PacketMask{0xFF} << 56), client.make_job(1, 0xFF)}});
+  advance_time(100ms);
+  EXPECT_THAT(sent, testing::IsEmpty());
+  add_part(1);
+  advance_time();
+  EXPECT_THAT(sent, ElementsAre(match_burst(now, 16)));
 }
 
 TEST_F(ServerJobsTest, IgnoresRepeatedCanceledAndExpiredJobs) {
