@@ -12,6 +12,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -fno-
 option(BRAIDCAST_FUZZ "Link the libFuzzer targets; the fuzz preset sets this" OFF)
 option(BRAIDCAST_BENCH "Build the benchmark tools even without the tests; the commands in bench/ set this" OFF)
 include(CTest)
+include(cmake/DebianSource.cmake)
 include(cmake/Modules.cmake)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
@@ -19,7 +20,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 # In dependency order: a module links only to modules before it.
-foreach(module common protocol fetch serve publisher seeder viewer media runtime capi testbed cli)
+foreach(module common protocol fetch serve publisher seeder viewer media webtransport runtime capi testbed cli)
   add_subdirectory(src/${module})
 endforeach()
 

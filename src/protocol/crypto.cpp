@@ -1,13 +1,11 @@
-// Each primitive comes from the library that measured fastest: see journal/cryptography.md.
+// Each primitive comes from the library that measured fastest: see journal/cryptography.md. Those that
+// process every media byte are in media_crypto.cpp.
 #include "protocol/crypto.h"
 
 #include <absl/container/inlined_vector.h>
-#include <openssl/evp.h>
 #include <sodium.h>
 
 #include <cstring>
-#include <memory>
-#include <stdexcept>
 
 #include "protocol/wire.h"
 
@@ -20,28 +18,12 @@ namespace {
 // Above the member records of a pool of thousands of seeders, plus a window of manifests and commits.
 constexpr std::size_t kCacheGenerationSize = 8192;
 
-void check_openssl_status(int status, const char* operation) {
-  if (status != 1) throw std::runtime_error(std::string("OpenSSL failed to compute ") + operation);
-}
-
 }  // namespace
 
 Secret generate_secret() {
   Secret secret;
   randombytes_buf(secret.data(), secret.size());
   return secret;
-}
-
-Sha256Digest compute_sha256(ByteView bytes) {
-  // Fetching the algorithm and creating a context cost about as much as hashing a packet.
-  thread_local const std::unique_ptr<EVP_MD, decltype(&EVP_MD_free)> algorithm(EVP_MD_fetch(nullptr, "SHA256", nullptr),
-                                                                               EVP_MD_free);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  Sha256Digest digest;
-  check_openssl_status(EVP_DigestInit_ex2(context.get(), algorithm.get(), nullptr), "SHA-256");
-  check_openssl_status(EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()), "SHA-256");
-  check_openssl_status(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr), "SHA-256");
-  return digest;
 }
 
 std::string format_hex(ByteView bytes) {
@@ -71,17 +53,6 @@ std::uint64_t compute_mac(const MacKey& key, ByteView bytes) {
   std::uint64_t mac = 0;
   crypto_shorthash_siphash24(reinterpret_cast<std::uint8_t*>(&mac), bytes.data(), bytes.size(), key.data());
   return mac;
-}
-
-void apply_keystream(const CipherKey& key, std::uint8_t stream_index, MutableByteView bytes) {
-  if (bytes.empty()) return;
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context(EVP_CIPHER_CTX_new(),
-                                                                                EVP_CIPHER_CTX_free);
-  const ByteArray<16> counter{stream_index};
-  int size = static_cast<int>(bytes.size());
-  check_openssl_status(EVP_EncryptInit_ex2(context.get(), EVP_aes_128_ctr(), key.data(), counter.data(), nullptr),
-                       "AES-128-CTR");
-  check_openssl_status(EVP_EncryptUpdate(context.get(), bytes.data(), &size, bytes.data(), size), "AES-128-CTR");
 }
 
 Signer::Signer(const Secret& seed) { crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data()); }

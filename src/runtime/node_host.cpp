@@ -36,6 +36,7 @@ NodeHost::NodeHost(EventLoop& loop, NodeHostConfig config)
                }),
       timer_(loop, [this] { process_timeouts(); }) {
   if (config_.make_decorator) decorator_ = config_.make_decorator(*this);
+  if (config_.make_tunnel) attach_tunnel(config_.make_tunnel);
   if (!config_.has_receive_queues) return;
   for (const ReceiveQueueLimits& limits : std::span(kReceiveQueues).subspan(1))
     viewer_queues_.emplace_back(*this, *socket_, limits);
@@ -67,6 +68,10 @@ void NodeHost::attach_node(Node& node) {
   if (socket_) watcher_.set_descriptor(socket_->get_descriptor());
   for (ViewerQueue& queue : viewer_queues_) queue.watcher.set_descriptor(queue.socket.get_descriptor());
   finish_input();
+}
+
+void NodeHost::attach_tunnel(const TunnelFactory& make_tunnel) {
+  tunnel_ = std::make_unique<TunnelHost>(*this, make_tunnel, std::bind_front(&NodeHost::deliver_datagram, this));
 }
 
 void NodeHost::call_node(const std::function<void(TimePoint)>& call) {
@@ -102,11 +107,16 @@ SocketStatistics NodeHost::get_socket_statistics() const {
 }
 
 void NodeHost::send_burst(const Burst& burst) {
-  if (!socket_) return;
+  if (!socket_ || (tunnel_ && tunnel_->send_burst(burst))) return;
   Batches& batches = get_thread_batches();
   if (batches.sender != nullptr && (batches.sender != this || batches.send.is_full())) batches.sender->flush_bursts();
   batches.sender = this;
   batches.send.add_burst(*socket_, burst);
+}
+
+void NodeHost::send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
+  if (socket_ && !send_segmented_message(*socket_, destination, datagrams, segment_size))
+    ++statistics_.send_error_count;
 }
 
 void NodeHost::emit_event(Event event) {
@@ -124,9 +134,7 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
       // The datagrams of one coalesced message are adjacent, and arrived together.
       if (datagram.payload.data() != previous_end) now = read_clock();
       previous_end = datagram.payload.data() + datagram.payload.size();
-      node_->receive_datagram(now, datagram);
-      // Parts are guaranteed to live only until the node's next call.
-      if (batches.send.references_parts()) flush_bursts();
+      if (!tunnel_ || !tunnel_->receive_packet(now, datagram)) deliver_datagram(now, datagram);
     }
     if (!batches.receive.is_full()) {
       if (queue != nullptr) return;
@@ -135,6 +143,12 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
       return;
     }
   }
+}
+
+void NodeHost::deliver_datagram(TimePoint now, const Datagram& datagram) {
+  node_->receive_datagram(now, datagram);
+  // Parts are guaranteed to live only until the node's next call.
+  if (get_thread_batches().send.references_parts()) flush_bursts();
 }
 
 void NodeHost::process_timeouts() {

@@ -7,6 +7,7 @@
 #include "protocol/receive_queue.h"
 #include "runtime/event_loop.h"
 #include "runtime/node_decorator.h"
+#include "runtime/tunnel_host.h"
 #include "runtime/udp_socket.h"
 
 namespace braidcast {
@@ -24,6 +25,7 @@ struct NodeHostConfig {
   DecoratorFactory make_decorator;  // Optional.
   // Binds one socket per ReceiveQueue, for attach_steering_program. The socket must then not be closed or rebound.
   bool has_receive_queues = false;
+  TunnelFactory make_tunnel;  // Optional.
 };
 
 struct SocketStatistics {
@@ -41,6 +43,8 @@ class NodeHost : public NodeOutput {
   // Construct the node with this output, then attach it.
   NodeOutput& get_node_output();
   void attach_node(Node& node);
+  // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
+  void attach_tunnel(const TunnelFactory& make_tunnel);
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
   void call_node(const std::function<void(TimePoint now)>& call);
@@ -59,6 +63,8 @@ class NodeHost : public NodeOutput {
 
   void send_burst(const Burst& burst) override;
   void emit_event(Event event) override;
+  // As in TunnelOutput.
+  void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size);
 
  private:
   struct Batches;
@@ -74,6 +80,7 @@ class NodeHost : public NodeOutput {
 
   // Reads `queue`, or without one `socket_`.
   void receive_datagrams(const ViewerQueue* queue = nullptr, int max_count = kReceiveQueues.front().max_read_count);
+  void deliver_datagram(TimePoint now, const Datagram& datagram);
   void process_timeouts();
   void finish_input();
   void flush_bursts();
@@ -84,6 +91,7 @@ class NodeHost : public NodeOutput {
   ReadWatcher watcher_;
   std::list<ViewerQueue> viewer_queues_;
   Timer timer_;
+  std::unique_ptr<TunnelHost> tunnel_;
   std::unique_ptr<NodeDecorator> decorator_;
   Node* node_ = nullptr;  // The decorator, if there is one.
   bool is_shutting_down_ = false;

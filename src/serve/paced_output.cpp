@@ -89,8 +89,18 @@ void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destinatio
 }
 
 void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message) {
-  if (!bucket_.has_tokens(now, {0}) || !unauthenticated_bucket_.has_tokens(now, {0})) return;
+  if (!has_budget(now, false)) return;
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
+}
+
+bool PacedOutput::has_budget(TimePoint now, bool is_authenticated) const {
+  return bucket_.has_tokens(now, {0}) && (is_authenticated || unauthenticated_bucket_.has_tokens(now, {0}));
+}
+
+void PacedOutput::consume_budget(TimePoint now, DataSize size, bool is_authenticated) {
+  bucket_.consume_tokens(now, size);
+  if (!is_authenticated) unauthenticated_bucket_.consume_tokens(now, size);
+  sent_size_ += size;
 }
 
 void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> messages) {

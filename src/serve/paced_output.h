@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/node.h"
+#include "protocol/transport_budget.h"
 #include "serve/token_bucket.h"
 
 namespace braidcast {
@@ -21,7 +22,7 @@ struct QueuedMessage {
   TimePoint queue_time{};
 };
 
-class PacedOutput {
+class PacedOutput final : public TransportBudget {
  public:
   explicit PacedOutput(NodeOutput& output) : output_(output) {}
 
@@ -57,6 +58,9 @@ class PacedOutput {
   void flush_handshake_replies(TimePoint now);
   // When the next queued message may be sent, or kNever.
   [[nodiscard]] TimePoint get_queue_timeout() const;
+
+  [[nodiscard]] bool has_budget(TimePoint now, bool is_authenticated) const override;
+  void consume_budget(TimePoint now, DataSize size, bool is_authenticated) override;
 
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
 

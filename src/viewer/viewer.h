@@ -54,6 +54,10 @@ class Viewer : public Node, private FetchObserver {
   // Whether no seeder has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
+  void probe_seeder(TimePoint now, const Endpoint& seeder) {
+    if (!is_finished_) fetcher_.send_probe(now, seeder, kMaxWelcomeMemberCount);
+  }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;

@@ -26,4 +26,5 @@ add_fuzzer(link "braidcast_media;braidcast_runtime" ${PROJECT_SOURCE_DIR}/tests/
 add_fuzzer(scenario braidcast_testbed ${PROJECT_SOURCE_DIR}/scenarios)
 add_fuzzer(transport_stream braidcast_media -max_len=4096)
 add_fuzzer(rtp braidcast_media)
+add_fuzzer(http3 braidcast_webtransport -max_len=1500)
 add_fuzzer(network "braidcast_publisher;braidcast_seeder;braidcast_viewer" -max_len=1024)

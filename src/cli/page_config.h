@@ -1,0 +1,18 @@
+#pragma once
+
+#include "common/endpoint.h"
+#include "protocol/keys.h"
+
+namespace braidcast {
+
+struct PageConfig {
+  std::vector<Endpoint> seeders;
+  std::string hls_url;  // Empty for no fallback.
+  int live_delay_ms = 4000;
+  int valid_days = 730;
+};
+
+// Returns the browser page's braidcast.json, which holds no secret.
+std::string format_page_config(const PageConfig& config, const SeederKey& key);
+
+}  // namespace braidcast

@@ -1,0 +1,59 @@
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/key_files.h"
+#include "cli/page_config.h"
+#include "cli/role_options.h"
+#include "cli/standard_output.h"
+#include "runtime/live_delay.h"
+#include "runtime/socket_address.h"
+#include "webtransport/certificate.h"
+
+namespace braidcast {
+namespace {
+
+struct PageOptions {
+  std::string key_path;
+  std::vector<std::string> seeders;
+  PageConfig config;
+};
+
+}  // namespace
+
+std::string format_page_config(const PageConfig& config, const SeederKey& key) {
+  const Duration now = read_unix_time();
+  // The page offers the hashes of the neighboring periods too.
+  const std::int64_t first_index = now / kCertificatePeriod - 1;
+  const std::int64_t last_index = (now + std::chrono::days{config.valid_days}) / kCertificatePeriod + 1;
+  std::vector<std::string> hashes;
+  for (std::int64_t index = first_index; index <= last_index; ++index) {
+    hashes.push_back(format_hex(compute_sha256(derive_certificate(key.pool_secret, index).certificate)));
+  }
+  nlohmann::ordered_json root{{"version", 1}, {"live_delay_ms", config.live_delay_ms}, {"hls_url", config.hls_url}};
+  for (const Endpoint& seeder : config.seeders) root["seeders"].push_back(format_endpoint(seeder));
+  root["certificates"] = {
+      {"period_s", kCertificatePeriod.count()}, {"first_period_index", first_index}, {"sha256", hashes}};
+  return root.dump(1) + "\n";
+}
+
+CommandRunner configure_page_config_command(CLI::App& parser) {
+  const auto options = std::make_shared<PageOptions>();
+  parser.add_option("--key", options->key_path, "The seeder key")->required()->type_name("FILE");
+  add_address_list_option(parser, "--seeders", options->seeders, "Bootstrap seeders; names are resolved now")
+      ->required();
+  parser.add_option("--hls-url", options->config.hls_url, "Playlist for browsers and networks without WebTransport")
+      ->type_name("URL");
+  add_number_option(parser, "--live-delay-ms", options->config.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
+                    "Delay behind the live edge");
+  add_number_option(parser, "--valid-days", options->config.valid_days, 1, 3650,
+                    "Days for which to list the seeders' certificates");
+  parser.footer(
+      "Example:\n  braidcast page-config --key keys/seeder.key --seeders seeder1:7100,seeder2:7100 > braidcast.json");
+  return [options] {
+    options->config.seeders = resolve_endpoints("--seeders", options->seeders);
+    print_result(format_page_config(options->config, read_seeder_key(options->key_path)));
+    return kExitSuccess;
+  };
+}
+
+}  // namespace braidcast

@@ -1,0 +1,16 @@
+pkg_check_modules(webtransport_libraries REQUIRED IMPORTED_TARGET GLOBAL gnutls libnghttp3)
+
+# Debian 12 has only ngtcp2 0.12, and no binary package has the private headers that fixed_window.c needs.
+fetch_debian_source(trixie ngtcp2)
+file(GLOB ngtcp2_sources ${ngtcp2_DIRECTORY}/lib/*.c)
+add_library(ngtcp2 STATIC ${ngtcp2_sources} ${ngtcp2_DIRECTORY}/crypto/shared.c
+            ${ngtcp2_DIRECTORY}/crypto/gnutls/gnutls.c fixed_window.c)
+target_compile_definitions(ngtcp2 PRIVATE HAVE_ARPA_INET_H HAVE_NETINET_IN_H HAVE_UNISTD_H HAVE_ENDIAN_H
+                           HAVE_BYTESWAP_H HAVE_DECL_BE64TOH HAVE_DECL_BSWAP_64 HAVE_EXPLICIT_BZERO)
+target_include_directories(ngtcp2 SYSTEM PUBLIC ${ngtcp2_DIRECTORY}/lib/includes ${ngtcp2_DIRECTORY}/crypto/includes
+                           PRIVATE ${ngtcp2_DIRECTORY}/lib ${ngtcp2_DIRECTORY}/crypto)
+target_link_libraries(ngtcp2 PUBLIC PkgConfig::webtransport_libraries)
+
+# Private, so that the compile commands of other modules do not depend on these libraries.
+add_module(webtransport braidcast_protocol)
+target_link_libraries(braidcast_webtransport PRIVATE ngtcp2)

@@ -1,0 +1,47 @@
+// Carries a node's datagrams in WebTransport sessions, one datagram in one QUIC packet. Performs no I/O.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <bit>
+
+#include "protocol/node.h"
+
+namespace braidcast {
+
+class TunnelOutput {
+ public:
+  virtual ~TunnelOutput() = default;
+
+  // Sends UDP payloads of `segment_size` bytes each, of which the last may be shorter.
+  virtual void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) = 0;
+  // Passes a datagram from a session to the node, which may call send_burst in return.
+  virtual void deliver_datagram(const Datagram& datagram) = 0;
+};
+
+// `now` must be non-decreasing across all calls.
+class Tunnel {
+ public:
+  virtual ~Tunnel() = default;
+
+  // Requires is_quic_packet.
+  virtual void receive_packet(TimePoint now, const Datagram& packet) = 0;
+  // Whether send_burst carries the datagrams for `destination`.
+  [[nodiscard]] virtual bool has_peer(const Endpoint& destination) const = 0;
+  virtual void send_burst(TimePoint now, const Burst& burst) = 0;
+  virtual void process_timeouts(TimePoint now) = 0;
+  [[nodiscard]] virtual TimePoint get_next_timeout() const = 0;
+};
+
+inline absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> list_datagrams(const Burst& burst) {
+  absl::InlinedVector<ByteView, kMaxBurstPacketCount + 1> datagrams;
+  for (const PacketSelection& selection : burst.selections) {
+    for (PacketMask packets = selection.packets; packets != 0; packets &= packets - 1) {
+      datagrams.push_back(selection.part->get_packets(std::countr_zero(packets), 1));
+    }
+  }
+  if (!burst.message.empty()) datagrams.push_back(burst.message);
+  return datagrams;
+}
+
+}  // namespace braidcast

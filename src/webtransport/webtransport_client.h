@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "webtransport/tls_context.h"
+#include "webtransport/tunnel.h"
+
+namespace braidcast {
+
+// Stands in for a browser in tests and under load. It opens a session to each destination, and holds the latest
+// datagram until that is ready. It does not check certificates: every message inside is authenticated.
+class WebTransportClient : public Tunnel {
+ public:
+  explicit WebTransportClient(TunnelOutput& output);
+  ~WebTransportClient() override;
+
+  void receive_packet(TimePoint now, const Datagram& packet) override;
+  [[nodiscard]] bool has_peer(const Endpoint& /*destination*/) const override { return true; }
+  void send_burst(TimePoint now, const Burst& burst) override;
+  void process_timeouts(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_timeout() const override;
+
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+
+ private:
+  class Session;
+
+  TunnelOutput& output_;
+  TlsContext tls_;
+  std::map<Endpoint, std::unique_ptr<Session>> sessions_;
+};
+
+}  // namespace braidcast

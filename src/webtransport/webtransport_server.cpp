@@ -1,0 +1,215 @@
+#include "webtransport/webtransport_server.h"
+
+#include "protocol/messages.h"
+#include "protocol/wire.h"
+#include "webtransport/quic_connection.h"
+
+namespace braidcast {
+namespace {
+
+// A session ends this long after its start unless the seeder has accepted its token. Five lost flights fit.
+constexpr Duration kAuthenticationTimeout = 10s;
+// And this long after the seeder's last authenticated message, so that an expired token cannot hold it open.
+constexpr Duration kIdleTimeout = 30s;
+// With more unauthenticated sessions, a client must prove its address before it costs a TLS handshake.
+constexpr std::size_t kMaxUnvalidatedCount = 128;
+// Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
+constexpr int kMaxTimeoutCount = 256;
+
+bool is_viewer_message(ByteView message) {
+  const auto type = static_cast<MessageType>(message[0]);
+  return type == MessageType::kHello || type == MessageType::kRequest || type == MessageType::kCorruptionReport;
+}
+
+// A server sends only these two to a client without a valid credential.
+bool proves_credential(ByteView reply) {
+  const auto type = static_cast<MessageType>(reply[0]);
+  return type != MessageType::kRefusal && type != MessageType::kReset;
+}
+
+DataSize compute_ip_size(const Endpoint& destination, std::size_t size, std::size_t segment_size) {
+  const auto packet_count = static_cast<int>((size + segment_size - 1) / segment_size);
+  return DataSize{static_cast<std::int64_t>(size)} + destination.get_header_size() * packet_count;
+}
+
+}  // namespace
+
+class WebTransportServer::Session : private QuicObserver {
+ public:
+  Session(TimePoint now, WebTransportServer& server, std::uint32_t index, const Endpoint& peer,
+          const InitialPacket& initial, const QuicConnectionId& initial_id)
+      : server_(server),
+        index_(index),
+        peer_(peer),
+        expiry_time_(now + kAuthenticationTimeout),
+        connection_(now, server.get_tls_context(now), server.reset_secret_, peer, &initial, *this) {
+    Session::handle_connection_id(initial_id, true);
+    ++server_.unauthenticated_count_;
+  }
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session() override {
+    server_.unauthenticated_count_ -= is_authenticated_ ? 0 : 1;
+    for (const QuicConnectionId& id : ids_) server_.sessions_by_id_.erase(id);
+    const auto entry = server_.sessions_by_peer_.find(peer_);
+    if (entry != server_.sessions_by_peer_.end() && entry->second == this) server_.sessions_by_peer_.erase(entry);
+    server_.timeouts_.remove_index(index_);
+  }
+
+  void receive_packet(TimePoint now, const Datagram& packet) {
+    arrival_time_ = packet.arrival_time;
+    connection_.receive_packet(now, packet.source, packet.payload);
+    if (const auto reason = http3_.get_close_reason()) connection_.close_connection(now, *reason);
+    update_timeout(now);
+  }
+
+  void send_burst(TimePoint now, const Burst& burst) {
+    const auto datagrams = list_datagrams(burst);
+    if (datagrams.empty()) return;
+    if (proves_credential(datagrams[0])) {
+      server_.unauthenticated_count_ -= std::exchange(is_authenticated_, true) ? 0 : 1;
+      expiry_time_ = now + kIdleTimeout;
+    }
+    burst_size_ = {};
+    connection_.send_datagrams(now, datagram_prefix_, datagrams);
+    // The server has charged the size of the same datagrams over UDP.
+    for (const ByteView datagram : datagrams) burst_size_ -= DataSize{std::ssize(datagram)} + peer_.get_header_size();
+    server_.budget_.consume_budget(now, std::max(burst_size_, DataSize{}), is_authenticated_);
+    update_timeout(now);
+  }
+
+  // Returns whether the session is still open.
+  bool process_timeouts(TimePoint now) {
+    if (now >= expiry_time_) connection_.close_connection(now, Http3Error::kNoError);
+    connection_.process_timeouts(now);
+    update_timeout(now + 1ms);
+    return !connection_.is_closed();
+  }
+
+ private:
+  void update_timeout(TimePoint earliest_time) {
+    server_.timeouts_.set_time(index_, std::max(earliest_time, std::min(expiry_time_, connection_.get_next_timeout())));
+  }
+
+  // SETTINGS leave with the server's first flight, which saves a round trip.
+  void handle_application_keys() override {
+    if (const auto id = connection_.open_stream(false)) connection_.write_stream({*id, encode_control_stream()});
+  }
+
+  void handle_stream_data(std::int64_t stream_id, ByteView bytes, bool is_last) override {
+    for (StreamData& response : http3_.receive_stream_data(stream_id, bytes, is_last)) {
+      connection_.write_stream(std::move(response));
+    }
+    if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
+    append_quic_integer(datagram_prefix_, get_quarter_stream_id());
+    server_.sessions_by_peer_[peer_] = this;
+  }
+
+  void handle_connection_id(QuicConnectionId id, bool is_added) override {
+    if (is_added && server_.sessions_by_id_.emplace(id, this).second) ids_.push_back(id);
+    if (!is_added && std::erase(ids_, id) > 0) server_.sessions_by_id_.erase(id);
+  }
+
+  void handle_datagram(ByteView payload) override {
+    if (datagram_prefix_.empty() || take_quic_integer(payload) != get_quarter_stream_id()) return;
+    if (payload.empty() || payload.size() > kPacketSize || !is_viewer_message(payload)) return;
+    server_.output_.deliver_datagram({.source = peer_, .payload = payload, .arrival_time = arrival_time_});
+  }
+
+  void send_packets(TimePoint now, const Endpoint& destination, ByteView packets, std::size_t segment_size,
+                    bool has_datagrams) override {
+    const DataSize size = compute_ip_size(destination, packets.size(), segment_size);
+    if (has_datagrams) {
+      burst_size_ += size;
+    } else if (server_.budget_.has_budget(now, is_authenticated_)) {
+      server_.budget_.consume_budget(now, size, is_authenticated_);
+    } else {
+      return;
+    }
+    server_.output_.send_segments(destination, packets, segment_size);
+  }
+
+  // RFC 9297, Section 2.1.
+  [[nodiscard]] std::uint64_t get_quarter_stream_id() const { return *http3_.get_session_id() / 4; }
+
+  WebTransportServer& server_;
+  std::uint32_t index_;
+  Endpoint peer_;
+  TimePoint expiry_time_;
+  TimePoint arrival_time_ = kNever;  // Of the packet that is being received.
+  DataSize burst_size_;              // Of the burst that is being sent.
+  bool is_authenticated_ = false;
+  std::vector<QuicConnectionId> ids_;
+  Http3Acceptor http3_;
+  Bytes datagram_prefix_;  // Empty until the session is accepted.
+  QuicConnection connection_;
+};
+
+WebTransportServer::WebTransportServer(const WebTransportConfig& config, TunnelOutput& output, TransportBudget& budget)
+    : config_(config),
+      output_(output),
+      budget_(budget),
+      reset_secret_(derive_secret(config.pool_secret, "stateless reset", view_bytes(config.server_name))) {}
+
+WebTransportServer::~WebTransportServer() = default;
+
+void WebTransportServer::receive_packet(TimePoint now, const Datagram& packet) {
+  const std::optional<QuicConnectionId> id = parse_destination_id(packet.payload);
+  if (!id) return;
+  const auto entry = sessions_by_id_.find(*id);
+  Session* session = entry != sessions_by_id_.end() ? entry->second : accept_connection(now, packet, *id);
+  if (session != nullptr) session->receive_packet(now, packet);
+}
+
+WebTransportServer::Session* WebTransportServer::accept_connection(TimePoint now, const Datagram& packet,
+                                                                   const QuicConnectionId& id) {
+  if (!budget_.has_budget(now, false)) return nullptr;
+  if (!has_long_header(packet.payload)) {
+    send_stateless_reply(now, packet.source, encode_stateless_reset(reset_secret_, id, packet.payload.size()));
+    return nullptr;
+  }
+  if (get_session_count() >= config_.max_session_count) return nullptr;
+  const std::optional<InitialPacket> initial = parse_initial_packet(now, token_secret_, packet.source, packet.payload);
+  if (!initial) return nullptr;
+  if (unauthenticated_count_ >= kMaxUnvalidatedCount && initial->original_destination_id.empty()) {
+    send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial));
+    return nullptr;
+  }
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(sessions_.size());
+    sessions_.emplace_back();
+  }
+  const std::uint32_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id);
+  return sessions_[index].get();
+}
+
+void WebTransportServer::send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet) {
+  if (packet.empty()) return;
+  budget_.consume_budget(now, compute_ip_size(destination, packet.size(), packet.size()), false);
+  output_.send_segments(destination, packet, packet.size());
+}
+
+const TlsContext& WebTransportServer::get_tls_context(TimePoint now) {
+  const std::int64_t period_index = (now.time_since_epoch() + config_.unix_time_offset) / kCertificatePeriod;
+  if (std::exchange(certificate_period_index_, period_index) != period_index) {
+    tls_.emplace(derive_certificate(config_.pool_secret, period_index));
+  }
+  return *tls_;
+}
+
+void WebTransportServer::send_burst(TimePoint now, const Burst& burst) {
+  sessions_by_peer_.at(burst.destination)->send_burst(now, burst);
+}
+
+void WebTransportServer::process_timeouts(TimePoint now) {
+  for (int count = 0; count < kMaxTimeoutCount && timeouts_.get_first_time() <= now; ++count) {
+    const std::uint32_t index = timeouts_.get_first_index();
+    if (sessions_[index]->process_timeouts(now)) continue;
+    sessions_[index].reset();
+    free_indexes_.push_back(index);
+  }
+}
+
+}  // namespace braidcast

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "common/indexed_heap.h"
+#include "protocol/transport_budget.h"
+#include "webtransport/quic_packets.h"
+#include "webtransport/tls_context.h"
+#include "webtransport/tunnel.h"
+
+namespace braidcast {
+
+struct WebTransportConfig {
+  Secret pool_secret{};
+  // Differs between seeders and survives a restart, after which a stateless reset ends each old session at once.
+  std::string server_name;
+  Duration unix_time_offset{};  // From the node's clock.
+  std::size_t max_session_count = 1024;
+};
+
+// Accepts browsers on a seeder's port. To the seeder, a session is a viewer at the address from which it was opened.
+class WebTransportServer : public Tunnel {
+ public:
+  WebTransportServer(const WebTransportConfig& config, TunnelOutput& output, TransportBudget& budget);
+  ~WebTransportServer() override;
+
+  void receive_packet(TimePoint now, const Datagram& packet) override;
+  [[nodiscard]] bool has_peer(const Endpoint& destination) const override {
+    return !sessions_by_peer_.empty() && sessions_by_peer_.contains(destination);
+  }
+  void send_burst(TimePoint now, const Burst& burst) override;
+  void process_timeouts(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_timeout() const override { return timeouts_.get_first_time(); }
+
+  // Includes those that are in their handshake.
+  [[nodiscard]] std::size_t get_session_count() const { return sessions_.size() - free_indexes_.size(); }
+
+ private:
+  class Session;
+
+  // Returns null unless `packet` starts a connection.
+  Session* accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
+  void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet);
+  const TlsContext& get_tls_context(TimePoint now);
+
+  WebTransportConfig config_;
+  TunnelOutput& output_;
+  TransportBudget& budget_;
+  Secret reset_secret_;
+  Secret token_secret_ = generate_secret();
+  std::optional<TlsContext> tls_;
+  std::int64_t certificate_period_index_ = -1;
+  std::size_t unauthenticated_count_ = 0;
+  absl::flat_hash_map<QuicConnectionId, Session*> sessions_by_id_;
+  absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;
+  IndexedHeap timeouts_;
+  std::vector<std::uint32_t> free_indexes_;
+  std::vector<std::unique_ptr<Session>> sessions_;  // Last, because a session removes itself from the maps.
+};
+
+}  // namespace braidcast

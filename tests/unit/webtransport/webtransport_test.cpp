@@ -1,0 +1,224 @@
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "protocol/messages.h"
+#include "support/sample_segment.h"
+#include "webtransport/webtransport_client.h"
+#include "webtransport/webtransport_server.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Endpoint kServerEndpoint = Endpoint::from_ipv4(0x7F000001, 7000);
+constexpr ByteArray<30> kHello{static_cast<std::uint8_t>(MessageType::kHello)};
+constexpr ByteArray<70> kStatus{static_cast<std::uint8_t>(MessageType::kStatus)};
+constexpr ByteArray<10> kRefusal{static_cast<std::uint8_t>(MessageType::kRefusal)};
+constexpr Duration kOneWayDelay = 150ms;
+
+// A server and its clients on a network in virtual time.
+class WebTransportTest : public testing::Test, public TransportBudget {
+ protected:
+  struct Packet {
+    TimePoint arrival_time;
+    Endpoint source;
+    Endpoint destination;
+    Bytes payload;
+  };
+
+  struct Host : TunnelOutput {
+    Host(WebTransportTest& owner, const Endpoint& address) : test(owner), endpoint(address) {}
+
+    void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) override {
+      ++message_count;
+      for (std::size_t offset = 0; offset < datagrams.size(); offset += segment_size) {
+        const ByteView payload = datagrams.subspan(offset, std::min(segment_size, datagrams.size() - offset));
+        sent_size += DataSize{std::ssize(payload)} + destination.get_header_size();
+        if (test.random.draw_bernoulli(test.loss)) continue;
+        test.packets.push_back({test.now + kOneWayDelay, endpoint, destination, {payload.begin(), payload.end()}});
+      }
+    }
+    void deliver_datagram(const Datagram& datagram) override {
+      last_source = datagram.source;
+      received.emplace_back(datagram.payload.begin(), datagram.payload.end());
+    }
+
+    WebTransportTest& test;
+    Endpoint endpoint;
+    Endpoint last_source;
+    std::vector<Bytes> received;
+    DataSize sent_size;
+    int message_count = 0;
+  };
+
+  struct Client : Host {
+    using Host::Host;
+    void send_message(ByteView message) { tunnel.send_burst(test.now, {kServerEndpoint, {}, message}); }
+    WebTransportClient tunnel{*this};
+  };
+
+  WebTransportTest() { restart_server(); }
+
+  [[nodiscard]] bool has_budget(TimePoint /*now*/, bool /*is_authenticated*/) const override { return is_under_cap; }
+  void consume_budget(TimePoint /*now*/, DataSize size, bool /*is_authenticated*/) override { charged_size += size; }
+
+  void restart_server() { server.emplace(config, server_host, *this); }
+
+  Client& add_client() {
+    Client& client = clients.emplace_back(*this, Endpoint::from_ipv4(0x7F000002, 1 + clients.size()));
+    client.send_message(kHello);
+    return client;
+  }
+
+  Client& connect_client() {
+    Client& client = add_client();
+    advance_time(1s);
+    return client;
+  }
+
+  void advance_time(Duration duration) {
+    for (const TimePoint end_time = now + duration; now < end_time; now += 5ms) {
+      for (; !packets.empty() && packets.front().arrival_time <= now; packets.pop_front()) {
+        const Packet& packet = packets.front();
+        if (packet.destination == kServerEndpoint) server->receive_packet(now, {packet.source, packet.payload});
+        for (Client& client : clients) {
+          if (client.endpoint == packet.destination) client.tunnel.receive_packet(now, {packet.source, packet.payload});
+        }
+      }
+      server->process_timeouts(now);
+      for (Client& client : clients) client.tunnel.process_timeouts(now);
+    }
+  }
+
+  // Returns the datagrams that the client should receive.
+  std::vector<Bytes> send_media(const Endpoint& destination) {
+    const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(40)};
+    const Burst burst{destination, {&selection, 1}, kStatus};
+    server->send_burst(now, burst);
+    std::vector<Bytes> datagrams;
+    for (const ByteView datagram : list_datagrams(burst)) {
+      datagrams.emplace_back(datagram.begin(), datagram.end());
+      charged_size += DataSize{std::ssize(datagram)} + destination.get_header_size();
+    }
+    return datagrams;
+  }
+
+  const Segment segment = sample::seal_segment(sample::generate_media(100'000));
+  TimePoint now{1000s};
+  Random random{1};
+  double loss = 0;
+  bool is_under_cap = true;
+  DataSize charged_size;
+  std::deque<Packet> packets;
+  WebTransportConfig config{.pool_secret = {1}, .server_name = "seeder", .unix_time_offset = 1'800'000'000s};
+  Host server_host{*this, kServerEndpoint};
+  std::optional<WebTransportServer> server;
+  std::deque<Client> clients;
+};
+
+TEST_F(WebTransportTest, FirstDatagramArrivesAfterTwoAndAHalfRoundTrips) {
+  const Client& client = add_client();
+  advance_time(5 * kOneWayDelay + 10ms);
+  EXPECT_THAT(server_host.received, testing::ElementsAre(testing::ElementsAreArray(kHello)));
+  EXPECT_EQ(server_host.last_source, client.endpoint);
+}
+
+TEST_F(WebTransportTest, BurstIsOneMessageAndEveryByteCountsAgainstTheCap) {
+  const Client& client = connect_client();
+  advance_time(1s);
+  const int message_count = server_host.message_count;
+  const std::vector<Bytes> expected = send_media(client.endpoint);
+  EXPECT_EQ(server_host.message_count, message_count + 1);
+  advance_time(1s);
+  EXPECT_EQ(client.received, expected);
+  EXPECT_EQ(charged_size, server_host.sent_size);
+}
+
+// Guards fixed_window.c: each controller of ngtcp2 sends under a tenth of this.
+TEST_F(WebTransportTest, LossDoesNotLimitTheRate) {
+  const Client& client = connect_client();
+  loss = 0.1;
+  double sent_count = 0;
+  for (int index = 0; index < 200; ++index, advance_time(100ms)) sent_count += send_media(client.endpoint).size();
+  advance_time(1s);
+  EXPECT_NEAR(client.received.size() / sent_count, 0.9, 0.015);
+}
+
+TEST_F(WebTransportTest, SessionSurvivesAnOutageAndAChangeOfAddress) {
+  Client& client = connect_client();
+  const Endpoint first_endpoint = client.endpoint;
+  loss = 1;
+  for (int index = 0; index < 50; ++index, advance_time(100ms)) send_media(first_endpoint);
+  loss = 0;
+  client.endpoint = Endpoint::from_ipv4(0x7F000003, 9);
+  client.send_message(kHello);
+  advance_time(1s);
+  EXPECT_EQ(server_host.received.size(), 2U);
+  EXPECT_EQ(server_host.last_source, first_endpoint);
+  const std::vector<Bytes> expected = send_media(first_endpoint);
+  advance_time(200ms);
+  EXPECT_EQ(client.received, expected);
+}
+
+TEST_F(WebTransportTest, RestartedServerEndsTheOldSessionWithinARoundTrip) {
+  Client& client = connect_client();
+  advance_time(1s);
+  restart_server();
+  client.send_message(kHello);
+  advance_time(2 * kOneWayDelay + 10ms);
+  EXPECT_EQ(client.tunnel.get_session_count(), 0U);
+}
+
+TEST_F(WebTransportTest, OnlyAuthenticatedRepliesKeepASessionOpen) {
+  Client& refused = connect_client();
+  Client& accepted = connect_client();
+  for (int second = 0; second < 75; ++second, advance_time(1s)) {
+    if (second < 7) refused.send_message(kHello);
+    if (second < 7) server->send_burst(now, {refused.endpoint, {}, kRefusal});
+    if (second < 65) accepted.send_message(kHello);
+    if (second < 40) server->send_burst(now, {accepted.endpoint, {}, kStatus});
+    EXPECT_EQ(server->has_peer(refused.endpoint), second <= 8) << second;
+    EXPECT_EQ(server->has_peer(accepted.endpoint), second <= 69) << second;
+  }
+  EXPECT_EQ(server->get_session_count(), 0U);
+}
+
+TEST_F(WebTransportTest, DeliversOnlyTheMessagesOfAViewer) {
+  Client& client = connect_client();
+  for (const MessageType type : {MessageType::kMedia, MessageType::kStatus, MessageType::kFirstControl}) {
+    client.send_message(ByteArray<40>{static_cast<std::uint8_t>(type)});
+  }
+  advance_time(1s);
+  EXPECT_EQ(server_host.received.size(), 1U);
+}
+
+TEST_F(WebTransportTest, ManyHandshakesMustProveTheirAddressAndStayWithinTheLimit) {
+  config.max_session_count = 140;
+  restart_server();
+  for (int index = 0; index < 150; ++index) add_client();
+  advance_time(kOneWayDelay + 10ms);
+  EXPECT_EQ(server->get_session_count(), 128U);
+  advance_time(2s);
+  EXPECT_EQ(server->get_session_count(), 140U);
+  EXPECT_EQ(server_host.received.size(), 140U);
+}
+
+TEST_F(WebTransportTest, SendsNothingOfItsOwnWithoutBudget) {
+  is_under_cap = false;
+  connect_client();
+  EXPECT_EQ(server_host.message_count, 0);
+  EXPECT_EQ(server->get_session_count(), 0U);
+}
+
+// Pages store these hashes, so they must never change.
+TEST(CertificateTest, DependsOnlyOnTheSecretAndThePeriod) {
+  const auto hash_certificate = [](const Secret& secret, std::int64_t period_index) {
+    return format_hex(compute_sha256(derive_certificate(secret, period_index).certificate));
+  };
+  EXPECT_EQ(hash_certificate({1}, 2975), "e0d5066ca7f55e411d6ea19b12325f15f7d3eca6b74b0a12c9e7c5ac0cf366b3");
+  EXPECT_NE(hash_certificate({1}, 2975), hash_certificate({2}, 2975));
+  EXPECT_NE(derive_certificate({1}, 2975).private_key, derive_certificate({1}, 2976).private_key);
+}
+
+}  // namespace
+}  // namespace braidcast
