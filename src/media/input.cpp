@@ -112,7 +112,7 @@ class Input::Reader {
 
   void update_problem() {
     problem_update_time_ = input_time_;
-    std::string problem = segmenter_.get_monitor().get_problem();
+    std::string problem = segmenter_.get_problem();
     if (const Duration silence = input_time_ - last_media_time_;
         silence >= kStallWarningDelay && kind_ != InputKind::kFile) {
       const std::string cause = find_stall_cause();

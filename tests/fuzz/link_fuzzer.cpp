@@ -3,7 +3,7 @@
 
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/origin_check.h"
-#include "media/sources/input_url.h"
+#include "media/sources/srt_settings.h"
 #include "runtime/socket_address.h"
 #include "runtime/stream_link.h"
 #include "support/sample_segment.h"
@@ -26,7 +26,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_link(text);
   check_link("braidcast://" + text + "/" + token);
   ignore_user_error([&] { parse_host_and_port("address", text); });
-  ignore_user_error([&] { parse_input_url(text); });
+  ignore_user_error([&] {
+    if (const auto url = parse_input_url(text))
+      std::ignore = parse_srt_settings(*url).accepts_stream_id(text.substr(text.rfind('&') + 1));
+  });
 
   FuzzedDataProvider input(data, size);
   check_request_origin({input.ConsumeRandomLengthString(), input.ConsumeRandomLengthString(),

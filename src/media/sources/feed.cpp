@@ -20,14 +20,14 @@ Feed::Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_pac
 }
 
 bool Feed::owns_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) const {
-  const bool is_known_sender = senders_.contains(message.sender);
-  // A datagram from the middle of a plain stream can resemble RTP or RTCP.
   if (!rtp_) {
-    return is_known_sender && (message.arrival_time - last_packet_time_ < kMinRestartDuration ||
-                               (!rtp_packet && !is_rtcp_packet(message.bytes)));
+    // A datagram from the middle of a plain stream can resemble RTP or RTCP.
+    return senders_.contains({message.sender, 0}) &&
+           (!rtp_packet || message.arrival_time - last_packet_time_ < kMinRestartDuration);
   }
   // The SSRC does not identify a copy from another address, because many encoders use a constant one.
-  return rtp_packet && (has_received(*rtp_packet) || (is_known_sender && rtp_->is_in_sequence(*rtp_packet)));
+  return rtp_packet && (has_received(*rtp_packet) ||
+                        (senders_.contains({message.sender, rtp_packet->ssrc}) && rtp_->is_in_sequence(*rtp_packet)));
 }
 
 void Feed::merge_feed(TimePoint now, const Feed& copy) {
@@ -37,7 +37,7 @@ void Feed::merge_feed(TimePoint now, const Feed& copy) {
 
 void Feed::receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) {
   if (senders_.size() > kMaxSenderCount) senders_.clear();  // Those that still send are recognized again.
-  senders_.insert(message.sender);
+  senders_.emplace(message.sender, rtp_packet ? rtp_packet->ssrc : 0);
   last_message_time_ = message.arrival_time;
   if (rtp_ && rtp_packet) {
     rtp_->receive_packet(message.arrival_time, *rtp_packet);
@@ -57,6 +57,33 @@ void Feed::process_timeouts(TimePoint now) {
 }
 
 TimePoint Feed::get_next_timeout() const { return std::min(get_horizon() + get_max_wait(get_horizon()), kNever); }
+
+void Feed::continue_from(const Feed& previous) {
+  const auto displacement = has_overlap(previous) ? previous.index_.find_displacement(index_) : std::nullopt;
+  start_offset_ = displacement ? previous.media_end_offset_ + *displacement : 0;
+  if (!displacement) discard_runs_before(previous.last_media_time_);
+  const bool may_continue = displacement ? start_offset_ >= queue_offset_ : !has_overlap(previous);
+  start_continuity_ = may_continue ? Continuity::kNewSender : Continuity::kBroken;
+}
+
+void Feed::take_runs(std::vector<PacketRun>& runs) {
+  for (; !runs_.empty(); runs_.pop_front()) {
+    PacketRun& run = runs_.front();
+    const std::int64_t dropped_size =
+        std::clamp<std::int64_t>(start_offset_ - queue_offset_, 0, std::ssize(run.packets));
+    queue_offset_ += std::ssize(run.packets);
+    run.packets.erase(run.packets.begin(), run.packets.begin() + dropped_size);
+    if (run.packets.empty()) continue;
+    run.continuity = std::max(run.continuity, std::exchange(start_continuity_, Continuity::kContinuous));
+    runs.push_back(std::move(run));
+  }
+}
+
+void Feed::discard_runs_before(TimePoint time) {
+  for (; !runs_.empty() && runs_.front().ingest_time < time; runs_.pop_front()) {
+    queue_offset_ += std::ssize(runs_.front().packets);
+  }
+}
 
 std::optional<std::string> Feed::identify_unsupported_format() const {
   if (unframed_prefix_.size() < kFormatProbeSize) return std::nullopt;
@@ -82,7 +109,9 @@ void Feed::append_data(TimePoint arrival_time, ByteView data, Continuity continu
   }
   unframed_prefix_.clear();
   last_packet_time_ = arrival_time;
+  index_.append_packets(result.packets);
   if (media_detector_.read_packets(result.packets)) {
+    media_end_offset_ = index_.get_size();
     first_media_time_ = std::min(first_media_time_, arrival_time);
     last_media_time_ = std::max(last_media_time_, arrival_time);
   }

@@ -7,6 +7,7 @@
 #include "media/sources/rtp_receiver.h"
 #include "media/ts/filler_gate.h"
 #include "media/ts/packet_framer.h"
+#include "media/ts/splice_index.h"
 
 namespace braidcast {
 
@@ -34,7 +35,11 @@ class Feed {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
-  std::deque<PacketRun>& get_runs() { return runs_; }
+  // Makes the queue begin where the media of `previous` ended: at the next byte if both carry one stream.
+  void continue_from(const Feed& previous);
+  // Appends the queue to `runs`.
+  void take_runs(std::vector<PacketRun>& runs);
+  void discard_runs_before(TimePoint time);
   std::size_t take_discarded_size() { return std::exchange(discarded_size_, 0); }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -42,7 +47,9 @@ class Feed {
   [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
   [[nodiscard]] Duration get_max_wait(TimePoint time) const { return rtp_ ? rtp_->get_max_wait(time) : Duration{}; }
   [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
-  [[nodiscard]] TimePoint get_first_media_time() const { return first_media_time_; }
+  // Whether both had media at the same time, and so are not one sender that restarted or changed its address.
+  [[nodiscard]] bool has_overlap(const Feed& previous) const { return first_media_time_ < previous.last_media_time_; }
+  [[nodiscard]] bool has_packets() const { return index_.get_size() > 0; }
   [[nodiscard]] TimePoint get_last_media_time() const { return last_media_time_; }
   // Names what the sender sends, in words that follow "input is", if that is not MPEG-TS.
   [[nodiscard]] std::optional<std::string> identify_unsupported_format() const;
@@ -51,11 +58,18 @@ class Feed {
   void append_data(TimePoint arrival_time, ByteView data, Continuity continuity);
 
   std::string name_;
-  std::set<std::string> senders_;
+  std::set<std::pair<std::string, std::uint32_t>>
+      senders_;  // Addresses and SSRCs. Copies may differ in both (RFC 7198).
   std::optional<RtpReceiver> rtp_;
   PacketFramer framer_;
   MediaDetector media_detector_;
+  SpliceIndex index_;
   std::deque<PacketRun> runs_;
+  // Offsets in index_.
+  std::int64_t queue_offset_ = 0;
+  std::int64_t start_offset_ = 0;  // take_runs drops the bytes before it.
+  std::int64_t media_end_offset_ = 0;
+  Continuity start_continuity_ = Continuity::kContinuous;
   Continuity continuity_ = Continuity::kContinuous;  // For the next run.
   std::size_t discarded_size_ = 0;
   Bytes unframed_prefix_;                 // The first bytes since the last whole packet.

@@ -33,11 +33,11 @@ std::optional<std::string> InputUrl::find_option(const std::string& name) const 
   return option == options.end() ? std::nullopt : std::optional(option->second);
 }
 
-ResolvedAddress InputUrl::resolve_address() const {
+ResolvedAddress InputUrl::resolve_host(const std::string& name) const {
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* results = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port.c_str(), &hints, &results)) {
-    throw UserError("input {}: cannot resolve host \"{}\": {}", display_name, host, gai_strerror(error));
+  if (const int error = getaddrinfo(name.c_str(), port.c_str(), &hints, &results)) {
+    throw UserError("input {}: cannot resolve host \"{}\": {}", display_name, name, gai_strerror(error));
   }
   const addrinfo* best = results;
   while (best->ai_family != AF_INET && best->ai_next != nullptr) best = best->ai_next;
@@ -62,7 +62,8 @@ std::optional<InputUrl> parse_input_url(const std::string& location) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('?', 1));
   url.display_name = parts.first;
 
-  static const std::regex kAuthority(R"(@?(?:\[([^\]]{1,64})\]|([^:@/\[]{0,253})):([0-9]{1,5})/?)");
+  static const std::regex kAuthority(
+      R"((?:\[[^\]]{1,64}\]@|[^:@/\[]{0,253}@)?(?:\[([^\]]{1,64})\]|([^:@/\[]{0,253})):([0-9]{1,5})/?)");
   const std::string authority = parts.first.substr(std::min(separator + 3, parts.first.size()));
   std::smatch match;
   if (!std::regex_match(authority, match, kAuthority) || std::stoi(match[3]) < 1 || std::stoi(match[3]) > UINT16_MAX) {
@@ -74,6 +75,9 @@ std::optional<InputUrl> parse_input_url(const std::string& location) {
   for (const absl::string_view option : absl::StrSplit(parts.second, '&', absl::SkipEmpty())) {
     const std::pair<std::string, std::string> entry = absl::StrSplit(option, absl::MaxSplits('=', 1));
     url.options[absl::AsciiStrToLower(entry.first)] = entry.second;
+  }
+  if (const std::size_t size = authority.find('@'); size != std::string::npos && size > 0) {
+    url.options["source"] += ',' + authority.substr(0, size);
   }
   return url;
 }

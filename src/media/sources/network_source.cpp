@@ -9,8 +9,7 @@ namespace {
 
 constexpr std::size_t kMaxFeedCount = 8;
 constexpr Duration kIdleFeedTimeout = 3s;
-// Covers the longest wait before a switch.
-constexpr Duration kMaxStandbyQueueDuration = NetworkSource::kSenderTimeout + RtpReceiver::kMergeTimeout + 200ms;
+constexpr Duration kMaxStandbyQueueDuration = 2s;  // The wait before a switch, and the lead of a faster copy.
 constexpr Duration kProblemLifetime = 10s;
 
 }  // namespace
@@ -28,8 +27,7 @@ SourceData NetworkSource::read_data(Duration timeout) {
   SourceData data{.horizon = now_};
   const auto take_runs = [&] {
     if (!has_current_feed_) return;
-    std::ranges::move(feeds_.front().get_runs(), std::back_inserter(data.runs));
-    feeds_.front().get_runs().clear();
+    feeds_.front().take_runs(data.runs);
     data.discarded_size += feeds_.front().take_discarded_size();
   };
   take_runs();
@@ -46,16 +44,17 @@ std::string NetworkSource::get_problem() const {
   return context_.read_clock() - problem_time_ < kProblemLifetime ? problem_ : "";
 }
 
-void NetworkSource::report_problem(std::string problem) {
-  problem_ = std::move(problem);
+void NetworkSource::report_problem(Problem kind, std::string message) {
+  problem_ = std::move(message);
   problem_time_ = context_.read_clock();
-  if (problem_warning_limiter_.admit_warning(problem_time_)) context_.log_warning(problem_);
+  if (problem_warning_limiters_[kind].admit_warning(problem_time_)) context_.log_warning(problem_);
 }
 
 void NetworkSource::route_message(const SenderMessage& message) {
   if (message.continuity == Continuity::kBroken) {
     for (Feed& feed : feeds_) feed.record_overflow(now_);
     report_problem(
+        Problem::kOverflow,
         "input was lost in a full receive buffer: the publisher was paused, or net.core.rmem_max is too low");
   }
   const std::optional<RtpPacket> rtp_packet = parse_rtp_packet(message.bytes);
@@ -76,35 +75,28 @@ void NetworkSource::route_message(const SenderMessage& message) {
   }
   feed->receive_message(message, rtp_packet);
   if (const std::optional<std::string> format = feed->identify_unsupported_format()) {
-    report_problem(
-        fmt::format("input from {} is {}; expected MPEG-TS with 188-byte packets (ffmpeg: -f mpegts, or -f "
-                    "rtp_mpegts for RTP)",
-                    message.sender, *format));
+    report_problem(Problem::kFormat,
+                   fmt::format("input from {} is {}; expected MPEG-TS with 188-byte packets (ffmpeg: -f mpegts, or -f "
+                               "rtp_mpegts for RTP)",
+                               message.sender, *format));
   }
 }
 
 void NetworkSource::switch_feed() {
   const auto successor = find_successor();
-  if (has_current_feed_ && !successor->get_runs().empty()) {
-    // Two feeds that had media at the same time are not one stream that changed its address.
-    const bool has_overlap = successor->get_first_media_time() < feeds_.front().get_last_media_time();
-    Continuity& continuity = successor->get_runs().front().continuity;
-    continuity = std::max(continuity, has_overlap ? Continuity::kBroken : Continuity::kNewSender);
-  }
+  if (has_current_feed_) successor->continue_from(feeds_.front());
   feeds_.splice(feeds_.begin(), feeds_, successor);
   has_current_feed_ = true;
   if (switch_log_limiter_.admit_warning(now_)) context_.log_info("receiving input from " + successor->get_name());
 }
 
 void NetworkSource::trim_standby_feeds() {
-  const TimePoint min_time = std::max(get_last_media_time(), now_ - kMaxStandbyQueueDuration);
   for (auto feed = get_first_standby(); feed != feeds_.end();) {
-    std::deque<PacketRun>& runs = feed->get_runs();
-    for (; !runs.empty() && runs.front().ingest_time < min_time; runs.pop_front()) {
-      if (runs.front().ingest_time <= feed->get_last_media_time() && standby_warning_limiter_.admit_warning(now_)) {
-        context_.log_warning(
-            fmt::format("ignoring input from {} while {} sends", feed->get_name(), feeds_.front().get_name()));
-      }
+    feed->discard_runs_before(now_ - kMaxStandbyQueueDuration);
+    if (has_current_feed_ && now_ == get_last_media_time() && feed->has_overlap(feeds_.front()) &&
+        feeds_.front().has_overlap(*feed) && standby_warning_limiter_.admit_warning(now_)) {
+      context_.log_warning(
+          fmt::format("ignoring input from {} while {} sends", feed->get_name(), feeds_.front().get_name()));
     }
     feed = now_ - feed->get_last_message_time() > kIdleFeedTimeout ? feeds_.erase(feed) : std::next(feed);
   }
@@ -123,7 +115,8 @@ TimePoint NetworkSource::get_switch_time() {
 std::list<Feed>::iterator NetworkSource::find_successor() {
   const TimePoint silence_time = get_last_media_time();
   return std::find_if(get_first_standby(), feeds_.end(), [&](const Feed& feed) {
-    const bool has_overlap = feed.get_first_media_time() < silence_time;
+    if (!has_current_feed_) return feed.has_packets();
+    const bool has_overlap = feed.has_overlap(feeds_.front());
     return feed.get_last_media_time() > silence_time + (has_overlap ? kSenderTimeout / 2 : Duration{});
   });
 }

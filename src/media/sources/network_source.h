@@ -22,11 +22,13 @@ class NetworkSource : public Source {
   [[nodiscard]] std::string get_problem() const final;
 
  protected:
+  enum class Problem : std::uint8_t { kOverflow, kFormat, kSocket, kStreamId, kPassphrase };
+
   // Waits for at most `timeout`. Returns std::nullopt only if no message is queued.
   virtual std::optional<SenderMessage> receive_message(Duration timeout) = 0;
   [[nodiscard]] const SourceContext& get_context() const { return context_; }
   // Logs why an encoder's stream is kept out, and keeps it for get_problem.
-  void report_problem(std::string problem);
+  void report_problem(Problem kind, std::string message);
 
  private:
   void route_message(const SenderMessage& message);
@@ -45,7 +47,7 @@ class NetworkSource : public Source {
   TimePoint now_ = kDistantPast;  // All messages up to this time have been received.
   std::string problem_;
   TimePoint problem_time_ = kDistantPast;
-  WarningLimiter problem_warning_limiter_;
+  std::map<Problem, WarningLimiter> problem_warning_limiters_;
   WarningLimiter standby_warning_limiter_;
   WarningLimiter switch_log_limiter_;
 };

@@ -2,7 +2,6 @@
 
 #include <bitstream/ietf/rtp.h>
 
-#include <string_view>
 #include <utility>
 
 #include "media/ts/packet.h"
@@ -41,23 +40,18 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram) {
   const ByteView payload = datagram.subspan(header_size, datagram.size() - header_size - padding_size);
   if (payload.size() % kTsPacketSize != 0 || payload[0] != kTsSyncByte) return std::nullopt;
   const std::uint16_t sequence_number = rtp_get_seqnum(datagram.data());
-  const std::string_view text(reinterpret_cast<const char*>(payload.data()), payload.size());
   const std::uint64_t header_fields = std::uint64_t{rtp_get_timestamp(datagram.data())} << 16 | sequence_number;
-  return RtpPacket{rtp_get_int_ssrc(datagram.data()), sequence_number, payload,
-                   std::hash<std::string_view>{}(text) ^ header_fields};
+  return RtpPacket{rtp_get_int_ssrc(datagram.data()), sequence_number, payload, hash_bytes(payload) ^ header_fields};
 }
 
 // A second copy shows only after its delay, so one is assumed at first.
 RtpReceiver::RtpReceiver(TimePoint now, const RtpPacket& first_packet)
-    : ssrc_(first_packet.ssrc),
-      next_sequence_number_(first_packet.sequence_number),
-      merge_end_time_(now + kDigestLifetime) {}
+    : next_sequence_number_(first_packet.sequence_number), merge_end_time_(now + kDigestLifetime) {}
 
 bool RtpReceiver::is_in_sequence(const RtpPacket& packet) const {
   const std::int64_t number = extend_sequence_number(packet);
   const std::int64_t highest_number = payloads_.empty() ? next_sequence_number_ : payloads_.rbegin()->first;
-  return packet.ssrc == ssrc_ && number >= next_sequence_number_ - kMaxMisorder &&
-         number < highest_number + kMaxDropout;
+  return number >= next_sequence_number_ - kMaxMisorder && number < highest_number + kMaxDropout;
 }
 
 void RtpReceiver::expect_copies(TimePoint now) { merge_end_time_ = now + kCopyLifetime; }

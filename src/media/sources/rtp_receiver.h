@@ -21,7 +21,7 @@ std::optional<RtpPacket> parse_rtp_packet(ByteView datagram);
 // Whether `datagram` is RTCP on the port of RTP (RFC 5761, Section 4).
 bool is_rtcp_packet(ByteView datagram);
 
-// Puts the packets of one SSRC and one run of sequence numbers in order, and merges their copies, as SMPTE ST 2022-7
+// Puts the packets of one run of sequence numbers in order, and merges their copies, as SMPTE ST 2022-7
 // does. A sender that restarts gets a new receiver. Performs no I/O and reads no clock.
 class RtpReceiver {
  public:
@@ -33,7 +33,7 @@ class RtpReceiver {
   // `first_packet` still has to be passed to receive_packet.
   RtpReceiver(TimePoint now, const RtpPacket& first_packet);
 
-  // Whether `packet` has this SSRC and a valid sequence number (RFC 3550, Appendix A.1).
+  // Whether `packet` has a valid sequence number (RFC 3550, Appendix A.1).
   [[nodiscard]] bool is_in_sequence(const RtpPacket& packet) const;
   // Whether a copy of `packet` arrived in the last second.
   [[nodiscard]] bool has_received(const RtpPacket& packet) const { return digests_.contains(packet.digest); }
@@ -53,7 +53,6 @@ class RtpReceiver {
  private:
   [[nodiscard]] std::int64_t extend_sequence_number(const RtpPacket& packet) const;
 
-  std::uint32_t ssrc_;
   std::int64_t next_sequence_number_;  // Extended beyond 16 bits.
   TimePoint merge_end_time_;
   bool is_on_probation_ = true;

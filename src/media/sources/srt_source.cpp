@@ -1,15 +1,16 @@
 #include "media/sources/srt_source.h"
 
-#include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <srt/srt.h>
 
 #include <atomic>
+#include <set>
 #include <utility>
 
 #include "common/error.h"
 #include "media/descriptor_wait.h"
 #include "media/sources/network_source.h"
+#include "media/sources/srt_settings.h"
+#include "runtime/interface_addresses.h"
 
 namespace braidcast {
 namespace {
@@ -17,45 +18,32 @@ namespace {
 // The active encoder, a standby, and crashed ones that have not yet timed out.
 constexpr int kMaxConnectionCount = 8;
 constexpr int kPeerIdleTimeoutMs = 3000;  // Three keep-alive intervals.
-constexpr int kDefaultLatencyMs = 120;    // As in libsrt.
-constexpr int kMaxLatencyMs = 10'000;
+// Holds the longest latency and 2 s of backlog at 100 Mbit/s, whatever latency_ms is, because the encoder can raise the
+// latency. libsrt allocates a packet's memory only when it is needed.
+constexpr int kReceiveBufferPacketCount = (kMaxSrtLatencyMs + 2000) * 10;
+constexpr int kReceiveBufferPacketSize = 1472;  // SRTO_MSS without the IP and UDP headers.
+constexpr std::uint32_t kSequenceNumberMask = 0x7FFF'FFFF;
+// After a pause of the process, libsrt's threads need time to hand over a backlog.
+constexpr Duration kMinWait = 50ms;
+constexpr Duration kMinBacklogAge = 500ms;
+constexpr Duration kAddressScanInterval = 1s;
 constexpr Duration kReconnectInterval = 250ms;
 constexpr Duration kHandshakeTimeout = 1s;
-constexpr std::size_t kMinPassphraseSize = 10;
-constexpr std::size_t kMaxPassphraseSize = 79;
 
-struct SrtSettings {
-  bool is_listener = false;
-  int latency_ms = kDefaultLatencyMs;
-  std::string passphrase;
-  std::string stream_id;
-};
-
-SrtSettings parse_settings(const InputUrl& url) {
-  if (url.find_option("latency")) {
-    throw UserError("input {} has the option latency, whose unit differs between tools; use latency_ms",
-                    url.display_name);
+// libsrt 1.5.1 answers from whichever address the routing table prefers, and a caller ignores an answer from another
+// address than it called. A wildcard therefore stands for one listener on each address.
+std::set<std::string> list_listener_hosts(const InputUrl& url) {
+  if (!url.has_wildcard_host()) return {url.host};
+  std::set<std::string> hosts;
+  for (const InterfaceAddress& address : list_interface_addresses()) {
+    const std::string text = format_endpoint(address.endpoint);
+    if (address.endpoint.is_ipv4()) {
+      hosts.insert(text.substr(0, text.find(':')));
+    } else if (url.host == "::" && !text.starts_with("[fe80:")) {  // A link-local address needs its interface.
+      hosts.insert(text.substr(1, text.find(']') - 1));
+    }
   }
-  url.check_option_names({"mode", "passphrase", "streamid", "latency_ms"});
-  const bool is_wildcard = url.host == "0.0.0.0" || url.host == "::";
-  const std::string mode = absl::AsciiStrToLower(url.find_option("mode").value_or(is_wildcard ? "listener" : "caller"));
-  if (mode != "listener" && mode != "caller") {
-    throw UserError("input {} has mode=\"{}\"; expected listener or caller", url.display_name, mode);
-  }
-  SrtSettings settings{.is_listener = mode == "listener",
-                       .passphrase = url.find_option("passphrase").value_or(""),
-                       .stream_id = url.find_option("streamid").value_or("")};
-  const std::size_t size = settings.passphrase.size();
-  if (url.find_option("passphrase") && (size < kMinPassphraseSize || size > kMaxPassphraseSize)) {
-    throw UserError("input {} has a passphrase of {} characters; expected {} to {}", url.display_name, size,
-                    kMinPassphraseSize, kMaxPassphraseSize);
-  }
-  const std::optional<std::string> latency = url.find_option("latency_ms");
-  if (latency && (!absl::SimpleAtoi(*latency, &settings.latency_ms) || settings.latency_ms < 0 ||
-                  settings.latency_ms > kMaxLatencyMs)) {
-    throw UserError("input {} has latency_ms=\"{}\"; expected 0 to {}", url.display_name, *latency, kMaxLatencyMs);
-  }
-  return settings;
+  return hosts;
 }
 
 // Keeps libsrt running, and owns an epoll set with its sockets.
@@ -106,39 +94,33 @@ class SrtSource : public NetworkSource {
  public:
   SrtSource(const InputUrl& url, SourceContext context)
       : NetworkSource(std::move(context)),
-        name_(url.display_name),
-        settings_(parse_settings(url)),
+        url_(url),
+        settings_(parse_srt_settings(url)),
         address_(url.resolve_address()) {
-    if (!settings_.is_listener) {
+    if (settings_.is_listener) {
+      update_listeners();
+    } else {
       start_connection();
-      return;
     }
-    listener_ = create_socket();
-    check_result(srt_listen_callback(listener_, &SrtSource::authorize_caller, this));
-    if (srt_bind(listener_, address_.get_pointer(), static_cast<int>(address_.size)) == SRT_ERROR) {
-      int error = 0;
-      srt_getlasterror(&error);
-      throw UserError("cannot listen on input {}: {}", name_, std::generic_category().message(error));
-    }
-    check_result(srt_listen(listener_, kMaxConnectionCount));
   }
 
  private:
   // Runs on a thread of libsrt, before it checks the passphrase.
   static int authorize_caller(void* opaque, SRTSOCKET, int, const sockaddr*, const char* stream_id) {
     auto& source = *static_cast<SrtSource*>(opaque);
-    source.has_new_caller_ = true;
-    return source.settings_.stream_id.empty() || source.settings_.stream_id == stream_id ? 0 : SRT_ERROR;
+    const bool is_accepted = source.settings_.accepts_stream_id(stream_id);
+    (is_accepted ? source.has_new_caller_ : source.has_refused_stream_id_) = true;
+    return is_accepted ? 0 : SRT_ERROR;
   }
 
   void check_result(int result) const {
-    if (result == SRT_ERROR) throw UserError("cannot set up input {}: {}", name_, srt_getlasterror_str());
+    if (result == SRT_ERROR) throw UserError("cannot set up input {}: {}", url_.display_name, srt_getlasterror_str());
   }
 
-  SRTSOCKET create_socket() {
+  SRTSOCKET create_socket(const ResolvedAddress& address) {
     const SRTSOCKET socket = srt_create_socket();
     check_result(socket);
-    poller_.add_socket(socket, address_.format_address());
+    poller_.add_socket(socket, address.format_address());
     const auto set_number = [&](SRT_SOCKOPT option, int value) {
       check_result(srt_setsockflag(socket, option, &value, sizeof(value)));
     };
@@ -148,15 +130,55 @@ class SrtSource : public NetworkSource {
     set_number(SRTO_RCVSYN, 0);
     set_number(SRTO_RCVLATENCY, settings_.latency_ms);
     set_number(SRTO_PEERIDLETIMEO, kPeerIdleTimeoutMs);
-    // After version 1.5.1, libsrt refuses to bind [::] while this is unset.
-    if (address_.storage.ss_family == AF_INET6) set_number(SRTO_IPV6ONLY, 0);
+    set_number(SRTO_FC, kReceiveBufferPacketCount);  // First, because it limits SRTO_RCVBUF.
+    set_number(SRTO_RCVBUF, kReceiveBufferPacketCount * kReceiveBufferPacketSize);
     set_text(SRTO_PASSPHRASE, settings_.passphrase);
     if (!settings_.is_listener) set_text(SRTO_STREAMID, settings_.stream_id);
     return socket;
   }
 
+  // Follows the addresses that come and go, such as a floating one.
+  void update_listeners() {
+    std::set<std::string> hosts = list_listener_hosts(url_);
+    std::erase_if(listener_hosts_, [&](const auto& listener) {
+      const bool is_gone = hosts.erase(listener.second) == 0;
+      if (is_gone) poller_.close_socket(listener.first);
+      return is_gone;
+    });
+    for (const std::string& host : hosts) start_listener(host);
+  }
+
+  void start_listener(const std::string& host) {
+    const ResolvedAddress address = url_.resolve_host(host);
+    const SRTSOCKET socket = create_socket(address);
+    check_result(srt_listen_callback(socket, &SrtSource::authorize_caller, this));
+    if (srt_bind(socket, address.get_pointer(), static_cast<int>(address.size)) == SRT_ERROR ||
+        srt_listen(socket, kMaxConnectionCount) == SRT_ERROR) {
+      int error = 0;
+      srt_getlasterror(&error);
+      poller_.close_socket(socket);
+      // A new IPv6 address cannot be bound during duplicate address detection.
+      if (error == EADDRNOTAVAIL && url_.has_wildcard_host()) return;
+      throw UserError("cannot listen on input {}: {}", url_.display_name, std::generic_category().message(error));
+    }
+    listener_hosts_[socket] = host;
+  }
+
+  void update_sockets(TimePoint now) {
+    if (now < update_time_) return;
+    update_time_ = now + kAddressScanInterval;
+    const bool should_connect = !settings_.is_listener && poller_.get_peers().empty();
+    try {
+      if (settings_.is_listener) update_listeners();
+      if (should_connect) address_ = url_.resolve_address();
+    } catch (const UserError& error) {
+      report_problem(Problem::kSocket, error.what());
+    }
+    if (should_connect) start_connection();
+  }
+
   void start_connection() {
-    const SRTSOCKET socket = create_socket();
+    const SRTSOCKET socket = create_socket(address_);
     if (srt_connect(socket, address_.get_pointer(), static_cast<int>(address_.size)) == SRT_ERROR)
       end_connection(socket);
   }
@@ -166,68 +188,87 @@ class SrtSource : public NetworkSource {
     const int reason = srt_getrejectreason(socket);
     if (reason == SRT_REJ_UNKNOWN) {
       get_context().log_warning(fmt::format("the SRT connection with {} closed", poller_.get_peers().at(socket)));
-    } else if (warning_limiter_.admit_warning(now)) {
-      get_context().log_warning(
-          fmt::format("cannot connect to input {}: {}; retrying", name_, srt_rejectreason_str(reason)));
+    } else {
+      report_problem(Problem::kSocket, fmt::format("cannot connect to input {}: {}; retrying", url_.display_name,
+                                                   srt_rejectreason_str(reason)));
     }
     poller_.close_socket(socket);
-    reconnect_time_ = now + kReconnectInterval;
+    sequence_numbers_.erase(socket);
+    update_time_ = now + kReconnectInterval;
   }
 
-  void accept_connection() {
+  void accept_connection(SRTSOCKET listener) {
     ResolvedAddress peer;
     int size = sizeof(peer.storage);
-    const SRTSOCKET socket = srt_accept(listener_, peer.get_pointer(), &size);
+    const SRTSOCKET socket = srt_accept(listener, peer.get_pointer(), &size);
     if (socket == SRT_INVALID_SOCK) return;
     has_new_caller_ = false;
     refusal_time_ = kNever;
     poller_.add_socket(socket, peer.format_address());
-    if (poller_.get_peers().size() > kMaxConnectionCount + 1) end_connection(socket);
+    if (poller_.get_peers().size() > kMaxConnectionCount + listener_hosts_.size()) end_connection(socket);
   }
 
   // libsrt does not tell a listener about the callers that it refuses.
   void report_refused_caller(TimePoint now) {
+    if (has_refused_stream_id_.exchange(false)) {
+      report_problem(Problem::kStreamId,
+                     fmt::format("input {} refused a caller: its streamid differs", url_.display_name));
+    }
     if (has_new_caller_.exchange(false)) refusal_time_ = std::min(refusal_time_, now + kHandshakeTimeout);
     if (now < refusal_time_) return;
     refusal_time_ = kNever;
-    if (warning_limiter_.admit_warning(now)) {
-      get_context().log_warning(fmt::format("input {} refused a caller: its passphrase or streamid differs", name_));
-    }
+    report_problem(Problem::kPassphrase,
+                   fmt::format("input {} refused a caller: its passphrase differs", url_.display_name));
   }
 
   std::optional<SenderMessage> receive_message(Duration timeout) override {
     const TimePoint now = get_context().read_clock();
     report_refused_caller(now);
-    if (poller_.get_peers().empty() && now >= reconnect_time_) start_connection();
-
-    const std::optional<SRT_EPOLL_EVENT> event = poller_.wait_for_event(timeout);
-    if (!event) return std::nullopt;
-    if (event->fd == listener_) {
-      accept_connection();
-      return std::nullopt;
+    update_sockets(now);
+    // The bound keeps a flood of connections from blocking the caller.
+    for (int count = 0; count < 2 * kMaxConnectionCount; ++count) {
+      const std::optional<SRT_EPOLL_EVENT> event = poller_.wait_for_event(std::max(timeout, kMinWait));
+      if (!event) break;
+      if (listener_hosts_.contains(event->fd)) {
+        accept_connection(event->fd);
+      } else if (std::optional<SenderMessage> message = read_message(event->fd)) {
+        return message;
+      } else if ((event->events & SRT_EPOLL_ERR) != 0) {
+        end_connection(event->fd);
+      }
     }
+    return std::nullopt;
+  }
+
+  std::optional<SenderMessage> read_message(SRTSOCKET socket) {
     Bytes bytes(SRT_LIVE_MAX_PLSIZE);
     SRT_MSGCTRL control = srt_msgctrl_default;
     const int size =
-        srt_recvmsg2(event->fd, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()), &control);
-    if (size <= 0) {
-      if ((event->events & SRT_EPOLL_ERR) != 0) end_connection(event->fd);
-      return std::nullopt;
-    }
+        srt_recvmsg2(socket, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()), &control);
+    if (size <= 0) return std::nullopt;
     bytes.resize(size);
-    return SenderMessage{
-        poller_.get_peers().at(event->fd), std::move(bytes),
-        get_context().read_clock() - Duration{std::max<std::int64_t>(srt_time_now() - control.srctime, 0)}};
+    // srctime is when the packet was due for delivery: its undisturbed arrival plus the latency.
+    const Duration age{std::max<std::int64_t>(srt_time_now() - control.srctime, 0)};
+    SenderMessage message{poller_.get_peers().at(socket), std::move(bytes), get_context().read_clock() - age};
+    const auto number = static_cast<std::uint32_t>(control.pktseq);
+    std::uint32_t& expected_number = sequence_numbers_.try_emplace(socket, number).first->second;
+    if (std::exchange(expected_number, (number + 1) & kSequenceNumberMask) != number) {
+      message.continuity = last_message_age_ >= kMinBacklogAge ? Continuity::kBroken : Continuity::kAfterLoss;
+    }
+    last_message_age_ = age;
+    return message;
   }
 
-  std::string name_;
+  InputUrl url_;
   SrtSettings settings_;
-  ResolvedAddress address_;
-  SRTSOCKET listener_ = SRT_INVALID_SOCK;
-  TimePoint reconnect_time_ = kDistantPast;
+  ResolvedAddress address_;  // A caller keeps the last one while the name does not resolve.
+  std::map<SRTSOCKET, std::string> listener_hosts_;
+  std::map<SRTSOCKET, std::uint32_t> sequence_numbers_;  // The next one expected on each connection.
+  Duration last_message_age_{};
+  TimePoint update_time_ = kDistantPast;
   TimePoint refusal_time_ = kNever;
   std::atomic<bool> has_new_caller_ = false;
-  WarningLimiter warning_limiter_;
+  std::atomic<bool> has_refused_stream_id_ = false;
   SrtPoller poller_;  // Last, so that the listener's callback ends before the members that it reads.
 };
 

@@ -1,41 +1,16 @@
 #include "media/sources/udp_source.h"
 
-#include <net/if.h>
-#include <netinet/in.h>
-
 #include <cstring>
 
 #include "common/error.h"
 #include "media/descriptor_wait.h"
+#include "media/sources/multicast.h"
 
 namespace braidcast {
 namespace {
 
 // Encoders send a keyframe as one burst. The kernel limits this to net.core.rmem_max.
 constexpr int kReceiveBufferSize = 8 << 20;
-
-bool is_multicast_address(const ResolvedAddress& address) {
-  if (address.storage.ss_family == AF_INET) {
-    return IN_MULTICAST(ntohl(reinterpret_cast<const sockaddr_in&>(address.storage).sin_addr.s_addr));
-  }
-  return IN6_IS_ADDR_MULTICAST(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
-}
-
-void join_multicast_group(int socket, const InputUrl& url, const ResolvedAddress& address) {
-  group_req request{.gr_group = address.storage};
-  if (const std::optional<std::string> name = url.find_option("interface")) {
-    request.gr_interface = if_nametoindex(name->c_str());
-    if (request.gr_interface == 0) {
-      throw UserError("input {} has interface=\"{}\", which does not exist", url.display_name, *name);
-    }
-  }
-  const int is_shared = 1;  // A standby publisher or a monitor may receive the same group.
-  const int level = address.storage.ss_family == AF_INET ? int{IPPROTO_IP} : int{IPPROTO_IPV6};
-  if (setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_shared, sizeof(is_shared)) != 0 ||
-      setsockopt(socket, level, MCAST_JOIN_GROUP, &request, sizeof(request)) != 0) {
-    throw UserError("cannot join the multicast group of input {}: {}", url.display_name, format_errno());
-  }
-}
 
 template <typename Value>
 Value read_control_value(const cmsghdr& entry) {
@@ -54,10 +29,10 @@ Duration compute_age(timeval timestamp) {
 
 UdpSource::UdpSource(const InputUrl& url, SourceContext context) : NetworkSource(std::move(context)) {
   // pkt_size concerns only the sender; it is accepted so that one URL serves both ends.
-  url.check_option_names({"interface", "pkt_size"});
+  url.check_option_names({"interface", "source", "sources", "pkt_size"});
   const ResolvedAddress address = url.resolve_address();
   socket_ = FileDescriptor(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (socket_.is_open() && is_multicast_address(address)) join_multicast_group(socket_.get(), url, address);
+  if (socket_.is_open()) configure_multicast(socket_.get(), url, address);
   const int is_enabled = 1;
   if (!socket_.is_open() || setsockopt(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof(is_enabled)) != 0 ||
       setsockopt(socket_.get(), SOL_SOCKET, SO_RXQ_OVFL, &is_enabled, sizeof(is_enabled)) != 0 ||

@@ -4,6 +4,7 @@
 #include <bitstream/mpeg/ts.h>
 
 #include <optional>
+#include <string_view>
 
 #include "common/bytes.h"
 
@@ -62,6 +63,11 @@ class TsPacket {
 template <typename Visitor>
 void visit_packets(ByteView packets, Visitor&& visit) {
   for (; packets.size() >= kTsPacketSize; packets = packets.subspan(kTsPacketSize)) visit(TsPacket(packets.data()));
+}
+
+// Not collision-resistant.
+inline std::size_t hash_bytes(ByteView bytes) {
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 inline void append_bytes(Bytes& destination, ByteView source) {

@@ -32,7 +32,10 @@ class Segmenter {
 
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
-  [[nodiscard]] const StreamMonitor& get_monitor() const { return monitor_; }
+  // Why viewers cannot play the stream as it is now, or an empty string.
+  [[nodiscard]] std::string get_problem() const {
+    return is_in_gap_ ? "input was interrupted; waiting for its next keyframe" : monitor_.get_problem();
+  }
 
  private:
   // Where the segment begins if the next frame starts one.

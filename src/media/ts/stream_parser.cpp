@@ -43,11 +43,15 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   const std::uint16_t pid = packet.get_pid();
   if (pid == kNullPid) return analysis;
   analysis.changes_program |= packet.starts_unit() && track_activity(packet);
-  if (analysis.changes_program) last_pcr_.reset();
+  if (analysis.changes_program) {
+    last_pcr_.reset();
+    reset_continuity_counters();
+  }
 
-  analysis.has_boundary_payload =
-      pid == program.boundary_stream.pid && !packet.get_payload().empty() && !is_duplicate(packet);
-  const bool has_counter_jump = analysis.has_boundary_payload && advance_continuity_counter(packet);
+  const ByteView payload = packet.get_payload();
+  analysis.has_boundary_payload = pid == program.boundary_stream.pid && !payload.empty() && !is_duplicate(packet);
+  if (analysis.has_boundary_payload) previous_payload_.assign(payload.begin(), payload.end());
+  const bool has_counter_jump = !payload.empty() && advance_continuity_counter(packet);
   // The indicator permits the jump (ITU-T H.222.0, Section 2.4.3.5).
   analysis.follows_packet_loss = has_counter_jump && !packet.has_discontinuity_indicator();
   has_loss_ |= analysis.follows_packet_loss;
@@ -102,9 +106,17 @@ bool StreamParser::track_activity(TsPacket packet) {
 
 void StreamParser::reset_boundary_stream() {
   partial_frame_.reset();
-  continuity_counter_.reset();
+  continuity_counters_.clear();
+  reset_continuity_counters();
   silence_detector_.end_silence();
   has_frame_timestamps_ = false;
+}
+
+// Keeps the counter of the boundary stream, which is what reveals a new source.
+void StreamParser::reset_continuity_counters() {
+  const Program& program = tables_.get_program();
+  continuity_counters_ = {{program.boundary_stream.pid, continuity_counters_[program.boundary_stream.pid]}};
+  for (const ElementaryStream& stream : program.streams) continuity_counters_.try_emplace(stream.pid);
 }
 
 Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
@@ -114,6 +126,7 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   has_frames_ = true;
   const std::optional<std::uint64_t> timestamp = has_frame_timestamps_ && !is_scrambled ? frame.timestamp : last_pcr_;
   const bool is_jump = timestamp && frame_timeline_.add_timestamp(*timestamp);
+  if (is_jump) reset_continuity_counters();
   const StreamKind kind = tables_.get_program().boundary_stream.kind;
   return {.position = frame_timeline_.get_position(),
           .interval = frame_timeline_.get_last_step(),
@@ -126,16 +139,16 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
 
 // A packet may be sent twice (ITU-T H.222.0, Section 2.4.3.3). A restarted encoder may also repeat the counter.
 bool StreamParser::is_duplicate(TsPacket packet) const {
-  return continuity_counter_ == packet.get_continuity_counter() &&
+  return continuity_counters_.at(packet.get_pid()) == packet.get_continuity_counter() &&
          std::ranges::equal(packet.get_payload(), previous_payload_);
 }
 
 // Returns whether the counter jumped.
 bool StreamParser::advance_continuity_counter(TsPacket packet) {
-  const ByteView payload = packet.get_payload();
-  previous_payload_.assign(payload.begin(), payload.end());
+  const auto entry = continuity_counters_.find(packet.get_pid());
+  if (entry == continuity_counters_.end()) return false;
   const std::uint8_t counter = packet.get_continuity_counter();
-  const std::optional<std::uint8_t> previous = std::exchange(continuity_counter_, counter);
+  const std::optional<std::uint8_t> previous = std::exchange(entry->second, counter);
   return previous && !ts_check_duplicate(counter, *previous) && ts_check_discontinuity(counter, *previous);
 }
 

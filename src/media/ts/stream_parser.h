@@ -25,7 +25,7 @@ struct ClockSample {
 struct PacketAnalysis {
   bool changes_program = false;
   bool has_boundary_payload = false;  // It carries new data of the boundary stream.
-  bool follows_packet_loss = false;   // By the boundary stream's continuity counter.
+  bool follows_packet_loss = false;   // By the continuity counter of one of the program's streams.
   bool ends_frame = false;            // It visibly ends an undamaged frame. One frame end in 184 is not visible.
   std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
   std::optional<ClockSample> clock;
@@ -54,6 +54,7 @@ class StreamParser {
 
   bool track_activity(TsPacket packet);
   void reset_boundary_stream();
+  void reset_continuity_counters();
   Frame finish_frame(bool is_keyframe, bool is_scrambled);
   [[nodiscard]] bool is_duplicate(TsPacket packet) const;
   bool advance_continuity_counter(TsPacket packet);
@@ -63,8 +64,8 @@ class StreamParser {
   Timeline frame_timeline_;
   Timeline clock_timeline_;
   std::optional<PartialFrame> partial_frame_;
-  std::optional<std::uint8_t> continuity_counter_;
-  Bytes previous_payload_;  // Of the boundary stream.
+  std::map<std::uint16_t, std::optional<std::uint8_t>> continuity_counters_;  // For each PID of the program.
+  Bytes previous_payload_;                                                    // Of the boundary stream.
   SilenceDetector silence_detector_;
   std::optional<std::uint64_t> last_pcr_;
   bool has_frame_timestamps_ = false;  // In the current boundary stream.

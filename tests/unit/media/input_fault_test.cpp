@@ -32,7 +32,7 @@ class InputFaultTest : public SegmenterTest {
     }
   }
 
-  [[nodiscard]] std::string get_problem() const { return segmenter.get_monitor().get_problem(); }
+  [[nodiscard]] std::string get_problem() const { return segmenter.get_problem(); }
 
   Duration clock_offset = 100s;
 };
@@ -158,6 +158,16 @@ TEST_F(InputFaultTest, NamesKeyframesWithoutParameterSets) {
   EXPECT_THAT(get_problem(), HasSubstr("parameter sets"));
   send_frames(6s, 25, 25);
   EXPECT_EQ(get_problem(), "");
+}
+
+TEST_F(InputFaultTest, NamesLostAudioUntilTheLossStops) {
+  for (Duration time{}; time < 18s; time += 1s) {
+    send_video(time, time + 1s);
+    const Bytes audio = builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(100));
+    if (time != 3s) send_packets(time + 990ms, audio);
+    EXPECT_EQ(get_problem().find("1 continuity counter error") != std::string::npos, time >= 8s && time < 16s);
+  }
+  finish_stream();
 }
 
 TEST(FillerGateTest, PassesNullPacketsAndTablesOnlyNextToMedia) {

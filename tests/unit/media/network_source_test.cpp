@@ -58,6 +58,30 @@ TEST(NetworkSourceTest, IgnoresASecondSenderUntilTheFirstHasNoMedia) {
   }
 }
 
+TEST(NetworkSourceTest, ContinuesAtTheNextByteFromACopyOfTheFeed) {
+  StreamBuilder builder;
+  Bytes stream;
+  for (Duration time{}; time < 8s; time += 1s) append_bytes(stream, builder.build_second(time, true));
+  for (const Duration delay : {-1000ms, -100ms, 0ms, 100ms, 1000ms}) {
+    ScriptedSource source;
+    const auto send_copy = [&](const std::string& sender, std::size_t start, std::size_t end, std::size_t size,
+                               Duration time) {
+      for (std::size_t offset = start; offset < end; offset += size) {
+        const ByteView bytes = ByteView(stream).subspan(offset, std::min(size, end - offset));
+        source.add_message(time + Duration{8s} * offset / stream.size(), sender, {bytes.begin(), bytes.end()});
+      }
+    };
+    send_copy("first", 0, stream.size() * 2 / 3, 1472, 1s);
+    send_copy("second", stream.size() / 4, stream.size(), 1316, 1s + delay);
+    Bytes output;
+    for (const PacketRun& run : source.read_runs()) {
+      EXPECT_NE(run.continuity, Continuity::kBroken);
+      append_bytes(output, run.packets);
+    }
+    EXPECT_TRUE(output == stream) << "delay_ms=" << to_milliseconds(delay);
+  }
+}
+
 TEST(NetworkSourceTest, KeepsArrivalTimesAndMarksAnOverflowThatAnotherSenderReveals) {
   ScriptedSource source;
   source.add_message(1s, "encoder", make_media(0));
@@ -68,6 +92,21 @@ TEST(NetworkSourceTest, KeepsArrivalTimesAndMarksAnOverflowThatAnotherSenderReve
   EXPECT_EQ(runs[0].ingest_time, TimePoint{1s});
   EXPECT_EQ(runs[1].continuity, Continuity::kBroken);
   EXPECT_THAT(source.log, HasSubstr("full receive buffer"));
+}
+
+TEST(NetworkSourceTest, KeepsPlainDatagramsThatResembleRtpOrRtcp) {
+  for (const std::uint8_t type : {33, 200}) {
+    Bytes stream = join_bytes({make_media(0), make_media(1), make_media(2)});
+    const auto header = stream.begin() + std::ssize(stream) * 2 / 3 - RTP_HEADER_SIZE;
+    std::ranges::copy(make_rtp_header(1, 7), header);
+    header[1] = type;
+    ScriptedSource source;
+    source.add_message(0s, "encoder", {stream.begin(), header});
+    source.add_message(type == 200 ? 1s : 0s, "encoder", {header, stream.end()});
+    Bytes output;
+    for (const PacketRun& run : source.read_runs()) append_bytes(output, run.packets);
+    EXPECT_EQ(output, stream);
+  }
 }
 
 TEST(NetworkSourceTest, NamesAnUnsupportedFormat) {
