@@ -6,26 +6,30 @@
 #include "runtime/event_loop.h"
 
 namespace braidcast {
-namespace {
-
-constexpr int kMaxReadCount = 512;
-constexpr Duration kMaxCatchUpDuration = 100ms;
-
-}  // namespace
 
 ServerLoop::ServerLoop(const CpuProfile& profile, const CpuCosts& costs, LinkTime start_time, std::uint64_t random_seed)
     : cpu_(profile, start_time, random_seed), costs_(costs), buffer_capacity_(profile.receive_buffer_datagram_count) {}
 
 void ServerLoop::enqueue_datagram(const Datagram& datagram) {
-  if (buffer_.get_datagram_count() < buffer_capacity_) return buffer_.push_datagram(datagram);
-  ++counters_.drop_count;
+  const auto index = static_cast<std::size_t>(classify_datagram(datagram.payload));
+  const double size_ratio =
+      kReceiveQueues[index].buffer_size / kReceiveQueues[static_cast<std::size_t>(ReceiveQueue::kViewer)].buffer_size;
+  if (buffers_[index].get_datagram_count() >= buffer_capacity_ * size_ratio) {
+    ++counters_.drop_count;
+    return;
+  }
+  buffers_[index].push_datagram(datagram);
+  ++datagram_count_;
 }
 
-void ServerLoop::discard_datagrams() { buffer_ = {}; }
+void ServerLoop::discard_datagrams() {
+  buffers_ = {};
+  datagram_count_ = 0;
+}
 
 LinkTime ServerLoop::get_next_step_time(LinkTime timer_time) const {
   if (is_iterating_) return cpu_.get_ready_time();
-  const LinkTime input_time = buffer_.get_datagram_count() > 0 ? -kLinkNever : timer_time;
+  const LinkTime input_time = datagram_count_ > 0 ? -kLinkNever : timer_time;
   return std::max({cpu_.get_ready_time(), poll_time_ + kBusyPollInterval, input_time});
 }
 
@@ -33,18 +37,19 @@ ServerLoop::Step ServerLoop::begin_step(LinkTime now) {
   if (!cpu_.try_begin_work(now)) return Step::kWait;
   if (!std::exchange(is_iterating_, true)) {
     poll_time_ = now;
-    read_count_ = 0;
+    queue_index_ = 0;
   }
-  const bool has_datagram = buffer_.get_datagram_count() > 0;
-  const bool is_catching_up = !is_overloaded_ && now - poll_time_ < kMaxCatchUpDuration;
-  if (has_datagram && (read_count_++ < kMaxReadCount || is_catching_up)) return Step::kReadDatagram;
-  is_overloaded_ = has_datagram;
+  for (; queue_index_ < buffers_.size(); ++queue_index_, read_count_ = 0) {
+    if (buffers_[queue_index_].get_datagram_count() > 0 && read_count_++ < kReceiveQueues[queue_index_].max_read_count)
+      return Step::kReadDatagram;
+  }
   is_iterating_ = false;
   return Step::kRunTimers;
 }
 
 SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_reading) {
-  SocketBuffer::Entry entry = buffer_.pop_datagram();
+  SocketBuffer::Entry entry = buffers_[queue_index_].pop_datagram();
+  --datagram_count_;
   const auto type = static_cast<MessageType>(entry.get_datagram().payload[0]);
   cpu_.add_work(now, costs_.receive_us + (type == MessageType::kHello ? costs_.handshake_us : 0));
   if (type != MessageType::kMedia) {

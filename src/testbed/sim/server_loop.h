@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/receive_queue.h"
 #include "testbed/sim/cpu_model.h"
 #include "testbed/sim/socket_buffer.h"
 
@@ -15,7 +16,8 @@ struct LoopCounters {
 };
 
 // The event loop of a server with a finite CPU, as NodeHost runs it: each iteration reads a bounded number of
-// datagrams, then runs the timers that are due. It decides what the host does next and when, and charges for it.
+// datagrams from each ReceiveQueue, then runs the timers that are due. It decides what the host does next and when, and
+// charges for it.
 class ServerLoop {
  public:
   enum class Step : std::uint8_t { kWait, kReadDatagram, kRunTimers };
@@ -41,13 +43,14 @@ class ServerLoop {
  private:
   CpuModel cpu_;
   CpuCosts costs_;
-  int buffer_capacity_;
-  SocketBuffer buffer_;
+  int buffer_capacity_;  // Of ReceiveQueue::kViewer, in datagrams.
+  std::array<SocketBuffer, kReceiveQueues.size()> buffers_;
+  int datagram_count_ = 0;            // In all buffers.
   LinkTime poll_time_ = -kLinkNever;  // When the latest iteration began.
   LinkTime send_time_ = -kLinkNever;
   bool is_iterating_ = false;
-  bool is_overloaded_ = false;
-  int read_count_ = 0;  // In this iteration.
+  std::size_t queue_index_ = 0;  // The queue that this iteration is reading.
+  int read_count_ = 0;           // From that queue.
   LoopCounters counters_;
 };
 

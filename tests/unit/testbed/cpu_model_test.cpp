@@ -34,7 +34,7 @@ TEST(CpuModelTest, CountsNeitherAPauseAsIdleNorTheShareOfOthersAsSpare) {
 }
 
 TEST(ServerLoopTest, DropsAtAFullBufferAndChargesForWhatItReads) {
-  ServerLoop loop({.core_count = 1, .receive_buffer_datagram_count = 600}, {.receive_us = 5, .handshake_us = 95}, 0ns,
+  ServerLoop loop({.core_count = 1, .receive_buffer_datagram_count = 4800}, {.receive_us = 5, .handshake_us = 95}, 0ns,
                   /*random_seed=*/1);
   MessageBuffer buffer;
   const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MacKey{}, buffer);
@@ -44,10 +44,26 @@ TEST(ServerLoopTest, DropsAtAFullBufferAndChargesForWhatItReads) {
     const SocketBuffer::Entry entry = loop.read_datagram(now, TimePoint{std::chrono::floor<Duration>(now)});
     ASSERT_TRUE(std::ranges::equal(entry.get_datagram().payload, hello));
   }
-  EXPECT_EQ(loop.get_counters().drop_count, 400);
+  EXPECT_EQ(loop.get_counters().drop_count, 400);  // Hellos have an eighth of the buffer size.
   EXPECT_EQ(loop.get_counters().received_count, 600);
   EXPECT_EQ(loop.get_counters().total_age, 100us * (599 * 600 / 2));
   EXPECT_EQ(loop.get_cpu().get_times(1s).running, 60ms);
+}
+
+TEST(ServerLoopTest, ReadsControlMessagesBeforeHellosAndThenRunsTheTimers) {
+  ServerLoop loop({.core_count = 1}, {}, 0ns, /*random_seed=*/1);
+  MessageBuffer buffer;
+  const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MacKey{}, buffer);
+  for (int count = 0; count < 200; ++count) loop.enqueue_datagram({.payload = hello, .arrival_time = {}});
+  const Bytes control_message(20, static_cast<std::uint8_t>(MessageType::kFirstControl));
+  loop.enqueue_datagram({.payload = control_message, .arrival_time = {}});
+  std::vector<ReceiveQueue> queues;
+  while (loop.begin_step(loop.get_cpu().get_ready_time()) == ServerLoop::Step::kReadDatagram) {
+    queues.push_back(classify_datagram(loop.read_datagram(0ns, {}).get_datagram().payload));
+  }
+  std::vector expected_queues(1 + kReceiveQueues.back().max_read_count, ReceiveQueue::kHandshake);
+  expected_queues.front() = ReceiveQueue::kControl;
+  EXPECT_EQ(queues, expected_queues);
 }
 
 }  // namespace
