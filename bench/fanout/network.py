@@ -15,6 +15,15 @@ sender = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
 sender.setsockopt(263, 20, 1)
 sender.sendto(bytes.fromhex(sys.argv[2]), (sys.argv[1], 0))
 """
+# An unread packet socket makes the kernel copy a zero-copy message before tc clones it.
+CAPTURE_SCRIPT = """
+import signal, socket
+capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+capture.setsockopt(263, 23, 1)  # PACKET_IGNORE_OUTGOING
+capture.bind(("veth0", 3))  # ETH_P_ALL
+signal.pause()
+"""
+RETAINED_MESSAGE_COUNT = 1000
 EXPERIMENTAL_ETHERNET_HEADER = bytes(12) + b"\x88\xb5"
 
 
@@ -62,3 +71,18 @@ def add_software_segmentation(server: Namespace) -> None:
     server.run_command("tc", "-batch", "-", input_text="qdisc add dev veth0 clsact\n"
                        "filter add dev veth0 egress protocol ip u32 match ip protocol 17 0xff "
                        "action mirred egress mirror dev sink0\n")
+
+
+def retain_received_pages(sandbox: Sandbox, client: Namespace) -> None:
+    """Makes the network cores free the pages of received messages, which the kernel would return to the server core.
+
+    A zero-copy message is copied into pages of the receiver, which a server with a network card never sees. A queue
+    that never drains holds a clone of each message, and drops that last reference when later messages displace it.
+    """
+    sandbox.start_process(client, [sys.executable, "-c", CAPTURE_SCRIPT])
+    client.configure_network("link add hold0 up type ifb")
+    client.run_command("tc", "-batch", "-", input_text=(
+        "qdisc add dev hold0 root handle 1: tbf rate 8kbit burst 128k limit 1\n"
+        f"qdisc add dev hold0 parent 1:1 pfifo_head_drop limit {RETAINED_MESSAGE_COUNT}\n"
+        "qdisc add dev veth0 clsact\n"
+        "filter add dev veth0 ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev hold0\n"))

@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fanout.network import add_software_segmentation, poll_client_input, poll_server_input
+from fanout.network import add_software_segmentation, poll_client_input, poll_server_input, retain_received_pages
 from harness.sandbox import BenchmarkError, Process, Sandbox, connect_veth, sleep_until
 from harness.stream import make_tool_command
 from harness.usage import CpuMeter, CpuUsage, parse_cores
@@ -30,6 +30,7 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration-s", type=int, default=10, help="length of each measurement")
     parser.add_argument("--network-core-count", type=int, default=2, help="cores for the viewers' network stack")
     parser.add_argument("--no-offload", action="store_true", help="a network card without UDP segmentation offload")
+    parser.add_argument("--retain-pages", action="store_true", help="the network cores free the received pages")
     parser.add_argument("--openssl-directory", type=Path,
                         help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
     parser.add_argument("--seeders", type=int, default=6, help="number of Braidcast seeder processes")
@@ -73,6 +74,8 @@ class Testbed(Sandbox):
                                      "net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.ip_local_port_range=10000 65000")
         poll_server_input(self.server, self.client, self.server_cores)
         poll_client_input(self, self.client, self.network_cores, MAX_SETUP_TIME_S + 3 * self.arguments.duration_s)
+        if self.arguments.retain_pages:
+            retain_received_pages(self, self.client)
         if self.arguments.no_offload:
             add_software_segmentation(self.server)
 

@@ -3,6 +3,7 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "common/error.h"
+#include "runtime/core_count.h"
 #include "runtime/seeder_process.h"
 #include "runtime/serving_threads.h"
 
@@ -13,7 +14,8 @@ struct SeedOptions {
   ServerOptions server;
   std::vector<std::string> publishers;
   std::string advertised_address;
-  int thread_count = 1;
+  int thread_count = 0;
+  std::string zero_copy_mode = "auto";
 };
 
 int run_seed_command(const SeedOptions& options) {
@@ -25,14 +27,20 @@ int run_seed_command(const SeedOptions& options) {
     names.advertised = {options.advertised_address};
     config.advertised_endpoint = resolve_endpoints("--advertise", names.advertised).front();
   }
-  const RoleConfig role = make_server_role_config(options.server);
+  RoleConfig role = make_server_role_config(options.server);
+  if (options.zero_copy_mode != "off") {
+    role.host.socket.zero_copy_mode = options.zero_copy_mode == "on" ? ZeroCopyMode::kOn : ZeroCopyMode::kAuto;
+  }
   const Endpoint& local_endpoint = role.host.socket.local_endpoint;
   for (const Endpoint& publisher : config.publishers) {
     if (can_send_to(local_endpoint, publisher)) continue;
     throw UserError("--publisher {} and --listen {} differ in IP version; expected the same, or --listen [::]:PORT",
                     format_endpoint(publisher), format_endpoint(local_endpoint));
   }
-  return run_seeder(role, config, options.thread_count, names) ? kExitSuccess : kExitFailure;
+  int thread_count = options.thread_count;
+  if (thread_count == 0)
+    thread_count = role.host.make_decorator ? 1 : choose_serving_thread_count(config.upload_cap, count_usable_cores());
+  return run_seeder(role, config, std::min(thread_count, kMaxServingThreadCount), names) ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace
@@ -46,11 +54,16 @@ CommandRunner configure_seed_command(CLI::App& parser) {
       .add_option("--advertise", options->advertised_address,
                   "Address that viewers use, if not that of --listen, as behind a NAT")
       ->type_name("HOST:PORT");
-  add_number_option(parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
-                    "Threads that serve clients; they share the upload cap");
+  add_number_option(
+      parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
+      "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");
   SocketConfig& socket = options->server.role.host.socket;
-  CLI::Option* zero_copy =
-      parser.add_flag("--zero-copy", socket.uses_zero_copy, "Send with MSG_ZEROCOPY; for physical network cards");
+  CLI::Option* zero_copy = parser
+                               .add_option("--zero-copy", options->zero_copy_mode,
+                                           "Send with MSG_ZEROCOPY; auto stops where the kernel copies anyway")
+                               ->check(CLI::IsMember({"auto", "on", "off"}))
+                               ->capture_default_str()
+                               ->type_name("MODE");
   parser
       .add_option("--packet-ring", socket.packet_ring_device,
                   "Send through a PACKET_TX_RING on this device; needs CAP_NET_RAW, and bypasses the firewall")

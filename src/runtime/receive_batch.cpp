@@ -27,7 +27,7 @@ ReceiveBatch::ReceiveBatch()
 
 std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socket) {
   // Completions make the socket ready too.
-  if (const ZeroCopyArena* arena = socket.get_zero_copy_arena()) arena->discard_completions();
+  if (ZeroCopyArena* arena = socket.get_zero_copy_arena()) arena->read_completions();
   // The kernel overwrote the lengths of the messages that it filled.
   for (int index = 0; index < message_count_; ++index) {
     Slot& slot = slots_[index];

@@ -143,8 +143,11 @@ int SendBatch::send_messages(UdpSocket& socket, int index) {
            slots_[index + count].is_zero_copy == slot.is_zero_copy)
       ++count;
     int sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], count, slot.is_zero_copy ? MSG_ZEROCOPY : 0);
-    // Too many messages are outstanding, or this one has too many fragments.
-    if (sent_count <= 0 && slot.is_zero_copy) sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], 1, 0);
+    if (sent_count <= 0 && slot.is_zero_copy) {
+      // EMSGSIZE: the message has too many fragments. ENOBUFS: too many messages are outstanding.
+      if (errno == EMSGSIZE) socket.get_zero_copy_arena()->add_results(1, true);
+      sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], 1, 0);
+    }
     if (sent_count > 0) return sent_count;
     // EIO: the device has no checksum offload. EINVAL or EMSGSIZE: this route's MTU is below the packet size.
     if (slot.segment_size == 0 || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) return 0;

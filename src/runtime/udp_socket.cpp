@@ -71,8 +71,12 @@ UdpSocket::UdpSocket(const SocketConfig& config)
   }
   check_system_call(getsockname(descriptor, &address.generic, &address_size), "getsockname");
   local_endpoint_ = to_endpoint(address);
-  if (config.uses_zero_copy) zero_copy_arena_ = std::make_unique<ZeroCopyArena>(descriptor);
-  if (!config.packet_ring_device.empty()) packet_ring_ = std::make_unique<PacketRing>(config.packet_ring_device);
+  if (!config.packet_ring_device.empty()) {
+    packet_ring_ = std::make_unique<PacketRing>(config.packet_ring_device);
+  } else if (config.zero_copy_mode != ZeroCopyMode::kOff && uses_gso_ &&
+             set_option(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1)) {
+    zero_copy_arena_ = std::make_unique<ZeroCopyArena>(descriptor, config.zero_copy_mode);
+  }
 }
 
 UdpSocket UdpSocket::open_receive_queue(SocketConfig config, DataSize buffer_size) const {
@@ -81,7 +85,7 @@ UdpSocket UdpSocket::open_receive_queue(SocketConfig config, DataSize buffer_siz
   config.local_endpoint = local_endpoint_;
   config.buffer_size = buffer_size;
   config.reuses_port = true;
-  config.uses_zero_copy = false;
+  config.zero_copy_mode = ZeroCopyMode::kOff;
   config.packet_ring_device.clear();
   UdpSocket socket(config);
   if (local_addresses_) socket.local_addresses_ = local_addresses_;

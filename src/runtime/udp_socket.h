@@ -22,9 +22,7 @@ struct SocketConfig {
   bool uses_gso = true;
   bool reuses_port = false;      // SO_REUSEPORT.
   bool uses_timestamps = false;  // SO_TIMESTAMP, for the `arrival_time` of each Datagram.
-  // MSG_ZEROCOPY saves the kernel's copy of each burst. It is off because it is slower where the kernel must copy after
-  // all, as on loopback or a container's veth. Turn it on for a physical network card. See journal/send-backends.md.
-  bool uses_zero_copy = false;
+  ZeroCopyMode zero_copy_mode = ZeroCopyMode::kOff;
   // A PACKET_TX_RING on this device saves the UDP and IP layers. It is off because it needs CAP_NET_RAW and bypasses
   // the firewall. Turn it on only where the machine has no output rules, NAT or IPsec. See journal/send-backends.md.
   std::string packet_ring_device;

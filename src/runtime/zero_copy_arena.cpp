@@ -1,9 +1,10 @@
 #include "runtime/zero_copy_arena.h"
 
+#include <linux/errqueue.h>
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
-#include "common/error.h"
+#include "runtime/clock.h"
 #include "runtime/udp_socket.h"
 
 namespace braidcast {
@@ -19,22 +20,23 @@ constexpr std::size_t kArenaSize = 4 * kHugePageSize;
 constexpr std::size_t kMaxSelectionCount = 4;
 constexpr std::size_t kMaxUsedSize = kArenaSize - (kMaxSelectionCount + 1) * kMaxPartSize;
 constexpr int kCompletionBatchSize = 32;
+constexpr int kMaxCopiedExcessCount = 64;
+constexpr std::int64_t kMaxCreditCount = 1000;
+constexpr Duration kSuspensionDuration = 10s;
 
 }  // namespace
 
-ZeroCopyArena::ZeroCopyArena(int descriptor)
+ZeroCopyArena::ZeroCopyArena(int descriptor, ZeroCopyMode mode)
     : descriptor_(descriptor),
+      mode_(mode),
       mapping_(map_memory(kArenaSize + kHugePageSize)),
       memory_(mapping_.get() + kHugePageSize - reinterpret_cast<std::uintptr_t>(mapping_.get()) % kHugePageSize) {
-  const int is_enabled = 1;
-  if (setsockopt(descriptor, SOL_SOCKET, SO_ZEROCOPY, &is_enabled, sizeof is_enabled) != 0) {
-    throw UserError("--zero-copy: cannot set SO_ZEROCOPY: {}", format_errno());
-  }
   madvise(memory_, kArenaSize, MADV_HUGEPAGE);
 }
 
 bool ZeroCopyArena::can_store_burst(const Burst& burst, int packet_count) const {
-  return packet_count >= kMinPacketCount && burst.selections.size() <= kMaxSelectionCount && used_size_ <= kMaxUsedSize;
+  return !resume_time_ && packet_count >= kMinPacketCount && burst.selections.size() <= kMaxSelectionCount &&
+         used_size_ <= kMaxUsedSize;
 }
 
 const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
@@ -57,17 +59,40 @@ const std::uint8_t* ZeroCopyArena::store_bytes(ByteView bytes) {
 // The kernel charges each message to the socket's option memory until its completion is read. The numbers in the
 // completions cannot be matched to messages, because some failed sends consume a number and others do not.
 void ZeroCopyArena::reclaim_memory() {
-  discard_completions();
-  if (used_size_ <= kMaxUsedSize || read_socket_memory_value(descriptor_, SK_MEMINFO_OPTMEM) > idle_option_memory_size_)
+  if (!resume_time_) read_completions();
+  if (resume_time_ && *resume_time_ <= read_clock()) resume_time_.reset();
+  if (used_size_ <= (resume_time_ ? 0 : kMaxUsedSize) ||
+      read_socket_memory_value(descriptor_, SK_MEMINFO_OPTMEM) > idle_option_memory_size_)
     return;
   used_size_ = 0;
   parts_.clear();
 }
 
-void ZeroCopyArena::discard_completions() const {
-  std::array<mmsghdr, kCompletionBatchSize> messages{};
-  while (recvmmsg(descriptor_, messages.data(), kCompletionBatchSize, MSG_ERRQUEUE, nullptr) == kCompletionBatchSize) {
+void ZeroCopyArena::read_completions() {
+  struct Completion {
+    alignas(cmsghdr) ByteArray<CMSG_LEN(0)> header;
+    sock_extended_err error;
+  };
+  std::array<Completion, kCompletionBatchSize> completions;
+  std::array<mmsghdr, kCompletionBatchSize> messages;
+  for (int count = kCompletionBatchSize; count == kCompletionBatchSize;) {
+    for (int index = 0; index < count; ++index) {
+      messages[index].msg_hdr = {.msg_control = &completions[index], .msg_controllen = sizeof(Completion)};
+    }
+    count = recvmmsg(descriptor_, messages.data(), count, MSG_ERRQUEUE, nullptr);
+    for (const auto& [header, error] : std::span(completions).first(std::max(count, 0))) {
+      add_results(error.ee_data - error.ee_info + 1, error.ee_code == SO_EE_CODE_ZEROCOPY_COPIED);
+    }
   }
+}
+
+void ZeroCopyArena::add_results(std::int64_t count, bool was_copied) {
+  if (mode_ != ZeroCopyMode::kAuto) return;
+  // The credit keeps a burst of replication to a seeder on the same machine from suspending it.
+  copied_excess_count_ = std::max(copied_excess_count_ + (was_copied ? count : -count), -kMaxCreditCount);
+  if (copied_excess_count_ < kMaxCopiedExcessCount) return;
+  copied_excess_count_ = 0;
+  resume_time_ = read_clock() + kSuspensionDuration;
 }
 
 }  // namespace braidcast

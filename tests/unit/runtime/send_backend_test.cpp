@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
+#include "runtime/core_count.h"
 #include "runtime/receive_batch.h"
 #include "runtime/send_batch.h"
 #include "support/sample_segment.h"
@@ -24,12 +25,13 @@ Bytes receive_bytes(const UdpSocket& socket, int count) {
   return bytes;
 }
 
-TEST(SendBackendTest, ZeroCopyDeliversEveryByteWhilePartsAreFreedAndTheArenaIsReused) {
-  UdpSocket sender({.local_endpoint = kLoopback, .uses_zero_copy = true});
+// Sends and checks 250 bursts, each of a part that is then freed. Returns how many were stored in the arena.
+int send_zero_copy_bursts(ZeroCopyMode mode) {
+  UdpSocket sender({.local_endpoint = kLoopback, .zero_copy_mode = mode});
   const UdpSocket receiver({kLoopback});
   SendBatch batch;
   int stored_count = 0;
-  for (int round = 0; round < 250; ++round) {
+  for (int round = 0; round < 250 && !testing::Test::HasFailure(); ++round) {
     // Every third burst has more runs than a socket buffer has fragments.
     const PacketMask packets = round % 3 == 0 ? 0x5555'5555'5555'5555 : make_prefix_mask(32) << round % 32;
     Bytes expected;
@@ -44,11 +46,25 @@ TEST(SendBackendTest, ZeroCopyDeliversEveryByteWhilePartsAreFreedAndTheArenaIsRe
       const Burst burst{receiver.get_local_endpoint(), {&selection, 1}, ByteView(expected).last(1)};
       stored_count += sender.get_zero_copy_arena()->can_store_burst(burst, 32);
       batch.add_burst(sender, burst);
-      ASSERT_EQ(batch.send_bursts(sender), 0);
+      EXPECT_EQ(batch.send_bursts(sender), 0);
     }
-    ASSERT_TRUE(receive_bytes(receiver, 33) == expected) << "round " << round;
+    EXPECT_TRUE(receive_bytes(receiver, 33) == expected) << "round " << round;
   }
-  EXPECT_GT(stored_count, 200);  // The arena holds about 100 parts.
+  return stored_count;
+}
+
+TEST(SendBackendTest, ZeroCopyReusesAnArenaOfAbout100Parts) {
+  EXPECT_GT(send_zero_copy_bursts(ZeroCopyMode::kOn), 200);
+}
+
+TEST(SendBackendTest, AutomaticZeroCopyStopsOnLoopback) {
+  EXPECT_THAT(send_zero_copy_bursts(ZeroCopyMode::kAuto), testing::AllOf(testing::Ge(64), testing::Lt(150)));
+}
+
+TEST(ServingThreadCountTest, FollowsTheUploadCapUpToTheCoreCount) {
+  EXPECT_EQ(choose_serving_thread_count(DataRate::from_mbps(900), 32), 1);
+  EXPECT_EQ(choose_serving_thread_count(DataRate::from_mbps(20'000), 32), 5);
+  EXPECT_EQ(choose_serving_thread_count(DataRate::from_mbps(20'000), 2), 2);
 }
 
 TEST(SendBackendTest, SegmentedMessageArrivesAsDatagramsWithAndWithoutOffload) {
