@@ -3,6 +3,8 @@
 #include <bitstream/ietf/rtp.h>
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "media/ts/format_check.h"
 
 namespace braidcast {
