@@ -32,14 +32,21 @@ struct LoadOptions {
   std::string report_path;
   int thread_count = 0;
   double join_rate = 1000;
+  bool expects_refusals = false;
 };
 
 // Counts for the progress lines and the exit status. Viewers on all threads update it.
 class LoadProgress {
  public:
-  void record_event(const Event& event) {
-    if (std::holds_alternative<PlayedEvent>(event)) ++played_count_;
-    if (std::holds_alternative<SkippedEvent>(event)) ++skipped_count_;
+  explicit LoadProgress(int viewer_count) : unstarted_count_(viewer_count) {}
+
+  // `has_started` belongs to the viewer of `event`.
+  void record_event(const Event& event, bool& has_started) {
+    if (std::holds_alternative<PlayedEvent>(event)) {
+      ++played_count_;
+      if (!std::exchange(has_started, true)) --unstarted_count_;
+    }
+    if (const auto* skipped = std::get_if<SkippedEvent>(&event)) skipped_ms_ += skipped->duration / 1ms;
     if (const auto* log = std::get_if<LogEvent>(&event); log && log->level == LogEvent::Level::kWarning) {
       log_once(LogLevel::kWarning, log->message);
     }
@@ -50,11 +57,12 @@ class LoadProgress {
   }
 
   void log_counts() const {
-    log_info("{} segments played, {} skipped, {} viewers failed", played_count_.load(), skipped_count_.load(),
+    log_info("{} segments played, {} skipped, {} viewers not started, {} viewers failed", played_count_.load(),
+             std::chrono::round<std::chrono::seconds>(skipped_ms_.load() * 1ms).count(), unstarted_count_.load(),
              failed_count_.load());
   }
 
-  [[nodiscard]] bool has_failures() const { return failed_count_ > 0; }
+  [[nodiscard]] std::int64_t get_failed_count() const { return failed_count_; }
   [[nodiscard]] bool has_played() const { return played_count_ > 0; }
 
  private:
@@ -67,7 +75,8 @@ class LoadProgress {
   }
 
   std::atomic<std::int64_t> played_count_ = 0;
-  std::atomic<std::int64_t> skipped_count_ = 0;
+  std::atomic<std::int64_t> skipped_ms_ = 0;  // One report may cover many segments, which last about 1 s each.
+  std::atomic<std::int64_t> unstarted_count_;
   std::atomic<std::int64_t> failed_count_ = 0;
   std::mutex mutex_;
   std::set<std::string> messages_;
@@ -107,7 +116,9 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
   std::vector<ViewerPlan> plans;
   for (int index = 0; index < options.viewer_count; ++index) {
     NodeHostConfig host = options.host;
-    host.handle_event = [&progress](const Event& event) { progress.record_event(event); };
+    host.handle_event = [&progress, has_started = false](const Event& event) mutable {
+      progress.record_event(event, has_started);
+    };
     host.make_decorator = chain_decorators(options.make_link, [=, &collectors](NodeOutput& output) {
       return std::make_unique<RecordedViewer>(output, collectors[index % collectors.size()], index, start_time,
                                               end_time);
@@ -137,22 +148,25 @@ int run_load_command(const LoadOptions& options) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());
   }
   const CheckConfig check_config{.live_delay = viewer.live_delay,
-                                 .viewer_groups = {{"load"}},
+                                 .viewer_groups = {{.name = "load", .expects_refusals = options.expects_refusals}},
                                  .content_secret = viewer.token.content_secret,
                                  .observes_servers = false};
   std::deque<RecordCollector> collectors;
   for (int count = choose_thread_count(options); count > 0; --count) collectors.emplace_back(check_config);
-  LoadProgress progress;
+  LoadProgress progress(options.viewer_count);
   run_viewers(options, viewer, collectors, progress);
-  progress.log_counts();
 
   RunRecords records;
   for (RecordCollector& collector : collectors) records.add_records(std::move(collector.get_records()));
   Report report = check_promises(check_config, std::move(records));
   report.title = fmt::format("load, {} viewers for {} s", options.viewer_count, options.duration_s);
+  if (!progress.has_played()) report.exceeded_limits.emplace_back("no viewer played a segment");
+  if (const std::int64_t count = progress.get_failed_count()) {
+    report.exceeded_limits.push_back(fmt::format("{} viewers failed", count));
+  }
   write_report(report, options.report_path);
-  if (!progress.has_played()) log_error("no viewer played a segment");
-  return report.has_passed() && progress.has_played() && !progress.has_failures() ? kExitSuccess : kExitFailure;
+  fmt::print(stderr, "{}", format_report_summary(report));
+  return report.has_passed() ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace
@@ -172,9 +186,12 @@ CommandRunner configure_load_command(CLI::App& parser) {
                     "Default: one per 500 viewers, up to one per core");
   add_number_option(parser, "--join-rate", options->join_rate, 0.01, double{kMaxViewerCount},
                     "Viewers that join per second");
+  parser.add_flag("--expect-refusals", options->expects_refusals,
+                  "Viewers that never start count as skipping, but do not fail the run");
   add_socket_options(parser, options->host.socket);
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });
-  parser.footer("Exits with status 1 if a promise was violated, a viewer failed, or nothing was played.");
+  parser.footer(
+      "Exits with status 1 if a promise was violated, a viewer failed or never started, or nothing was played.");
   return [options] { return run_load_command(*options); };
 }
 

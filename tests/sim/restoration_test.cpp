@@ -185,6 +185,7 @@ TEST(RestorationTest, StandbyHasTheWindowOfAPoolWithoutSpareCapacity) {
   Scenario scenario = make_sole_holder_scenario(7, 3, 7);
   scenario.has_standby_publisher = true;
   scenario.viewers = {{.name = "home", .count = 12, .join_s = {0, 2}, .loss_percent = {5}, .rtt_ms = {20, 100}}};
+  scenario.viewers[0].expects_refusals = true;
   expect_restoration(scenario);
 }
 

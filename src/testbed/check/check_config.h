@@ -6,6 +6,7 @@
 
 #include "common/units.h"
 #include "protocol/crypto.h"
+#include "testbed/check/source_stream.h"
 
 namespace braidcast {
 
@@ -21,11 +22,13 @@ struct GroupLimits {
 struct CheckedGroup {
   std::string name;
   GroupLimits limits;
+  bool expects_refusals = false;  // A viewer that never starts does not fail the run.
 };
 
 struct CheckConfig {
   Duration live_delay = 4s;
   DataRate media_rate;
+  SourceStream source;  // It has no segments for `load`.
   std::vector<CheckedGroup> viewer_groups;
   std::vector<std::string> seeder_group_names;
   Secret content_secret{};

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "testbed/check/diagnostics.h"
+#include "testbed/check/publication_outages.h"
 #include "testbed/check/stream_checks.h"
 
 namespace braidcast {
@@ -32,6 +33,7 @@ struct MetricSums {
   ViewerMetrics metrics;
   std::map<double, std::int64_t> startup_ms;
   std::map<double, std::int64_t> active_senders;
+  std::int64_t withheld_count = 0;  // The skipped segments that the scenario kept from every publisher.
   double sent_bytes = 0;
   double played_bytes = 0;
   double sender_change_count = 0;
@@ -45,15 +47,19 @@ struct MetricSums {
     metrics.viewers_with_skips += !outcome.missed_segments.empty();
     metrics.viewer_segments += outcome.segment_count;
     metrics.skipped_segments += std::ssize(outcome.missed_segments);
-    for (const MissedSegment& missed : outcome.missed_segments) ++metrics.skips_by_reason[missed.reason];
+    metrics.unstarted_viewers += viewer.played_runs.empty() && outcome.segment_count > 0;
+    for (const MissedSegment& missed : outcome.missed_segments) {
+      ++metrics.skips_by_reason[missed.reason];
+      withheld_count += is_withheld_from_publishers(timeline, timeline.get_segments()[missed.segment_index]);
+    }
     metrics.stall_ms += viewer.stall_duration.count();
     metrics.recovery_checked_count += recovery_checked_count;
     // A viewer that never starts has waited at least until its end.
     const RecordTime start_time = std::min(viewer.first_play_time, viewer.end_time);
-    if (outcome.segment_count > 0 && timeline.get_first_publish_time() != kNoRecordTime) {
-      ++startup_ms[std::max(start_time - std::max(viewer.join_time, timeline.get_first_publish_time()), RecordTime{0})
-                       .count()];
-    }
+    const RecordTime publish_time = timeline.get_first_publish_time();
+    const RecordTime wait_start_time =
+        publish_time == kNoRecordTime ? viewer.join_time : std::max(viewer.join_time, publish_time);
+    if (outcome.segment_count > 0) ++startup_ms[std::max(start_time - wait_start_time, RecordTime{0}).count()];
     sender_change_count += viewer.sender_change_count;
     playing_seconds += to_seconds(viewer.end_time - start_time);
     tcp_share_sum += viewer.tcp_share_ratio;
@@ -151,14 +157,27 @@ void add_unaffected_viewer(const RunTimeline& timeline, const ViewerRecord& view
   }
 }
 
-void check_limits(const CheckedGroup& group, const ViewerMetrics& metrics, std::vector<std::string>& exceeded_limits) {
+void check_limits(const CheckedGroup& group, const MetricSums& sums, Report& report) {
+  const ViewerMetrics& metrics = sums.metrics;
+  std::vector<std::string>& exceeded_limits = report.exceeded_limits;
+  if (metrics.unstarted_viewers > 0 && !group.expects_refusals) {
+    exceeded_limits.push_back(fmt::format("{}: {} of {} viewers never started, and refusals are not expected",
+                                          group.name, metrics.unstarted_viewers, metrics.viewer_count));
+  }
   const auto check_limit = [&](const char* name, std::optional<double> limit, double value) {
     if (limit && value > *limit) {
       exceeded_limits.push_back(fmt::format("{}: {} is {:.4g}; max_{} is {:g}", group.name, name, value, name, *limit));
     }
   };
   const GroupLimits& limits = group.limits;
-  check_limit("skip_ratio", limits.max_skip_ratio, metrics.skip_ratio);
+  check_limit("skip_ratio", limits.max_skip_ratio,
+              divide_or_zero(static_cast<double>(metrics.skipped_segments - sums.withheld_count),
+                             static_cast<double>(metrics.viewer_segments - sums.withheld_count)));
+  if (limits.max_skip_ratio && sums.withheld_count > 0) {
+    report.notes.push_back(fmt::format(
+        "{}: max_skip_ratio does not apply to {} skipped segments whose input the faults withheld from every publisher",
+        group.name, sums.withheld_count));
+  }
   check_limit("overhead_ratio", limits.max_overhead_ratio, metrics.overhead_ratio.value_or(0));
   check_limit("startup_p99_ms", limits.max_startup_p99_ms, metrics.startup_ms.p99);
   check_limit("sender_changes_per_viewer_s", limits.max_sender_changes_per_viewer_s,
@@ -193,8 +212,10 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
   MetricSums unaffected;
   std::map<double, std::int64_t> reassignment_ms;
   for (const ViewerRecord& viewer : records.viewers) {
-    const ViewerOutcome outcome = compute_outcome(timeline, viewer, report.violations);
-    unknown_segment_count += check_deadlines(timeline, viewer, report.violations);
+    const ViewerMedia media(timeline, viewer);
+    media.check_order(report.violations);
+    const ViewerOutcome outcome = compute_outcome(timeline, viewer, media);
+    unknown_segment_count += check_deadlines(timeline, viewer, media, report.violations);
     const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);
     const int checked_count = checker.check_viewer(viewer, outcome, failures);
     for (const SenderFailure& failure : failures) {
@@ -229,7 +250,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
   for (std::size_t index = 0; index < groups.size(); ++index) {
     const CheckedGroup& group = config.viewer_groups[index];
     report.groups[group.name] = groups[index].compute_metrics(config.observes_servers);
-    check_limits(group, report.groups[group.name], report.exceeded_limits);
+    check_limits(group, groups[index], report);
   }
   if (report.total.viewer_count > 0 && report.total.viewer_segments == 0) {
     report.exceeded_limits.emplace_back("viewer_segments is 0, so no promise to a viewer was checked");

@@ -18,18 +18,29 @@ bool has_equal_packets(const PartPointer& left, const PartPointer& right) {
          std::memcmp(left_packets.data(), right_packets.data(), left_packets.size()) == 0;
 }
 
-// Ciphertext that cannot be decrypted gets the zero digest, which no source segment has.
-Sha256Digest compute_media_sha256(const Segment& segment, const Secret& content_secret) {
+}  // namespace
+
+Bytes RecordCollector::decrypt_media(const Segment& segment) const {
   Bytes media;
   try {
-    decrypt_segment(segment, content_secret, media);
+    decrypt_segment(segment, config_.content_secret, media);
   } catch (const UserError&) {
-    return {};
+    return Bytes(1);
   }
-  return compute_sha256(media);
+  return media;
 }
 
-}  // namespace
+std::optional<MediaRange> RecordCollector::locate_content(const Commit& commit, ByteView media) const {
+  if (media.empty()) return MediaRange{};
+  if (config_.source.get_segment_count() == 0) {
+    const SegmentDescriptor& descriptor = commit.descriptor;
+    return MediaRange{descriptor.position, descriptor.position + commit.duration, descriptor.timeline,
+                      commit.flags.starts_with_keyframe};
+  }
+  const std::optional<SourcePosition> position = config_.source.locate_media(media);
+  if (!position) return std::nullopt;
+  return config_.source.compute_range(*position, std::ssize(media));
+}
 
 PlayedContentRecord& RecordCollector::identify_content(const Segment& segment) {
   for (const KnownContent& known : recent_contents_) {
@@ -40,13 +51,16 @@ PlayedContentRecord& RecordCollector::identify_content(const Segment& segment) {
   }
   if (recent_contents_.size() == kRecentContentCount) recent_contents_.pop_back();
   recent_contents_.push_front({segment, records_.contents.size()});
+  const Bytes media = decrypt_media(segment);
   return records_.contents.emplace_back(
       PlayedContentRecord{.segment = segment.commit.descriptor.segment,
                           .epoch = segment.commit.descriptor.epoch,
-                          .media_sha256 = compute_media_sha256(segment, config_.content_secret),
+                          .media_sha256 = compute_sha256(media),
                           .earliest_play_time = TrueTime::max(),
                           .latest_play_time = TrueTime::min(),
-                          .previous_epoch_last_segment = segment.commit.descriptor.previous_epoch_last_segment});
+                          .previous_epoch_last_segment = segment.commit.descriptor.previous_epoch_last_segment,
+                          .media = locate_content(segment.commit, media),
+                          .is_end_of_stream = segment.commit.flags.is_end_of_stream});
 }
 
 }  // namespace braidcast

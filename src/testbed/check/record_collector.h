@@ -21,6 +21,9 @@ class RecordCollector {
   // recently. The reference is valid until the next call.
   PlayedContentRecord& identify_content(const Segment& segment);
 
+  // Ciphertext that cannot be decrypted gives one byte, which is no media of the source.
+  [[nodiscard]] Bytes decrypt_media(const Segment& segment) const;
+
   // The upload cap in the latest Welcome from each seeder.
   [[nodiscard]] absl::flat_hash_map<Endpoint, DataRate>& get_advertised_caps() { return advertised_caps_; }
 
@@ -29,6 +32,8 @@ class RecordCollector {
     Segment segment;
     std::size_t content_index = 0;
   };
+
+  [[nodiscard]] std::optional<MediaRange> locate_content(const Commit& commit, ByteView media) const;
 
   CheckConfig config_;
   RunRecords records_;

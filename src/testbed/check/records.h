@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/events.h"
+#include "testbed/check/media_range.h"
 
 namespace braidcast {
 
@@ -46,21 +47,22 @@ struct ViolationLog {
   void add_log(const ViolationLog& other);
 };
 
-// One segment that the encoder handed to a running publisher.
-struct SourceSegmentRecord {
-  RecordTime ingest_time{};
-  Sha256Digest media_sha256{};
-  SegmentNumber segment = 0;  // 0 if the publisher gave it no number.
-  RecordTime publish_time = kNoRecordTime;
-  RecordTime ingest_end_time = kNoRecordTime;
+// One segment to which a publisher gave a number.
+struct NumberedSegmentRecord {
+  SegmentNumber segment = 0;
   SegmentNumber epoch = 0;
   SegmentNumber previous_epoch_last_segment = 0;
+  // By the bytes that the publisher sent; empty if it sent none of the source's. Until the segment is published, it is
+  // taken to end with the encoder's segment.
+  MediaRange media;
+  RecordTime publish_time = kNoRecordTime;
+  Sha256Digest media_sha256{};
   std::int64_t size_bytes = 0;
 };
 
 // One publisher process, from its start to its end.
 struct PublisherRecord {
-  std::vector<SourceSegmentRecord> segments;
+  std::vector<NumberedSegmentRecord> segments;
   std::int64_t sent_bytes = 0;
   int index = 0;                           // 0 for the primary, 1 for the standby.
   RecordTime finish_time = kNoRecordTime;  // When it exited by itself, as at the end of the stream.
@@ -127,6 +129,8 @@ struct SkipRecord {
   SegmentNumber segment = 0;
   RecordTime report_time{};
   SkipReason reason = SkipReason::kIncomplete;
+  Duration duration{};
+  SegmentNumber previous_played_segment = 0;
 };
 
 // A period in which one seeder sent media to a viewer.
@@ -182,6 +186,9 @@ struct PlayedContentRecord {
   SegmentNumber previous_epoch_last_segment = 0;
   // Without servers' records: the earliest that any viewer's clock readings give, or kNoRecordTime.
   RecordTime estimated_deadline = kNoRecordTime;
+  // By its bytes, and absent unless they are consecutive bytes of the source. Without a source, by its commit.
+  std::optional<MediaRange> media;
+  bool is_end_of_stream = false;
 };
 
 enum class NodeRole : std::uint8_t { kPublisher, kSeeder, kViewer };
@@ -192,6 +199,8 @@ struct FaultRecord {
     kDown,      // kill, stop, pause, partition, and set_link with 100% loss.
     kIsolated,  // isolate_from_publisher.
     kDegraded,  // set_link, corrupt and rebind.
+    kFeedLost,  // lose_feed.
+    kSplit,     // split.
   };
   enum class ProcessState : std::uint8_t { kEnded, kPaused, kRunning };
 
@@ -205,6 +214,7 @@ struct FaultRecord {
   ProcessState process_state = ProcessState::kPaused;
   std::optional<float> corrupt_ratio;  // From corrupt.
   std::optional<RecordTime> rtt;       // From set_link. A viewer's includes that of a mean path.
+  int site_index = 0;
 };
 
 struct RunRecords {

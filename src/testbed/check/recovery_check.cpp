@@ -149,7 +149,9 @@ std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerPro
       prover_.compute_arrival_time(profile, segment.source_index, *conditions.outage_end_time) > segment.deadline) {
     return RecoveryExemption::kPublicationOutage;
   }
-  return std::nullopt;
+  if (segment.media.is_keyframe) return std::nullopt;
+  // It cannot be played without the segments since its keyframe.
+  return find_exemption(profile, timeline_.get_segments()[segment.source_index - 1]);
 }
 
 }  // namespace braidcast

@@ -9,9 +9,6 @@ namespace {
 // IP bytes per media byte over IPv4 on a clean link: packet headers, and one manifest per part.
 constexpr double kWireOverheadFactor = static_cast<double>((kPacketSize + 28) * kPacketsPerPart) / kPartMediaSize;
 
-// How much two publishers' records of one source segment may differ in its ingest time.
-constexpr RecordTime kMaxFeedSkew = 100ms;
-
 // The copies of each segment that its publication needs and that only seeders can send.
 int count_relayed_copies(const PoolState& pool) {
   if (pool.live_count < kPromisedHolderCount || pool.connected_count == 0) return 0;
@@ -27,92 +24,15 @@ void PoolState::add_state(const PoolState& other, int factor) {
   demand += other.demand * factor;
 }
 
-RunTimeline::RunTimeline(const CheckConfig& config, const RunRecords& records) : config_(config), records_(records) {
+RunTimeline::RunTimeline(const CheckConfig& config, const RunRecords& records)
+    : SegmentTable(config, records), config_(config), records_(records) {
   for (const ViewerRecord& viewer : records.viewers) end_time_ = std::max(end_time_, viewer.end_time);
   for (const SeederRecord& seeder : records.seeders) end_time_ = std::max(end_time_, seeder.end_time);
-  for (const FaultRecord& fault : records.faults) faults_[{fault.role, fault.index}].push_back(fault);
-  if (config.observes_servers) {
-    collect_source_segments();
-  } else {
-    infer_segments_from_plays();
+  for (const FaultRecord& fault : records.faults) {
+    faults_[{fault.role, fault.index}].push_back(fault);
+    if (fault.effect == FaultRecord::Effect::kSplit) split_intervals_.push_back({fault.start_time, fault.end_time});
   }
-  for (const StreamSegment& segment : segments_)
-    first_publish_time_ = std::min(first_publish_time_, segment.publish_time);
   compute_pool_states();
-}
-
-// A standby publisher gets the same source segments as the active one, so one segment may have several numbers.
-void RunTimeline::collect_source_segments() {
-  std::vector<StreamSegment> sources;
-  for (const PublisherRecord& publisher : records_.publishers) {
-    for (const SourceSegmentRecord& source : publisher.segments) {
-      sources.push_back(
-          {source, source.ingest_time + to_record_time(config_.live_delay), 0, publisher.index, publisher.finish_time});
-    }
-  }
-  std::ranges::sort(sources, {}, [](const StreamSegment& source) {
-    return std::tuple(source.ingest_time, source.segment, source.publisher_index);
-  });
-  for (StreamSegment& source : sources) {
-    if (segments_.empty() || segments_.back().media_sha256 != source.media_sha256 ||
-        source.ingest_time - segments_.back().ingest_time > kMaxFeedSkew) {
-      source.source_index = segments_.size();
-      segments_.push_back(source);
-    }
-    StreamSegment& merged = segments_.back();
-    source.source_index = merged.source_index;
-    if (source.segment != 0) numbered_segments_.push_back(source);
-    const RecordTime publish_time = std::min(merged.publish_time, source.publish_time);
-    if (std::pair(source.is_published(), source.segment) > std::pair(merged.is_published(), merged.segment)) {
-      merged = source;
-    }
-    merged.publish_time = publish_time;
-  }
-  std::ranges::stable_sort(numbered_segments_, {}, &StreamSegment::segment);
-}
-
-// A segment's deadline follows from the seeders' clock readings, and is no earlier than its last play. The deadlines of
-// segments that nobody played are interpolated, or taken from the first skip report if no later segment was played.
-void RunTimeline::infer_segments_from_plays() {
-  std::map<SegmentNumber, PlayedContentRecord> contents;
-  for (const PlayedContentRecord& content : records_.contents) {
-    PlayedContentRecord& merged = contents.try_emplace(content.segment, content).first->second;
-    merged.latest_play_time = std::max(merged.latest_play_time, content.latest_play_time);
-    merged.estimated_deadline = std::min(merged.estimated_deadline, content.estimated_deadline);
-  }
-  std::map<SegmentNumber, RecordTime> deadlines;
-  const PlayedContentRecord* previous = nullptr;
-  for (const auto& [number, content] : contents) {
-    const SegmentNumber gap = previous != nullptr && previous->epoch == content.epoch ? number - previous->segment : 1;
-    const RecordTime play_time = to_record_time(content.latest_play_time);
-    const RecordTime deadline =
-        content.estimated_deadline == kNoRecordTime ? play_time : std::max(play_time, content.estimated_deadline);
-    for (SegmentNumber step = 1; step < gap; ++step) {
-      const RecordTime previous_deadline = deadlines[previous->segment];
-      deadlines[previous->segment + step] =
-          previous_deadline + to_record_time(scale_duration(deadline - previous_deadline,
-                                                            static_cast<double>(step) / static_cast<double>(gap)));
-    }
-    deadlines[number] = deadline;
-    previous = &content;
-  }
-  for (const ViewerRecord& viewer : records_.viewers) {
-    for (const SkipRecord& skip : viewer.skips) deadlines.try_emplace(skip.segment, skip.report_time);
-  }
-  for (const auto& [number, deadline] : deadlines) {
-    StreamSegment segment{{.segment = number},
-                          std::max(deadline, segments_.empty() ? deadline : segments_.back().deadline),
-                          segments_.size()};
-    segment.ingest_time = segment.deadline - to_record_time(config_.live_delay);
-    if (const auto content = contents.find(number); content != contents.end()) {
-      segment.media_sha256 = content->second.media_sha256;
-      segment.publish_time = segment.ingest_time;
-      segment.epoch = content->second.epoch;
-      segment.previous_epoch_last_segment = content->second.previous_epoch_last_segment;
-    }
-    segments_.push_back(segment);
-  }
-  numbered_segments_ = segments_;
 }
 
 void RunTimeline::compute_pool_states() {
@@ -155,20 +75,6 @@ void RunTimeline::compute_pool_states() {
   }
 }
 
-std::span<const StreamSegment> RunTimeline::find_numbered_segments(SegmentNumber first, SegmentNumber end) const {
-  return {std::ranges::lower_bound(numbered_segments_, first, {}, &StreamSegment::segment),
-          std::ranges::lower_bound(numbered_segments_, std::max(first, end), {}, &StreamSegment::segment)};
-}
-
-const StreamSegment* RunTimeline::find_numbered_segment(SegmentNumber segment) const {
-  const std::span<const StreamSegment> matches = find_numbered_segments(segment, segment + 1);
-  return matches.empty() ? nullptr : matches.data();
-}
-
-std::size_t RunTimeline::find_first_deadline_after(RecordTime time) const {
-  return std::ranges::upper_bound(segments_, time, {}, &StreamSegment::deadline) - segments_.begin();
-}
-
 std::span<const FaultRecord> RunTimeline::get_faults(NodeRole role, int index) const {
   const auto entry = faults_.find({role, index});
   return entry == faults_.end() ? std::span<const FaultRecord>{} : entry->second;
@@ -202,10 +108,22 @@ std::vector<NodePeriod> RunTimeline::list_periods(NodeRole role, int index, Time
   return periods;
 }
 
-int RunTimeline::count_connected_seeders(TimeInterval interval) const {
+int RunTimeline::find_split_site(NodeRole role, int index, TimeInterval interval) const {
+  return has_fault(role, index, FaultRecord::Effect::kSplit, interval)
+             ? std::ranges::max(get_faults(role, index), {}, &FaultRecord::site_index).site_index
+             : 0;
+}
+
+bool RunTimeline::has_split(TimeInterval interval) const {
+  return std::ranges::any_of(split_intervals_, [&](TimeInterval split) { return split.overlaps_interval(interval); });
+}
+
+int RunTimeline::count_connected_seeders(int publisher_index, TimeInterval interval) const {
+  const int publisher_site = find_split_site(NodeRole::kPublisher, publisher_index, interval);
   int count = 0;
   int live_count = 0;
   for (std::size_t index = 0; index < records_.seeders.size(); ++index) {
+    if (find_split_site(NodeRole::kSeeder, records_.seeders[index].profile.index, interval) != publisher_site) continue;
     const bool is_live = std::ranges::any_of(live_intervals_[index], [&](TimeInterval live) {
       return live.start_time <= interval.start_time && interval.end_time <= live.end_time;
     });

@@ -6,16 +6,13 @@
 #include <algorithm>
 #include <span>
 
-#include "testbed/check/check_config.h"
-#include "testbed/check/records.h"
+#include "testbed/check/segment_table.h"
 
 namespace braidcast {
 
 inline constexpr int kPromisedHolderCount = 3;
 inline constexpr RecordTime kPromisedWindowDuration = 30s;
 inline constexpr int kPromisedMaxSenderCount = 8;
-// Of the synthetic stream.
-inline constexpr RecordTime kSourceSegmentDuration = 1s;
 
 constexpr int compute_required_acknowledgment_count(int live_count) {
   return std::clamp(live_count - 1, kPromisedHolderCount, 5);
@@ -29,15 +26,6 @@ struct TimeInterval {
     return start_time < other.end_time && other.start_time < end_time;
   }
   [[nodiscard]] bool contains_time(RecordTime time) const { return start_time <= time && time < end_time; }
-};
-
-struct StreamSegment : SourceSegmentRecord {
-  RecordTime deadline{};
-  std::size_t source_index = 0;  // In RunTimeline::get_segments.
-  int publisher_index = 0;
-  RecordTime publisher_finish_time = kNoRecordTime;
-
-  [[nodiscard]] bool is_published() const { return publish_time != kNoRecordTime; }
 };
 
 // A period in which no fault of one node starts or ends.
@@ -73,7 +61,7 @@ struct PoolState {
   void add_state(const PoolState& other, int factor);
 };
 
-class RunTimeline {
+class RunTimeline : public SegmentTable {
  public:
   // `config` and `records` must outlive the timeline.
   RunTimeline(const CheckConfig& config, const RunRecords& records);
@@ -84,19 +72,6 @@ class RunTimeline {
   [[nodiscard]] RecordTime get_tolerance() const { return to_record_time(config_.clock_tolerance); }
   [[nodiscard]] RecordTime get_end_time() const { return end_time_; }
 
-  // The source's segments, by ingest time. One that two publishers numbered has the higher published number and the
-  // earlier publication. Without servers' records, these are the segments that viewers played and the gaps between
-  // them.
-  [[nodiscard]] const std::vector<StreamSegment>& get_segments() const { return segments_; }
-  // Each number that a publisher gave to a source segment, in ascending order.
-  [[nodiscard]] const std::vector<StreamSegment>& get_numbered_segments() const { return numbered_segments_; }
-  // The numbered segments from `first` up to `end`, which is exclusive.
-  [[nodiscard]] std::span<const StreamSegment> find_numbered_segments(SegmentNumber first, SegmentNumber end) const;
-  [[nodiscard]] const StreamSegment* find_numbered_segment(SegmentNumber segment) const;
-  // The index of the first segment whose deadline is later than `time`.
-  [[nodiscard]] std::size_t find_first_deadline_after(RecordTime time) const;
-  [[nodiscard]] RecordTime get_first_publish_time() const { return first_publish_time_; }
-
   // By start time.
   [[nodiscard]] std::span<const FaultRecord> get_faults(NodeRole role, int index) const;
   [[nodiscard]] bool has_fault(NodeRole role, int index, FaultRecord::Effect effect, TimeInterval interval) const;
@@ -106,8 +81,10 @@ class RunTimeline {
   [[nodiscard]] const std::vector<TimeInterval>& get_live_intervals(std::size_t record_index) const {
     return live_intervals_[record_index];
   }
-  // Seeders that were live throughout `interval`, provided that one of them was not isolated from the publisher.
-  [[nodiscard]] int count_connected_seeders(TimeInterval interval) const;
+  // Seeders that were live throughout `interval` and that no split separated from the publisher, provided that one of
+  // them was not isolated from it.
+  [[nodiscard]] int count_connected_seeders(int publisher_index, TimeInterval interval) const;
+  [[nodiscard]] bool has_split(TimeInterval interval) const;
   // The pool's states during `interval`, which is not empty.
   [[nodiscard]] std::span<const PoolState> get_pool_states(TimeInterval interval) const;
 
@@ -117,18 +94,16 @@ class RunTimeline {
   [[nodiscard]] double get_peak_utilization(TimeInterval interval) const;
 
  private:
-  void collect_source_segments();
-  void infer_segments_from_plays();
+  // The site of the node if that is split from the others at any time in `interval`, or 0.
+  [[nodiscard]] int find_split_site(NodeRole role, int index, TimeInterval interval) const;
   void compute_pool_states();
 
   const CheckConfig& config_;
   const RunRecords& records_;
   RecordTime end_time_{};
-  RecordTime first_publish_time_ = kNoRecordTime;
-  std::vector<StreamSegment> segments_;
-  std::vector<StreamSegment> numbered_segments_;
   absl::flat_hash_map<std::pair<NodeRole, int>, std::vector<FaultRecord>> faults_;
   std::vector<std::vector<TimeInterval>> live_intervals_;
+  std::vector<TimeInterval> split_intervals_;
   std::vector<PoolState> pool_states_;
 };
 

@@ -32,24 +32,45 @@ DataSize compute_burst_ip_size(const Burst& burst) {
   return size;
 }
 
-void PublisherRecorder::record_source_segment(TrueTime ingest_time, ByteView media) {
-  record_.segments.push_back({.ingest_time = to_record_time(ingest_time),
-                              .media_sha256 = compute_sha256(media),
-                              .size_bytes = std::ssize(media)});
+bool PublisherRecorder::record_sent(const Burst& burst) {
+  record_.sent_bytes += compute_burst_ip_size(burst).bytes;
+  bool has_located_segment = false;
+  for (const PacketSelection& selection : burst.selections) has_located_segment |= locate_segment(*selection.part);
+  return has_located_segment;
+}
+
+bool PublisherRecorder::locate_segment(const Part& part) {
+  const PacketHeader& header = part.get_manifest().header;
+  const auto entry = positions_.find(header.segment);
+  if (entry == positions_.end() || entry->second) return false;
+  const std::optional<SourcePosition> position =
+      collector_.get_config().source.locate_media(collector_.decrypt_media({.parts = {part.shared_from_this()}}));
+  const auto part_offset = static_cast<std::int64_t>(header.part_index * kPartMediaSize);
+  if (!position || position->offset < part_offset) return false;
+  entry->second = {position->encoder, position->offset - part_offset};
+  update_media(*find_latest_record(record_.segments, header.segment));
+  return true;
+}
+
+void PublisherRecorder::update_media(NumberedSegmentRecord& segment) const {
+  const std::optional<SourcePosition>& position = positions_.at(segment.segment);
+  if (!position) return;
+  const SourceStream& source = collector_.get_config().source;
+  segment.media = source.compute_range(
+      *position, segment.size_bytes > 0 ? segment.size_bytes : source.count_remaining_bytes(*position));
 }
 
 void PublisherRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* started = std::get_if<IngestStartedEvent>(&event)) {
-    if (!record_.segments.empty() && record_.segments.back().segment == 0) {
-      SourceSegmentRecord& source = record_.segments.back();
-      source.segment = started->descriptor.segment;
-      source.epoch = started->descriptor.epoch;
-      source.previous_epoch_last_segment = started->descriptor.previous_epoch_last_segment;
-    }
+    const SegmentDescriptor& descriptor = started->descriptor;
+    record_.segments.push_back({descriptor.segment, descriptor.epoch, descriptor.previous_epoch_last_segment});
+    positions_[descriptor.segment].reset();
   } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
-    if (SourceSegmentRecord* source = find_latest_record(record_.segments, published->commit.descriptor.segment)) {
-      source->publish_time = std::min(source->publish_time, to_record_time(time));
-      source->ingest_end_time = source->ingest_time + to_record_time(published->commit.ingest_duration);
+    if (NumberedSegmentRecord* segment = find_latest_record(record_.segments, published->commit.descriptor.segment)) {
+      segment->publish_time = std::min(segment->publish_time, to_record_time(time));
+      segment->media_sha256 = published->media_sha256;
+      segment->size_bytes = published->commit.media_size;
+      update_media(*segment);
     }
   } else if (std::holds_alternative<FinishedEvent>(event)) {
     record_.finish_time = to_record_time(time);

@@ -16,9 +16,8 @@ class PublisherRecorder {
  public:
   PublisherRecorder(RecordCollector& collector, int index) : collector_(collector), record_{.index = index} {}
 
-  // Call with the whole segment, before its first byte is passed to the publisher.
-  void record_source_segment(TrueTime ingest_time, ByteView media);
-  void record_sent(const Burst& burst) { record_.sent_bytes += compute_burst_ip_size(burst).bytes; }
+  // Returns whether `burst` has shown for the first time which media a segment holds.
+  bool record_sent(const Burst& burst);
   void record_event(TrueTime time, const Event& event);
 
   [[nodiscard]] const PublisherRecord& get_record() const { return record_; }
@@ -26,8 +25,12 @@ class PublisherRecorder {
   void finish_record() { collector_.get_records().publishers.push_back(record_); }
 
  private:
+  bool locate_segment(const Part& part);
+  void update_media(NumberedSegmentRecord& segment) const;
+
   RecordCollector& collector_;
   PublisherRecord record_;
+  absl::flat_hash_map<SegmentNumber, std::optional<SourcePosition>> positions_;  // Of each segment that it numbered.
 };
 
 class SeederRecorder {

@@ -66,6 +66,11 @@ bool has_publisher_copy(const RunTimeline& timeline, const StreamSegment& segmen
 
 bool can_restore(const RunTimeline& timeline, const StreamSegment& segment, int holder_count, RecordTime time) {
   const PoolState& pool = timeline.get_pool_states({time, time + 1ms}).front();
+  // All copies of a segment that was published during a split are on its publisher's side.
+  if (timeline.has_split({segment.ingest_time, segment.publish_time}) && timeline.has_split({time, time + 1ms}) &&
+      timeline.count_connected_seeders(segment.publisher_index, {time, time + 1ms}) < kPromisedHolderCount) {
+    return false;
+  }
   return pool.live_count >= kPromisedHolderCount &&
          (holder_count > 0 || (pool.connected_count > 0 && has_publisher_copy(timeline, segment, time)));
 }
@@ -108,8 +113,8 @@ std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const 
 std::optional<Violation> find_early_publication(const RunTimeline& timeline, const StreamSegment& segment,
                                                 int acknowledgment_count) {
   if (acknowledgment_count >= compute_required_acknowledgment_count(INT_MAX)) return std::nullopt;
-  const int live_count =
-      timeline.count_connected_seeders({segment.publish_time - kRegistrationDuration, segment.publish_time});
+  const int live_count = timeline.count_connected_seeders(
+      segment.publisher_index, {segment.publish_time - kRegistrationDuration, segment.publish_time});
   const int required_count = compute_required_acknowledgment_count(live_count);
   if (acknowledgment_count >= required_count) return std::nullopt;
   return Violation{segment.publish_time, Promise::kReplication,
@@ -149,13 +154,24 @@ void check_played_contents(const RunTimeline& timeline, ViolationLog& violations
     highest_number = std::max(highest_number, segment.segment);
   }
 
+  const StreamSegment* previous = nullptr;
+  for (const StreamSegment& segment : timeline.get_numbered_segments()) {
+    if (previous != nullptr && previous->segment == segment.segment) {
+      violations.add_violation(Promise::kIntegrity, segment.ingest_time,
+                               fmt::format("two segments have the number {}", segment.segment));
+    }
+    previous = &segment;
+  }
+
   for (const PlayedContentRecord& content : merge_contents(timeline.get_records().contents)) {
     const RecordTime first_time = to_record_time(content.earliest_play_time);
     const RecordTime last_time = to_record_time(content.latest_play_time);
     const StreamSegment* segment = timeline.find_numbered_segment(content.segment);
-    if (segment == nullptr || segment->media_sha256 != content.media_sha256) {
+    if (segment == nullptr || !content.media ||
+        (segment->is_published() && segment->media_sha256 != content.media_sha256)) {
       violations.add_violation(Promise::kIntegrity, first_time,
-                               fmt::format("{} viewers played bytes as segment {} that are not the source's",
+                               fmt::format("{} viewers played bytes as segment {} that are not consecutive bytes of "
+                                           "the source, as published under that number",
                                            content.play_count, content.segment));
       continue;
     }

@@ -71,9 +71,7 @@ std::vector<const StreamSegment*> list_unplayed_segments(const RunTimeline& time
   for (auto run = runs.begin(); run != runs.end(); ++run) {
     const SegmentNumber end = std::next(run) == runs.end() ? UINT64_MAX : std::next(run)->first;
     for (const StreamSegment& segment : timeline.find_numbered_segments(run->first + run->count, end)) {
-      // Without servers' records, only a segment that another viewer played has a known deadline.
-      const bool has_deadline = timeline.get_config().observes_servers || segment.is_published();
-      if (has_deadline && segment.deadline < viewer.end_time) segments.push_back(&segment);
+      if (segment.deadline < viewer.end_time) segments.push_back(&segment);
     }
   }
   return segments;
@@ -86,33 +84,24 @@ bool has_played_segment(const ViewerRecord& viewer, SegmentNumber segment) {
 
 }  // namespace
 
-ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer, ViolationLog& violations) {
+ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer, const ViewerMedia& media) {
   const std::vector<StreamSegment>& segments = timeline.get_segments();
-  std::size_t begin_index = timeline.find_first_deadline_after(viewer.join_time + kStartupAllowance);
-  std::size_t end_index = timeline.find_first_deadline_after(viewer.planned_end_time);
-  std::size_t first_played_index = segments.size();
-  std::vector<bool> is_played(segments.size());
-  const StreamSegment* previous = nullptr;
-  for (const SegmentRun& run : viewer.played_runs) {
-    for (const StreamSegment& segment : timeline.find_numbered_segments(run.first, run.first + run.count)) {
-      if (previous != nullptr && segment.source_index <= previous->source_index) {
-        violations.add_violation(
-            Promise::kIntegrity, segment.deadline,
-            fmt::format("viewer {} played segment {} after segment {}, which has the same or later media",
-                        viewer.profile.index, segment.segment, previous->segment));
-      }
-      previous = &segment;
-      is_played[segment.source_index] = true;
-      first_played_index = std::min(first_played_index, segment.source_index);
-      end_index = std::max(end_index, segment.source_index + 1);
-    }
-  }
-  begin_index = std::min(begin_index, first_played_index);
+  const MediaRange extent = media.get_extent();
+  const auto count_segments = [&](auto is_counted) -> std::size_t {
+    return std::ranges::partition_point(segments, is_counted, &StreamSegment::media) - segments.begin();
+  };
+  const std::size_t first_played_index =
+      count_segments([&](const MediaRange& range) { return range.start_time < extent.start_time; });
+  const std::size_t begin_index =
+      std::min(timeline.find_first_deadline_after(viewer.join_time + kStartupAllowance), first_played_index);
+  std::size_t end_index =
+      std::max(timeline.find_first_deadline_after(viewer.planned_end_time),
+               count_segments([&](const MediaRange& range) { return range.end_time <= extent.end_time; }));
 
   absl::flat_hash_map<std::size_t, const SkipRecord*> reports;
   for (const SkipRecord& skip : viewer.skips) {
     const StreamSegment* segment = timeline.find_numbered_segment(skip.segment);
-    if (segment == nullptr) continue;
+    if (segment == nullptr || segment->media.is_empty()) continue;
     reports.emplace(segment->source_index, &skip);
     end_index = std::max(end_index, segment->source_index + 1);
   }
@@ -120,9 +109,11 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
   ViewerOutcome outcome;
   for (std::size_t index = begin_index; index < end_index; ++index) {
     ++outcome.segment_count;
-    if (is_played[index]) continue;
+    const MediaRange gap = media.find_first_gap(segments[index].media);
+    if (gap.is_empty()) continue;
     MissedSegment& missed = outcome.missed_segments.emplace_back(MissedSegment{index, nullptr, "unreported"});
-    if (const auto report = reports.find(index); report != reports.end()) missed.report = report->second;
+    const auto report = reports.find(index);
+    missed.report = report != reports.end() ? report->second : media.find_report(gap);
     if (!segments[index].is_published() && timeline.get_config().observes_servers) {
       missed.reason = "never_published";
     } else if (missed.report != nullptr) {
@@ -136,10 +127,11 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
   return outcome;
 }
 
-int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, ViolationLog& violations) {
-  absl::flat_hash_map<SegmentNumber, RecordTime> report_times;
+int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, const ViewerMedia& media,
+                    ViolationLog& violations) {
+  absl::flat_hash_map<SegmentNumber, const SkipRecord*> reports;
   for (const SkipRecord& skip : viewer.skips) {
-    report_times.emplace(skip.segment, skip.report_time);
+    reports.emplace(skip.segment, &skip);
     if (!has_played_segment(viewer, skip.segment)) continue;
     violations.add_violation(
         Promise::kDeadline, skip.report_time,
@@ -149,8 +141,12 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, Vio
   const SegmentKnowledge knowledge(timeline, viewer);
   int unknown_count = 0;
   for (const StreamSegment* segment : list_unplayed_segments(timeline, viewer)) {
-    const auto report = report_times.find(segment->segment);
-    const bool is_reported = report != report_times.end();
+    // The viewer may have played its media, or all but an unmeasurable part, under other numbers.
+    const MediaRange gap = media.find_first_gap(segment->media);
+    if (gap.is_empty() || gap.get_duration() < std::min(2 * kGapTolerance, segment->media.get_duration())) continue;
+    const auto entry = reports.find(segment->segment);
+    const SkipRecord* report = entry != reports.end() ? entry->second : media.find_report(gap);
+    const bool is_reported = report != nullptr;
     RecordTime learn_time = knowledge.find_learn_time(*segment);
     const bool has_stopped_trying = viewer.end_time - viewer.last_send_time > kMaxRetryInterval;
     if (has_stopped_trying && segment->is_published() && segment->deadline > viewer.last_send_time) {
@@ -161,13 +157,13 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, Vio
       continue;
     }
     const RecordTime limit = compute_report_limit(timeline, viewer, std::max(segment->deadline, learn_time));
-    if ((is_reported ? report->second : viewer.end_time) <= limit) continue;
+    if ((is_reported ? report->report_time : viewer.end_time) <= limit) continue;
     violations.add_violation(
         Promise::kDeadline, segment->deadline,
         is_reported
             ? fmt::format(
                   "viewer {} reported segment {} as skipped {} ms after its deadline; it learned of it at {} ms",
-                  viewer.profile.index, segment->segment, (report->second - segment->deadline).count(),
+                  viewer.profile.index, segment->segment, (report->report_time - segment->deadline).count(),
                   learn_time.count())
             : fmt::format("viewer {} neither played segment {} nor reported it as skipped; it learned of it at {} ms",
                           viewer.profile.index, segment->segment, learn_time.count()));

@@ -1,7 +1,7 @@
 // What became of each segment at one viewer, and the `deadline` promise.
 #pragma once
 
-#include "testbed/check/run_timeline.h"
+#include "testbed/check/viewer_media.h"
 
 namespace braidcast {
 
@@ -17,11 +17,11 @@ struct ViewerOutcome {
   std::vector<MissedSegment> missed_segments;  // By segment index.
 };
 
-// Also checks that the viewer played the source's segments in order, each at most once.
 [[nodiscard]] ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer,
-                                            ViolationLog& violations);
+                                            const ViewerMedia& media);
 
 // Returns the number of segments that needed no report, because the viewer never learned that they existed.
-int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, ViolationLog& violations);
+int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, const ViewerMedia& media,
+                    ViolationLog& violations);
 
 }  // namespace braidcast

@@ -109,7 +109,8 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     record_play(time, played->segment);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    record_.skips.push_back({skipped->segment, to_record_time(time), skipped->reason});
+    record_.skips.push_back(
+        {skipped->segment, to_record_time(time), skipped->reason, skipped->duration, get_last_played_segment()});
   } else if (const auto* change = std::get_if<SenderEvent>(&event)) {
     active_sender_seconds_ += active_sender_count_ * to_seconds(time - last_sender_change_time_);
     last_sender_change_time_ = time;
@@ -144,12 +145,10 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
                                          record_.profile.index, number, to_milliseconds(delay - config.live_delay)));
   }
 
-  const std::vector<SegmentRun>& runs = record_.played_runs;
-  const SegmentNumber next_number = runs.empty() ? 0 : runs.back().first + runs.back().count;
-  if (number < next_number) {
-    violations.add_violation(
-        Promise::kIntegrity, record_time,
-        fmt::format("viewer {} played segment {} after segment {}", record_.profile.index, number, next_number - 1));
+  if (number <= get_last_played_segment()) {
+    violations.add_violation(Promise::kIntegrity, record_time,
+                             fmt::format("viewer {} played segment {} after segment {}", record_.profile.index, number,
+                                         get_last_played_segment()));
     return;
   }
   extend_played_runs(record_time, number);
@@ -157,9 +156,20 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   totals_.played_bytes += segment.commit.media_size;
   ++totals_.active_sender_counts[active_sender_count_];
 
-  if (!player_delay_) player_delay_ = delay + kPlayerBuffer;
-  stall_duration_ += std::max(delay - *player_delay_, Duration{0});
-  player_delay_ = std::max(*player_delay_, delay);
+  if (content.media && !content.media->is_empty()) record_stall(time, *content.media);
+}
+
+// A player's clock runs in media time, so a later ingest time or deadline does not spare it a stall.
+void ViewerRecorder::record_stall(TrueTime time, const MediaRange& media) {
+  const Duration delay = time - std::chrono::floor<Duration>(media.start_time);
+  if (std::exchange(played_encoder_, media.encoder) != media.encoder) player_delay_ = delay + kPlayerBuffer;
+  stall_duration_ += std::max(delay - player_delay_, Duration{0});
+  player_delay_ = std::max(player_delay_, delay);
+}
+
+SegmentNumber ViewerRecorder::get_last_played_segment() const {
+  const std::vector<SegmentRun>& runs = record_.played_runs;
+  return runs.empty() ? 0 : runs.back().first + runs.back().count - 1;
 }
 
 ViewerRecord ViewerRecorder::get_record(TrueTime time) const {

@@ -32,7 +32,9 @@ class ViewerRecorder {
   void record_existence(RecordTime time, SegmentNumber segment);
   void record_clock(TrueTime time, ByteView payload);
   void record_play(TrueTime time, const Segment& segment);
+  void record_stall(TrueTime time, const MediaRange& media);
   void extend_played_runs(RecordTime time, SegmentNumber segment);
+  [[nodiscard]] SegmentNumber get_last_played_segment() const;
 
   RecordCollector& collector_;
   GroupTotals& totals_;
@@ -44,7 +46,8 @@ class ViewerRecorder {
   SegmentNumber clock_epoch_ = 0;
   StreamTime clock_origin_{};  // What that epoch's clock read at true time 0, by the least delayed recent reading.
   TrueTime clock_reading_time_{};
-  std::optional<Duration> player_delay_;  // From ingest to presentation, in a player with a 200 ms buffer.
+  std::optional<std::uint64_t> played_encoder_;
+  Duration player_delay_{};  // From media time to presentation, in a player with a 200 ms buffer.
   Duration stall_duration_{};
   int active_sender_count_ = 0;
   int added_sender_count_ = 0;

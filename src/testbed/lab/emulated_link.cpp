@@ -123,7 +123,8 @@ DataRate EmulatedLink::compute_tcp_flow_rate(TimePoint now) {
 
 bool EmulatedLink::is_blocked(const Endpoint& peer) const {
   return config_.condition.is_partitioned ||
-         (config_.condition.is_isolated_from_publisher && std::ranges::count(config_.publishers, peer) > 0);
+         (config_.condition.is_isolated_from_publisher && std::ranges::count(config_.publishers, peer) > 0) ||
+         (config_.condition.is_split && std::ranges::count(config_.other_site_servers, peer) > 0);
 }
 
 PathProfile EmulatedLink::get_path(const Endpoint& peer) {

@@ -18,7 +18,8 @@ struct EmulatedLinkConfig {
   // Calls the node at each timeout that passed while the driver slept, with that time as `now`. A seeder's pacing loses
   // rate if it is called over 2 ms late. Requires a node whose only inputs pass through the link.
   bool replays_timeouts = false;
-  std::vector<Endpoint> publishers;  // For `condition.is_isolated_from_publisher`.
+  std::vector<Endpoint> publishers;          // For `condition.is_isolated_from_publisher`.
+  std::vector<Endpoint> other_site_servers;  // For `condition.is_split`.
   // Optional. Only one end of a path may apply it: in a scenario, the viewer.
   std::function<PathProfile(const Endpoint& peer)> find_path;
   // Optional. Sees each datagram at the socket, with its IP size, before the link delays or drops it.

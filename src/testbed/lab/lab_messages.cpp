@@ -25,8 +25,9 @@ BRAIDCAST_SERIALIZE(DataRate, bytes_per_second)
 BRAIDCAST_SERIALIZE(Endpoint, address, port)
 BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
-BRAIDCAST_SERIALIZE(SourceSegmentRecord, ingest_time, media_sha256, segment, publish_time, ingest_end_time, epoch,
-                    previous_epoch_last_segment, size_bytes)
+BRAIDCAST_SERIALIZE(MediaRange, start_time, end_time, encoder, is_keyframe)
+BRAIDCAST_SERIALIZE(NumberedSegmentRecord, segment, epoch, previous_epoch_last_segment, media, publish_time,
+                    media_sha256, size_bytes)
 BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
@@ -35,7 +36,7 @@ BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit
 BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
-BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason)
+BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
 BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, last_send_time,
@@ -43,18 +44,19 @@ BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time
                     tcp_share_ratio)
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,
-                    late_play_count, previous_epoch_last_segment, estimated_deadline)
+                    late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state,
-                    corrupt_ratio, rtt)
+                    corrupt_ratio, rtt, site_index)
 BRAIDCAST_SERIALIZE(RunRecords, publishers, seeders, viewers, faults, contents, group_totals, violations)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)
 BRAIDCAST_SERIALIZE(ScenarioOverrides, seed, scale, duration_s, policy)
 BRAIDCAST_SERIALIZE(LinkProfile, uplink, downlink, queue_limit, downlink_queue_type, loss_ratio, loss_burst_packets,
                     rtt, jitter, reorder_ratio, duplicate_ratio)
-BRAIDCAST_SERIALIZE(NodeCondition, link, is_partitioned, is_isolated_from_publisher, corrupt_ratio)
+BRAIDCAST_SERIALIZE(NodeCondition, link, is_partitioned, is_isolated_from_publisher, corrupt_ratio, is_split,
+                    has_lost_feed)
 BRAIDCAST_SERIALIZE(LabPlan, scenario_name, scenario_text, overrides, hosts, host_count, host_index, base_port,
                     has_dedicated_publisher, start_unix_time, clock_tolerance, poll_interval, is_verbose)
-BRAIDCAST_SERIALIZE(WorkerCommand, kind, node, condition, bootstrap_seeders, restart_time)
+BRAIDCAST_SERIALIZE(WorkerCommand, kind, node, condition, bootstrap_seeders, restart_time, start_time)
 BRAIDCAST_SERIALIZE(ProcessUsage, role, cpu_time, peak_memory_bytes, max_timer_lateness, socket_drop_count, sent_bytes,
                     received_bytes, remote_received_bytes, remote_activity)
 BRAIDCAST_SERIALIZE(WorkerSnapshot, records, usage)

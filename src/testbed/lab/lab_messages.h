@@ -16,6 +16,7 @@ struct WorkerCommand {
   NodeCondition condition;
   std::vector<NodeIndex> bootstrap_seeders;
   TrueTime restart_time{};  // Of a killed or stopped viewer: until then, what it misses counts as skipped.
+  TrueTime start_time{};    // Of a viewer: whether it is before its absence.
 };
 
 // What one worker process cost, and whether the machine kept up with it.

@@ -4,13 +4,10 @@
 #include "testbed/lab/recorded_node.h"
 #include "testbed/lab/worker.h"
 #include "testbed/scenario/check_inputs.h"
-#include "testbed/scenario/synthetic_stream.h"
+#include "testbed/scenario/publisher_feed.h"
 
 namespace braidcast {
 namespace {
-
-// A segment that starts longer ago than this began while the publisher was paused, and is not part of the stream.
-constexpr Duration kMaxIngestLateness = 500ms;
 
 // The socket and the emulated link of a server.
 struct ServerSocket {
@@ -105,8 +102,9 @@ class PublisherWorker : public ServerWorker {
   PublisherWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
         recorder_(context.get_collector(), static_cast<int>(command.node)),
-        stream_(context.get_world()),
-        chunk_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { ingest_chunk(now); }); }),
+        feed_(context.get_collector().get_config().source, {static_cast<int>(command.node), read_true_time()}),
+        has_lost_feed_(command.condition.has_lost_feed),
+        input_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { deliver_input(now); }); }),
         publisher_({.key = context.get_world().derive_publisher_key(),
                     .entropy = generate_secret(),
                     .upload_cap = context.get_world().get_node(command.node).upload_cap,
@@ -115,36 +113,30 @@ class PublisherWorker : public ServerWorker {
                     .live_delay = context.get_world().get_live_delay()},
                    *this) {
     start_node(publisher_);
-    stream_.seek_to_time(read_true_time());
-    schedule_next_chunk();
+    schedule_next_input();
+  }
+
+  void execute_command(const WorkerCommand& command) override {
+    has_lost_feed_ = command.condition.has_lost_feed;
+    ServerWorker::execute_command(command);
   }
 
  private:
-  void schedule_next_chunk() {
-    const std::optional<Duration> time = stream_.get_next_chunk_time();
-    chunk_timer_.set_deadline(time ? get_context().get_layout().get_start_time() + *time : kNever);
+  void schedule_next_input() {
+    const std::optional<Duration> time = feed_.get_next_time();
+    input_timer_.set_deadline(time ? get_context().get_layout().get_start_time() + *time : kNever);
   }
 
-  // A chunk's ingest time is when the encoder produced it, so a delay of this process counts against the deadline.
-  void ingest_chunk(TimePoint now) {
-    const TimePoint start_time = get_context().get_layout().get_start_time();
-    const TrueTime chunk_time = stream_.get_next_chunk_time().value_or(now - start_time);
-    const StreamChunk chunk = stream_.read_chunk();
-    if (chunk.starts_segment && now - start_time - chunk_time > kMaxIngestLateness) {
-      stream_.seek_to_time(now - start_time);
-      return schedule_next_chunk();
-    }
-    if (chunk.starts_segment)
-      recorder_.record_source_segment(chunk_time, stream_.generate_segment(chunk.segment_index));
-    if (!chunk.media.empty()) publisher_.append_media(now, start_time + chunk_time, chunk.media);
-    if (chunk.finish_flags) publisher_.finish_segment(now, *chunk.finish_flags);
-    if (chunk.starts_segment) send_snapshot();
-    schedule_next_chunk();
+  void deliver_input(TimePoint now) {
+    feed_.deliver_input(now - get_context().get_layout().get_start_time(), has_lost_feed_, now, publisher_);
+    schedule_next_input();
   }
 
   void add_record(RunRecords& records) const override { records.publishers.push_back(recorder_.get_record()); }
   void record_received(Duration /*time*/, const Datagram& /*datagram*/) override {}
-  void record_sent(Duration /*time*/, const Burst& burst) override { recorder_.record_sent(burst); }
+  void record_sent(Duration /*time*/, const Burst& burst) override {
+    if (recorder_.record_sent(burst)) send_snapshot();
+  }
   void record_event(Duration time, const Event& event) override {
     recorder_.record_event(time, event);
     if (std::holds_alternative<PublishedEvent>(event) || std::holds_alternative<IngestStartedEvent>(event))
@@ -152,8 +144,9 @@ class PublisherWorker : public ServerWorker {
   }
 
   PublisherRecorder recorder_;
-  SyntheticStream stream_;
-  Timer chunk_timer_;
+  PublisherFeed feed_;
+  bool has_lost_feed_;
+  Timer input_timer_;
   Publisher publisher_;
 };
 

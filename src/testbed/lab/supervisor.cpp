@@ -60,7 +60,8 @@ class Supervisor {
     for (const NodeIndex server : servers) start_node(server);
     start_viewer_workers();
     log_info("host {} of {} runs {} servers and {} viewers; the stream starts in {:.1f} s", host_.plan.host_index,
-             host_.plan.host_count, servers.size(), joins_.size(), -to_seconds(read_true_time()));
+             host_.plan.host_count, servers.size(), node_workers_.size() - servers.size(),
+             -to_seconds(read_true_time()));
     run_schedule();
     tick_timer_.set_deadline(layout_.get_start_time());
     finish_timer_.set_deadline(layout_.get_start_time() + layout_.get_end_time());
@@ -101,17 +102,20 @@ class Supervisor {
       node_workers_[viewer] = index < process_count
                                   ? add_worker({Kind::kSetCondition, viewer}, fmt::format("viewers {}", index))
                                   : node_workers_.at(viewers[index - process_count]);
-      joins_.emplace(world_.get_node(viewer).join_time, viewer);
+      const NodeProfile& profile = world_.get_node(viewer);
+      joins_.emplace(profile.join_time, viewer);
+      if (profile.return_time > profile.join_time) joins_.emplace(profile.return_time, viewer);
     }
   }
 
   void start_node(NodeIndex node) {
-    WorkerCommand command{Kind::kStart, node, schedule_.get_condition(node)};
+    WorkerCommand command{
+        .kind = Kind::kStart, .node = node, .condition = schedule_.get_condition(node), .start_time = read_true_time()};
     WorkerHandle*& worker = node_workers_[node];
     if (world_.get_node(node).role != NodeRole::kViewer) {
       if (worker != nullptr) worker->kill_process();
       worker = add_worker(command, world_.format_node(node));
-    } else if (read_true_time() < world_.get_node(node).exit_time) {
+    } else if (world_.get_node(node).is_watching(command.start_time)) {
       command.bootstrap_seeders = schedule_.draw_bootstrap_seeders(node);
       worker->send_command(command);
     }
@@ -119,13 +123,17 @@ class Supervisor {
 
   // Machines cannot see each other's traffic, so with several the upload cap stands for it.
   [[nodiscard]] DataRate get_send_rate(NodeIndex node) {
-    if (host_.plan.host_count > 1 || world_.get_node(node).role != NodeRole::kSeeder)
-      return world_.get_node(node).upload_cap;
+    if (host_.plan.host_count > 1) return world_.get_node(node).upload_cap;
     const auto [entry, is_new] = send_rates_.try_emplace(node);
     if (!is_new) return entry->second;
     for (const SeederRecord& seeder : node_workers_.at(node)->get_snapshot().records.seeders) {
       const auto second = static_cast<std::size_t>(seeder.end_time / 1s - 1);
       if (second < seeder.sent_kilobytes.size()) entry->second = {seeder.sent_kilobytes[second] * 1000.0};
+    }
+    for (const PublisherRecord& publisher : node_workers_.at(node)->get_snapshot().records.publishers) {
+      for (const NumberedSegmentRecord& segment : publisher.segments) {
+        if (abs(read_true_time() - segment.publish_time) < 2s) entry->second += DataSize{segment.size_bytes} / 2s;
+      }
     }
     return entry->second;
   }

@@ -61,7 +61,8 @@ class LabViewer : public ViewerSocket, private RecordedNode {
       : ViewerSocket(context, command.node, make_link_config(context, command), std::move(handle_event)),
         RecordedNode(link, context.get_layout().get_start_time()),
         profile_(context.get_world().get_node(command.node)),
-        planned_end_time_(std::min(profile_.exit_time, context.get_layout().get_end_time())),
+        exit_time_(profile_.find_exit_time(command.start_time)),
+        planned_end_time_(std::min(exit_time_, context.get_layout().get_end_time())),
         recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node), read_true_time()),
         machine_(*this, context.get_layout().get_start_time(), profile_),
         viewer_(make_viewer_config(context, command, token), machine_),
@@ -69,7 +70,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
     if (const int flow_count = context.get_world().get_scenario().viewers[profile_.group_index].tcp_flows) {
       link.start_tcp_flows(read_clock(), flow_count);
     }
-    if (profile_.exit_time == planned_end_time_)
+    if (exit_time_ == planned_end_time_)
       exit_timer_.set_deadline(context.get_layout().get_start_time() + planned_end_time_);
     machine_.attach_node(viewer_);
     attach_node(machine_);
@@ -94,7 +95,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   void finish_record() {
     if (std::exchange(has_ended_, true)) return;
     recorder_.set_tcp_flow_rate(link.compute_tcp_flow_rate(read_clock()));
-    recorder_.finish_record(std::min(read_true_time(), profile_.exit_time), planned_end_time_);
+    recorder_.finish_record(std::min(read_true_time(), exit_time_), planned_end_time_);
   }
 
  private:
@@ -137,6 +138,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   }
 
   const NodeProfile& profile_;
+  TrueTime exit_time_;
   TrueTime planned_end_time_;
   bool is_paused_ = false;
   bool has_ended_ = false;

@@ -50,11 +50,18 @@ std::optional<NodeIndex> WorkerContext::find_server(const Endpoint& endpoint) co
 }
 
 EmulatedLinkConfig WorkerContext::make_link_config(NodeIndex node, const NodeCondition& condition) {
+  std::vector<Endpoint> other_site_servers;
+  if (get_world().get_node(node).site_index != 0) {
+    for (const auto& [endpoint, server] : servers_) {
+      if (get_world().is_server_of_other_site(node, server)) other_site_servers.push_back(endpoint);
+    }
+  }
   return {.condition = condition,
           .seed = get_world().derive_seed(RandomPurpose::kPacket, node, read_true_time() / 1s),
           .polling_delay = get_poll_interval(layout_, usage_.role) / 2,
           .replays_timeouts = usage_.role == NodeRole::kSeeder && layout_.get_plan().poll_interval > kMaxSeederLateness,
           .publishers = layout_.list_publisher_endpoints(),
+          .other_site_servers = std::move(other_site_servers),
           .observe_arrival = std::bind_front(&WorkerContext::record_arrival, this)};
 }
 

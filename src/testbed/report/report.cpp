@@ -33,6 +33,7 @@ Json convert_percentiles(const Percentiles& percentiles) {
 
 Json convert_metrics(const ViewerMetrics& metrics, bool observes_servers) {
   Json json{{"viewer_count", metrics.viewer_count},
+            {"unstarted_viewers", metrics.unstarted_viewers},
             {"viewers_with_skips", metrics.viewers_with_skips},
             {"viewer_segments", metrics.viewer_segments},
             {"skipped_segments", metrics.skipped_segments},
@@ -113,6 +114,7 @@ std::string format_report_summary(const Report& report) {
     text += fmt::format("  {}: {} viewers skipped {} of {} segments ({:.2g}); startup p99 {:.0f} ms", name,
                         metrics.viewer_count, metrics.skipped_segments, metrics.viewer_segments, metrics.skip_ratio,
                         metrics.startup_ms.p99);
+    if (metrics.unstarted_viewers > 0) text += fmt::format("; {} never started", metrics.unstarted_viewers);
     if (metrics.overhead_ratio) text += fmt::format("; overhead {:.1f}%", *metrics.overhead_ratio * 100);
     text += '\n';
   }

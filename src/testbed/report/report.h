@@ -17,6 +17,7 @@ struct Percentiles {
 
 struct ViewerMetrics {
   std::int64_t viewer_count = 0;
+  std::int64_t unstarted_viewers = 0;  // Those that played none of their `viewer_segments`.
   std::int64_t viewers_with_skips = 0;
   std::int64_t viewer_segments = 0;
   std::int64_t skipped_segments = 0;

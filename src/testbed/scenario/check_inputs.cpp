@@ -1,5 +1,6 @@
 #include "testbed/scenario/check_inputs.h"
 
+#include <cmath>
 #include <numeric>
 
 namespace braidcast {
@@ -34,15 +35,37 @@ int get_role_index(const World& world, NodeIndex node) {
   }
 }
 
+SourceStream make_source_stream(const World& world) {
+  const Scenario& scenario = world.get_scenario();
+  const StreamSettings& stream = scenario.stream;
+  std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.get_stream_duration()).count());
+  for (std::size_t index = 0; index < sizes.size(); ++index) {
+    Random random(world.derive_seed(RandomPurpose::kStream, index));
+    const double factor = random.draw_between(1 - stream.size_variation, 1 + stream.size_variation);
+    sizes[index] = std::max(SourceStream::kMinSegmentSize,
+                            (DataRate::from_kbps(stream.bitrate_kbps * factor) * kSourceSegmentDuration).bytes);
+  }
+  Random random(world.derive_seed(RandomPurpose::kFeed, 0));
+  // Whole milliseconds, like the records' deadlines.
+  const Duration offset = from_milliseconds(std::round(draw_value(scenario.publisher.standby_offset_ms, random)));
+  return {sizes,
+          {.segments_per_keyframe = stream.keyframe_interval_s,
+           .has_independent_encoders = scenario.publisher.has_independent_encoders,
+           .feed_delays = {std::max(-offset, 0us), std::max(offset, 0us)},
+           .queue_duration = from_seconds(scenario.publisher.input_queue_s)}};
+}
+
 }  // namespace
 
 CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin) {
   const Scenario& scenario = world.get_scenario();
   CheckConfig config{.live_delay = world.get_live_delay(),
                      .media_rate = DataRate::from_kbps(scenario.stream.bitrate_kbps),
+                     .source = make_source_stream(world),
                      .content_secret = derive_content_secret(world.derive_publisher_key()),
                      .stream_clock_origin = stream_clock_origin};
-  for (const ViewerGroup& group : scenario.viewers) config.viewer_groups.push_back({group.name, group.limits});
+  for (const ViewerGroup& group : scenario.viewers)
+    config.viewer_groups.push_back({group.name, group.limits, group.expects_refusals});
   for (const SeederGroup& group : scenario.seeders) config.seeder_group_names.push_back(group.name);
   return config;
 }
@@ -77,11 +100,14 @@ FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule,
                      .role = world.get_node(change.node).role,
                      .index = get_role_index(world, change.node),
                      .effect = FaultRecord::Effect::kDegraded,
-                     .process_state = get_process_state(fault.action)};
+                     .process_state = get_process_state(fault.action),
+                     .site_index = world.get_node(change.node).site_index};
   if (fault.duration_s) record.end_time = to_record_time(change.time + from_seconds(*fault.duration_s));
   if (fault.action == FaultAction::kRebind) record.end_time = record.start_time;
   if (holds_node_down(fault.action)) record.effect = FaultRecord::Effect::kDown;
   if (fault.action == FaultAction::kIsolateFromPublisher) record.effect = FaultRecord::Effect::kIsolated;
+  if (fault.action == FaultAction::kLoseFeed) record.effect = FaultRecord::Effect::kFeedLost;
+  if (fault.action == FaultAction::kSplit) record.effect = FaultRecord::Effect::kSplit;
   if (fault.action == FaultAction::kCorrupt) record.corrupt_ratio = static_cast<float>(fault.corrupt_percent / 100);
   const LinkProfile link = schedule.get_condition(change.node).link;
   if (record.role == NodeRole::kViewer && fault.downlink_mbps) record.link_rate = link.downlink;

@@ -72,19 +72,23 @@ std::vector<FaultChange> FaultSchedule::apply_due_changes(Duration now, const Se
 std::vector<NodeIndex> FaultSchedule::select_nodes(Duration now, Occurrence occurrence,
                                                    const SendRateFunction& get_send_rate) const {
   const Fault& fault = world_.get_scenario().faults[occurrence.fault_index];
-  const NodeRange group = world_.find_group(fault.target);
   // A link exists before its viewer joins, but a process does not.
   const bool includes_absent_viewers =
       !fault.count && (fault.action == FaultAction::kSetLink || fault.action == FaultAction::kPartition);
   std::vector<NodeIndex> nodes;
-  for (NodeIndex node = group.begin; node < group.end; ++node) {
+  for (const NodeIndex node : world_.list_target_nodes(fault.target)) {
     const NodeProfile& profile = world_.get_node(node);
-    const bool is_absent = profile.role == NodeRole::kViewer && (now <= profile.join_time || now >= profile.exit_time);
-    if (!is_down(node) && (!is_absent || includes_absent_viewers)) nodes.push_back(node);
+    const bool is_absent =
+        profile.role == NodeRole::kViewer && !(profile.is_watching(now - 1us) && profile.is_watching(now));
+    // A split outlasts the other faults of a site's servers.
+    if ((!is_down(node) || fault.action == FaultAction::kSplit) && (!is_absent || includes_absent_viewers))
+      nodes.push_back(node);
   }
   if (!fault.count) return nodes;
   shuffle_nodes(nodes,
                 Random(world_.derive_seed(RandomPurpose::kFault, occurrence.fault_index, occurrence.repeat_index)));
+  // Without send rates, the active publisher is taken to be the first that is up.
+  if (!nodes.empty() && world_.get_publishers().contains_node(std::ranges::max(nodes))) std::ranges::sort(nodes);
   if (fault.selects_busiest) std::ranges::stable_sort(nodes, std::greater{}, get_send_rate);
   nodes.resize(std::min<std::size_t>(nodes.size(), *fault.count));
   return nodes;
@@ -98,6 +102,8 @@ NodeCondition FaultSchedule::get_condition(NodeIndex node) const {
     const Fault& fault = world_.get_scenario().faults[occurrence.fault_index];
     condition.is_partitioned |= fault.action == FaultAction::kPartition;
     condition.is_isolated_from_publisher |= fault.action == FaultAction::kIsolateFromPublisher;
+    condition.is_split |= fault.action == FaultAction::kSplit;
+    condition.has_lost_feed |= fault.action == FaultAction::kLoseFeed;
     if (fault.action == FaultAction::kCorrupt) condition.corrupt_ratio = fault.corrupt_percent / 100;
     override_link(fault, make_target_random(occurrence, node), condition.link);
   }

@@ -27,6 +27,8 @@ struct NodeCondition {
   bool is_partitioned = false;
   bool is_isolated_from_publisher = false;
   double corrupt_ratio = 0;
+  bool is_split = false;  // From the servers of other sites.
+  bool has_lost_feed = false;
 };
 
 // Decides when faults begin and end, and on which nodes. No fault begins after the end of the stream. Separate

@@ -19,6 +19,14 @@ struct StreamSettings {
   double bitrate_kbps = 4000;
   double size_variation = 0;
   double live_delay_ms = 4000;
+  int keyframe_interval_s = 1;
+};
+
+struct PublisherSettings {
+  std::array<std::string, 2> sites;  // Of the publisher and of the standby. An empty name is no site.
+  bool has_independent_encoders = false;
+  ValueRange standby_offset_ms;
+  double input_queue_s = 0;
 };
 
 struct SeederGroup {
@@ -30,6 +38,7 @@ struct SeederGroup {
   ValueRange loss_percent;
   ValueRange rtt_ms;
   CpuSettings cpu;
+  std::string site;
 };
 
 struct ViewerGroup {
@@ -54,6 +63,9 @@ struct ViewerGroup {
   int tcp_flows = 0;
   std::string policy = "default";  // For parse_fetch_policy.
   GroupLimits limits;
+  bool expects_refusals = false;
+  ValueRange leave_s;
+  ValueRange return_s;
 };
 
 enum class FaultAction : std::uint8_t {
@@ -65,13 +77,16 @@ enum class FaultAction : std::uint8_t {
   kSetLink,
   kCorrupt,
   kRebind,
-  kSetCpu
+  kSetCpu,
+  kLoseFeed,
+  kSplit
 };
 
 const char* format_fault_action(FaultAction action);
 
 inline constexpr std::string_view kPublisherTarget = "publisher";
 inline constexpr std::string_view kStandbyTarget = "standby";
+inline constexpr std::string_view kActivePublisherTarget = "active_publisher";
 
 struct Fault {
   double at_s = 0;
@@ -103,6 +118,7 @@ struct Scenario {
   std::vector<Fault> faults;
   CpuSettings publisher_cpu;
   CpuCosts cpu_costs;
+  PublisherSettings publisher;
 };
 
 // Both throw a UserError that names the key and its value.

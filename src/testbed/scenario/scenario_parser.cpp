@@ -12,9 +12,11 @@ namespace {
 
 // In the order of FaultAction and of QueueType.
 constexpr std::array kActionNames{"kill",     "stop",    "pause",  "partition", "isolate_from_publisher",
-                                  "set_link", "corrupt", "rebind", "set_cpu"};
+                                  "set_link", "corrupt", "rebind", "set_cpu",   "lose_feed",
+                                  "split"};
 constexpr std::array kQueueTypeNames{"drop_tail", "codel", "policer"};
 constexpr std::array kSelectNames{"random", "busiest"};
+constexpr std::array kFeedNames{"same", "independent"};
 
 // The limits are far above real use. They keep times and counts within their integer types.
 constexpr ValueLimits kTimeLimits{0, kMaxScenarioDurationSeconds};
@@ -25,14 +27,52 @@ constexpr ValueLimits kPercentLimits{0, 100};
 constexpr ValueLimits kViewerCountLimits{1, kMaxViewerCount};
 constexpr ValueLimits kReportLimits{0, 1e9};
 constexpr double kMinRepeatIntervalSeconds = 0.01;
+// A run ends 2 s after the last deadline of the earlier feed.
+constexpr ValueLimits kFeedOffsetLimits{-2000, 2000};
+// A group that may lose this much of the stream need not start either.
+constexpr double kMinSkipRatioWithRefusals = 0.5;
 
-using TargetRoles = std::map<std::string, NodeRole, std::less<>>;
+// A site has no role.
+using TargetRoles = std::map<std::string, std::optional<NodeRole>, std::less<>>;
 
 void read_group_name(TableReader& reader, NodeRole role, TargetRoles& targets, std::string& name) {
   reader.read_value("name", name);
   if (!name.empty() && !targets.emplace(name, role).second) {
-    reader.reject_value("name", "a name that no other group and no publisher has");
+    reader.reject_value("name", "a name that no other group, no site and no publisher has");
   }
+}
+
+void read_site(TableReader& reader, std::string_view key, TargetRoles& targets, std::string& site) {
+  reader.read_value(key, site);
+  if (!site.empty() && targets.try_emplace(site).first->second) {
+    reader.reject_value(key, "a name that no group and no publisher has");
+  }
+}
+
+void read_publisher(TableReader& reader, TargetRoles& targets, Scenario& scenario) {
+  PublisherSettings& publisher = scenario.publisher;
+  reader.read_value("standby", scenario.has_standby_publisher);
+  if (scenario.has_standby_publisher) targets.emplace(kStandbyTarget, NodeRole::kPublisher);
+  for (const char* key : {"standby_site", "standby_feed", "standby_offset_ms"}) {
+    if (reader.find_value(key) != nullptr && !scenario.has_standby_publisher) {
+      reader.reject_value(key, "standby = true beside it");
+    }
+  }
+  read_site(reader, "site", targets, publisher.sites[0]);
+  read_site(reader, "standby_site", targets, publisher.sites[1]);
+  publisher.has_independent_encoders = reader.read_choice("standby_feed", kFeedNames) == 1;
+  reader.read_value("standby_offset_ms", kFeedOffsetLimits, publisher.standby_offset_ms);
+  reader.read_value("input_queue_s", kTimeLimits, publisher.input_queue_s);
+  scenario.publisher_cpu = read_server_cpu_settings(reader);
+  reader.reject_unknown_keys();
+}
+
+void read_absence(TableReader& reader, ViewerGroup& group) {
+  if (reader.find_value("leave_s") == nullptr && reader.find_value("return_s") == nullptr) return;
+  reader.require_keys({"leave_s", "return_s"});
+  reader.read_value("leave_s", kTimeLimits, group.leave_s);
+  reader.read_value("return_s", kTimeLimits, group.return_s);
+  if (group.return_s.low <= group.leave_s.high) reader.reject_value("return_s", "times after all of leave_s");
 }
 
 void read_stream(TableReader& reader, StreamSettings& stream) {
@@ -40,6 +80,7 @@ void read_stream(TableReader& reader, StreamSettings& stream) {
   const double max_bitrate_kbps = (DataSize{kMaxSegmentSize} / 1s).to_kbps() / (1 + stream.size_variation);
   reader.read_value("bitrate_kbps", {1, std::floor(max_bitrate_kbps)}, stream.bitrate_kbps);
   reader.read_value("live_delay_ms", {1000, 30'000}, stream.live_delay_ms);
+  reader.read_value("keyframe_interval_s", {1, 10}, stream.keyframe_interval_s);
   reader.reject_unknown_keys();
 }
 
@@ -52,6 +93,7 @@ SeederGroup read_seeder_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("queue_ms", kDelayLimits, group.queue_ms);
   reader.read_value("loss_percent", kPercentLimits, group.loss_percent);
   reader.read_value("rtt_ms", kDelayLimits, group.rtt_ms);
+  read_site(reader, "site", targets, group.site);
   group.cpu = read_server_cpu_settings(reader);
   reader.reject_unknown_keys();
   reader.require_keys({"name", "count", "upload_cap_mbps"});
@@ -64,6 +106,7 @@ ViewerGroup read_viewer_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("count", kViewerCountLimits, group.count);
   reader.read_value("join_s", kTimeLimits, group.join_s);
   reader.read_value("watch_s", {0, 1e12}, group.watch_s);
+  read_absence(reader, group);
   reader.read_value("downlink_mbps", kRateLimits, group.downlink_mbps);
   reader.read_value("uplink_mbps", kRateLimits, group.uplink_mbps);
   reader.read_value("queue_ms", kDelayLimits, group.queue_ms);
@@ -90,6 +133,8 @@ ViewerGroup read_viewer_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("max_startup_p99_ms", kReportLimits, group.limits.max_startup_p99_ms);
   reader.read_value("max_sender_changes_per_viewer_s", kReportLimits, group.limits.max_sender_changes_per_viewer_s);
   reader.read_value("max_tcp_share_ratio", kReportLimits, group.limits.max_tcp_share_ratio);
+  group.expects_refusals = group.limits.max_skip_ratio >= kMinSkipRatioWithRefusals;
+  reader.read_value("expects_refusals", group.expects_refusals);
   reader.reject_unknown_keys();
   reader.require_keys({"name", "count"});
   return group;
@@ -102,7 +147,7 @@ void check_fault_target(const TableReader& reader, const Fault& fault, const Tar
     for (const auto& [name, role] : targets) names.push_back(name);
     reader.reject_value("target", fmt::format("one of \"{}\"", fmt::join(names, "\", \"")));
   }
-  const NodeRole role = target->second;
+  const std::optional<NodeRole> role = target->second;
   const auto require_target = [&](bool is_valid, std::string_view expectation) {
     if (is_valid) return;
     reader.reject_value("target", fmt::format("{} for action \"{}\"", expectation, format_fault_action(fault.action)));
@@ -110,6 +155,9 @@ void check_fault_target(const TableReader& reader, const Fault& fault, const Tar
   if (fault.action == FaultAction::kRebind) require_target(role == NodeRole::kViewer, "a viewer group");
   if (fault.action == FaultAction::kIsolateFromPublisher) require_target(role == NodeRole::kSeeder, "a seeder group");
   if (fault.action == FaultAction::kCorrupt) require_target(role != NodeRole::kViewer, "a seeder group or a publisher");
+  if (fault.action == FaultAction::kLoseFeed) require_target(role == NodeRole::kPublisher, "a publisher");
+  if (fault.action == FaultAction::kSplit) require_target(!role, "a site");
+  if (fault.action == FaultAction::kSplit && fault.count) reader.reject_value("count", "\"all\" for action \"split\"");
   if (fault.selects_busiest && role == NodeRole::kViewer) reader.reject_value("select", "\"random\" for viewers");
 }
 
@@ -119,6 +167,8 @@ Fault read_fault(TableReader& reader, const TargetRoles& targets) {
   fault.action = static_cast<FaultAction>(reader.read_choice("action", kActionNames));
   reader.read_value("at_s", kTimeLimits, fault.at_s);
   reader.read_value("target", fault.target);
+  const auto target = targets.find(fault.target);
+  if (target != targets.end() && !target->second) fault.count.reset();
   if (const toml::node* count = reader.find_value("count"); count != nullptr && count->is_string()) {
     if (count->as_string()->get() != "all") reader.reject_value("count", "an integer or \"all\"");
     fault.count.reset();
@@ -148,11 +198,13 @@ Fault read_fault(TableReader& reader, const TargetRoles& targets) {
     reader.reject_value("action", "loss_percent, rtt_ms, uplink_mbps or downlink_mbps beside it");
   }
   check_fault_target(reader, fault, targets);
+  fault.selects_busiest |= fault.target == kActivePublisherTarget && target->second == NodeRole::kPublisher;
   return fault;
 }
 
 bool has_cpu_limit(const Scenario& scenario, std::string_view target) {
-  if (target == kPublisherTarget || target == kStandbyTarget) return scenario.publisher_cpu.cores.has_value();
+  if (target == kPublisherTarget || target == kStandbyTarget || target == kActivePublisherTarget)
+    return scenario.publisher_cpu.cores.has_value();
   const auto group = std::ranges::find(scenario.seeders, target, &SeederGroup::name);
   return group != scenario.seeders.end() && group->cpu.cores;
 }
@@ -164,20 +216,16 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   reader.read_value("seed", scenario.seed);
   reader.read_value("duration_s", kDurationLimits, scenario.duration_s);
   if (auto stream = reader.read_table("stream")) read_stream(*stream, scenario.stream);
-  if (auto publisher = reader.read_table("publisher")) {
-    publisher->read_value("standby", scenario.has_standby_publisher);
-    scenario.publisher_cpu = read_server_cpu_settings(*publisher);
-    publisher->reject_unknown_keys();
-  }
+  TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
+  if (auto publisher = reader.read_table("publisher")) read_publisher(*publisher, targets, scenario);
   if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);
   std::vector<TableReader> seeders = reader.read_table_array("seeders");
   std::vector<TableReader> viewers = reader.read_table_array("viewers");
   std::vector<TableReader> faults = reader.read_table_array("faults");
   reader.reject_unknown_keys();
-  TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
-  if (scenario.has_standby_publisher) targets.emplace(kStandbyTarget, NodeRole::kPublisher);
   for (TableReader& group : seeders) scenario.seeders.push_back(read_seeder_group(group, targets));
   for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, targets));
+  targets.emplace(kActivePublisherTarget, NodeRole::kPublisher);  // Unless a group has that name.
   for (TableReader& fault_reader : faults) {
     const Fault& fault = scenario.faults.emplace_back(read_fault(fault_reader, targets));
     if (fault.action == FaultAction::kSetCpu && !has_cpu_limit(scenario, fault.target)) {

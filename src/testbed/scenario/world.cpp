@@ -39,6 +39,8 @@ NodeProfile draw_viewer(const ViewerGroup& group, Random random) {
   node.link.jitter = from_milliseconds(draw_value(group.jitter_ms, random));
   node.link.reorder_ratio = draw_value(group.reorder_percent, random) / 100;
   node.link.duplicate_ratio = draw_value(group.duplicate_percent, random) / 100;
+  node.leave_time = from_seconds(draw_value(group.leave_s, random));
+  node.return_time = from_seconds(draw_value(group.return_s, random));
   return node;
 }
 
@@ -50,7 +52,8 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
     nodes_.push_back({.role = NodeRole::kPublisher,
                       .group_index = index,
                       .link = {.uplink = kPublisherRate, .queue_limit = kPublisherQueueLimit},
-                      .upload_cap = kPublisherRate});
+                      .upload_cap = kPublisherRate,
+                      .site_index = add_site(scenario_.publisher.sites.at(index))});
     apply_cpu_settings(scenario_.publisher_cpu, Random(derive_seed(RandomPurpose::kCpu, index)), nodes_.back().cpu);
   }
   const auto draw_groups = [this](const auto& groups, NodeRole role, auto draw_node) {
@@ -67,12 +70,35 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
   seeders_.begin = nodes_.size();
   draw_groups(scenario_.seeders, NodeRole::kSeeder, draw_seeder);
   seeders_.end = nodes_.size();
+  for (NodeIndex node = seeders_.begin; node < seeders_.end; ++node) {
+    nodes_[node].site_index = add_site(scenario_.seeders[nodes_[node].group_index].site);
+  }
   draw_groups(scenario_.viewers, NodeRole::kViewer, draw_viewer);
 }
 
 void World::add_group(std::string_view name, int count) {
   const auto begin = static_cast<NodeIndex>(nodes_.size());
   groups_.push_back({std::string(name), {begin, begin + count}});
+}
+
+int World::add_site(const std::string& name) {
+  const auto index = std::ranges::find(sites_, name) - sites_.begin();
+  if (index == std::ssize(sites_)) sites_.push_back(name);
+  return static_cast<int>(index);
+}
+
+std::vector<NodeIndex> World::list_target_nodes(std::string_view target) const {
+  const auto site_index = std::ranges::find(sites_, target) - sites_.begin();
+  const bool is_site = site_index < std::ssize(sites_);
+  const bool is_active_publisher =
+      target == kActivePublisherTarget && std::ranges::count(groups_, target, &Group::name) == 0;
+  NodeRange range{0, is_site ? seeders_.end : seeders_.begin};
+  if (!is_site && !is_active_publisher) range = find_group(target);
+  std::vector<NodeIndex> nodes;
+  for (NodeIndex node = range.begin; node < range.end; ++node) {
+    if (!is_site || nodes_[node].site_index == site_index) nodes.push_back(node);
+  }
+  return nodes;
 }
 
 NodeRange World::find_group(std::string_view name) const {

@@ -28,11 +28,23 @@ struct NodeProfile {
   LinkProfile link;
   DataRate upload_cap;  // Of a publisher or a seeder.
   CpuProfile cpu;       // Likewise.
+  int site_index = 0;   // Likewise. 0 is no site.
   // The rest applies to viewers.
   Duration join_time{};
   Duration exit_time{};  // May be far beyond the end of the stream.
   Duration clock_offset{};
   double clock_drift_ppm = 0;
+  Duration leave_time{};
+  Duration return_time{};
+
+  [[nodiscard]] bool is_absent(Duration time) const { return leave_time <= time && time < return_time; }
+  [[nodiscard]] bool is_watching(Duration time) const {
+    return join_time <= time && time < exit_time && !is_absent(time);
+  }
+  // Of the process that starts at `start_time`.
+  [[nodiscard]] Duration find_exit_time(Duration start_time) const {
+    return start_time < leave_time ? std::min(leave_time, exit_time) : exit_time;
+  }
 };
 
 // Separates the random sequences, so that a change to one part of a scenario leaves the other draws as they were.
@@ -49,7 +61,8 @@ enum class RandomPurpose : std::uint8_t {
   kClock,
   kTcp,
   kDiagnostics,
-  kCpu
+  kCpu,
+  kFeed
 };
 
 class World {
@@ -65,8 +78,13 @@ class World {
   [[nodiscard]] NodeRange get_publishers() const { return {0, seeders_.begin}; }
   [[nodiscard]] NodeRange get_seeders() const { return seeders_; }
   [[nodiscard]] NodeRange get_viewers() const { return {seeders_.end, static_cast<NodeIndex>(nodes_.size())}; }
-  // `name` is a fault target. Throws UserError if there is no such group.
+  // Throws UserError if there is no such group.
   [[nodiscard]] NodeRange find_group(std::string_view name) const;
+  // The members of a group, the servers of a site, or for kActivePublisherTarget the publishers.
+  [[nodiscard]] std::vector<NodeIndex> list_target_nodes(std::string_view target) const;
+  [[nodiscard]] bool is_server_of_other_site(NodeIndex server, NodeIndex peer) const {
+    return peer < seeders_.end && nodes_[peer].site_index != nodes_[server].site_index;
+  }
   // Returns "publisher", "standby", or the group's name and the index in it, as in "edge[3]".
   [[nodiscard]] std::string format_node(NodeIndex node) const;
 
@@ -86,10 +104,12 @@ class World {
   };
 
   void add_group(std::string_view name, int count);
+  int add_site(const std::string& name);
 
   Scenario scenario_;
   std::vector<NodeProfile> nodes_;
   std::vector<Group> groups_;  // In node order.
+  std::vector<std::string> sites_{""};
   NodeRange seeders_;
 };
 

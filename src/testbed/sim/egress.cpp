@@ -19,6 +19,7 @@ void Egress::set_condition(const NodeCondition& condition) {
   uplink_.set_profile(condition.link);
   link_rtt_ = condition.link.rtt;
   corrupt_ratio_ = condition.corrupt_ratio;
+  is_split_ = condition.is_split;
   blocked_peer_end_ = condition.is_isolated_from_publisher ? context_.world.get_publishers().end : 0;
   if (condition.is_partitioned) blocked_peer_end_ = UINT32_MAX;
 }

@@ -15,7 +15,9 @@ class Egress {
   void send_burst(LinkTime now, std::uint16_t source_port, const Burst& burst);
 
   // Whether a fault drops the packets between this node and `peer`, in both directions.
-  [[nodiscard]] bool is_blocked(NodeIndex peer) const { return peer < blocked_peer_end_; }
+  [[nodiscard]] bool is_blocked(NodeIndex peer) const {
+    return peer < blocked_peer_end_ || (is_split_ && context_.world.is_server_of_other_site(node_, peer));
+  }
   [[nodiscard]] const LinkCounters& get_counters() const { return uplink_.get_counters(); }
 
  private:
@@ -28,6 +30,7 @@ class Egress {
   NodeIndex node_;
   NodeIndex blocked_peer_end_ = 0;
   std::uint32_t next_sequence_ = 0;
+  bool is_split_ = false;
   Duration link_rtt_;
   double corrupt_ratio_ = 0;
   Random random_;

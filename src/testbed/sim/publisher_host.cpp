@@ -2,9 +2,6 @@
 
 namespace braidcast {
 
-PublisherHost::PublisherHost(ShardContext& context, NodeIndex index)
-    : Host(context, index, -kWarmUpDuration), stream_(context.world) {}
-
 std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
   recorder_.emplace(get_context().collector, static_cast<int>(get_index()));
   const Duration clock_lead = get_context().options.publisher_clock_leads.at(get_index());
@@ -21,8 +18,10 @@ std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
         return publisher;
       },
       *this);
-  stream_.seek_to_time(get_true_time());
-  schedule_next_chunk();
+  feed_.emplace(
+      get_context().collector.get_config().source,
+      PublisherFeed::Settings{static_cast<int>(get_index()), get_true_time(), get_profile().cpu.core_count == 0});
+  schedule_next_input();
   return node;
 }
 
@@ -31,26 +30,15 @@ void PublisherHost::finish_record(TrueTime /*planned_end_time*/) {
   publisher_ = nullptr;
 }
 
-void PublisherHost::schedule_next_chunk() {
-  const std::optional<Duration> time = stream_.get_next_chunk_time();
+void PublisherHost::schedule_next_input() {
+  const std::optional<Duration> time = feed_->get_next_time();
   if (time && publisher_ != nullptr) set_action_time(*time);
 }
 
-// After a pause, the open segment's chunks are overdue and follow at once. The segments that started during the pause
-// are not part of the stream.
 void PublisherHost::run_action() {
-  const bool is_overdue = *stream_.get_next_chunk_time() < get_true_time();
-  const StreamChunk chunk = stream_.read_chunk();
-  if (chunk.starts_segment && is_overdue) {
-    stream_.seek_to_time(get_true_time());
-    return schedule_next_chunk();
-  }
-  if (chunk.starts_segment) {
-    recorder_->record_source_segment(get_true_time(), stream_.generate_segment(chunk.segment_index));
-  }
-  if (!chunk.media.empty()) publisher_->append_media(read_clock(), read_clock(), chunk.media);
-  if (chunk.finish_flags) publisher_->finish_segment(read_clock(), *chunk.finish_flags);
-  schedule_next_chunk();
+  const bool has_lost_feed = get_context().faults.get_condition(get_index()).has_lost_feed;
+  feed_->deliver_input(get_true_time(), has_lost_feed, read_clock(), *publisher_);
+  schedule_next_input();
 }
 
 }  // namespace braidcast

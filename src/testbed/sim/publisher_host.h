@@ -2,15 +2,15 @@
 
 #include "publisher/publisher.h"
 #include "testbed/check/server_recorders.h"
-#include "testbed/scenario/synthetic_stream.h"
+#include "testbed/scenario/publisher_feed.h"
 #include "testbed/sim/host.h"
 
 namespace braidcast {
 
-// Runs a publisher and feeds it the synthetic stream.
+// Runs a publisher and feeds it the scenario's stream.
 class PublisherHost final : public Host {
  public:
-  PublisherHost(ShardContext& context, NodeIndex index);
+  PublisherHost(ShardContext& context, NodeIndex index) : Host(context, index, -kWarmUpDuration) {}
 
  private:
   std::unique_ptr<Node> start_node(const Secret& entropy) override;
@@ -20,9 +20,9 @@ class PublisherHost final : public Host {
   void record_event(const Event& event) override { recorder_->record_event(get_true_time(), event); }
   void run_action() override;
 
-  void schedule_next_chunk();
+  void schedule_next_input();
 
-  SyntheticStream stream_;
+  std::optional<PublisherFeed> feed_;
   std::optional<PublisherRecorder> recorder_;
   Publisher* publisher_ = nullptr;  // Null if a test replaced it.
 };

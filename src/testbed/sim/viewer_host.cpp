@@ -8,8 +8,10 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
   ShardContext& context = get_context();
   const NodeProfile& profile = get_profile();
   start_time_ = get_true_time();
-  if (start_time_ >= profile.exit_time) return nullptr;
-  if (profile.exit_time < context.end_time) set_action_time(profile.exit_time);
+  exit_time_ = profile.find_exit_time(start_time_);
+  if (profile.is_absent(start_time_)) set_action_time(profile.return_time);
+  if (!profile.is_watching(start_time_)) return nullptr;
+  if (exit_time_ < context.end_time) set_action_time(exit_time_);
   change_port();
   recorder_.emplace(context.collector, make_viewer_profile(context.world, get_index()), start_time_);
   ViewerConfig config{.token = context.viewer_token,
@@ -30,11 +32,12 @@ std::unique_ptr<Node> ViewerHost::start_node(const Secret& entropy) {
 }
 
 void ViewerHost::finish_record(TrueTime planned_end_time) {
-  const TrueTime end_time = std::min(get_true_time(), get_profile().exit_time);
+  const TrueTime end_time = std::min(get_true_time(), exit_time_);
+  if (get_profile().is_absent(end_time)) set_action_time(get_profile().return_time);
   if (const RenoFlows* flows = get_ingress().get_tcp_flows()) {
     recorder_->set_tcp_flow_rate(flows->compute_mean_rate(end_time));
   }
-  recorder_->finish_record(end_time, std::min(planned_end_time, get_profile().exit_time));
+  recorder_->finish_record(end_time, std::min(planned_end_time, exit_time_));
   TrafficTotals& totals = get_context().totals;
   totals.watch_duration += end_time - start_time_;
   if (viewer_ != nullptr) {

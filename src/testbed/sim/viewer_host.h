@@ -6,7 +6,7 @@
 
 namespace braidcast {
 
-// Runs a viewer from its join time to its exit time.
+// Runs a viewer from its join time to its exit time, apart from its absence.
 class ViewerHost final : public Host {
  public:
   ViewerHost(ShardContext& context, NodeIndex index) : Host(context, index, context.world.get_node(index).join_time) {}
@@ -25,6 +25,7 @@ class ViewerHost final : public Host {
   std::optional<ViewerRecorder> recorder_;
   const Viewer* viewer_ = nullptr;
   TrueTime start_time_{};
+  TrueTime exit_time_{};  // Of the running process.
 };
 
 }  // namespace braidcast

@@ -24,9 +24,7 @@ class PromiseCheckerTest : public testing::Test {
     }
     for (int index = 0; index < kSegmentCount; ++index) {
       const RecordTime time = index * 1s;
-      const Sha256Digest digest{static_cast<std::uint8_t>(index)};
-      records.publishers[0].segments.push_back(
-          {time, digest, kFirstNumber + index, time + 1100ms, time + 1s, kFirstNumber, 0, kSegmentSize});
+      records.publishers[0].segments.push_back(make_segment(index, kFirstNumber + index, kFirstNumber));
       for (SeederRecord& seeder : records.seeders)
         seeder.holdings.push_back({kFirstNumber + index, time + 1050ms, time + 32s});
     }
@@ -40,15 +38,30 @@ class PromiseCheckerTest : public testing::Test {
                                .sender_spans = {{Endpoint::from_ipv4(1, 0), 0s, 10s}}});
   }
 
+  static MediaRange make_range(int index) { return {index * 1s, index * 1s + 1s, 0, true}; }
+  static NumberedSegmentRecord make_segment(int index, SegmentNumber number, SegmentNumber epoch,
+                                            SegmentNumber predecessor = 0) {
+    return {number,      epoch, predecessor, make_range(index), index * 1s + 1100ms, {static_cast<std::uint8_t>(index)},
+            kSegmentSize};
+  }
+  void set_segment_size(int index, double size) {
+    segment_sizes[index] = static_cast<std::int64_t>(size);
+    config.source = {segment_sizes, {}};
+  }
+
   ViewerRecord& get_viewer() { return records.viewers[0]; }
 
   // Requires ascending calls. The report comes `report_delay` after the deadline, if that is set.
   void skip_segment(int index, std::optional<RecordTime> report_delay = 0s) {
     std::vector<SegmentRun>& runs = get_viewer().played_runs;
     runs.back().count = kFirstNumber + index - runs.back().first;
+    if (runs.back().count == 0) runs.pop_back();
+    const SegmentNumber previous_segment = runs.back().first + runs.back().count - 1;
     runs.push_back({kFirstNumber + index + 1, static_cast<std::uint32_t>(kSegmentCount - index - 1)});
     get_viewer().known_segments.push_back({kFirstNumber + index + 1, index * 1s + 1300ms});
-    if (report_delay) get_viewer().skips.push_back({kFirstNumber + index, index * 1s + 4s + *report_delay});
+    if (report_delay)
+      get_viewer().skips.push_back(
+          {kFirstNumber + index, index * 1s + 4s + *report_delay, SkipReason::kIncomplete, 1s, previous_segment});
   }
   // Another publisher process publishes the source's segments from `first_index` up to `end_index` in `epoch`.
   void add_epoch(SegmentNumber epoch, SegmentNumber predecessor, int first_index, int end_index = kSegmentCount) {
@@ -56,14 +69,7 @@ class PromiseCheckerTest : public testing::Test {
     for (int index = first_index; index < end_index; ++index) {
       const RecordTime time = index * 1s;
       const SegmentNumber number = epoch + index - first_index;
-      publisher.segments.push_back({time,
-                                    {static_cast<std::uint8_t>(index)},
-                                    number,
-                                    time + 1100ms,
-                                    time + 1s,
-                                    epoch,
-                                    predecessor,
-                                    kSegmentSize});
+      publisher.segments.push_back(make_segment(index, number, epoch, predecessor));
       for (SeederRecord& seeder : records.seeders) seeder.holdings.push_back({number, time + 1050ms, time + 32s});
     }
   }
@@ -91,7 +97,8 @@ class PromiseCheckerTest : public testing::Test {
     return check_records().violations.counts.at(static_cast<int>(promise));
   }
 
-  CheckConfig config{.media_rate = DataRate::from_mbps(4), .viewer_groups = {{"home"}}};
+  std::vector<std::int64_t> segment_sizes = std::vector<std::int64_t>(kSegmentCount, kSegmentSize);
+  CheckConfig config{.media_rate = DataRate::from_mbps(4), .source = {segment_sizes, {}}, .viewer_groups = {{"home"}}};
   RunRecords records;
 };
 

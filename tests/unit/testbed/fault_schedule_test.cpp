@@ -4,8 +4,6 @@
 
 #include <set>
 
-#include "testbed/scenario/synthetic_stream.h"
-
 namespace braidcast {
 namespace {
 
@@ -79,24 +77,34 @@ TEST(FaultScheduleTest, BootstrapsFromThreeSeedersThatAreUp) {
   }
 }
 
-TEST(SyntheticStreamTest, YieldsWholeSegmentsOfVaryingSizeAndMarksTheLast) {
-  const World world = make_world("stream = {size_variation = 0.4}");
-  SyntheticStream stream(world);
-  stream.seek_to_time(2100ms);
-  std::set<std::size_t> sizes;
-  Bytes media;
-  while (const std::optional<Duration> time = stream.get_next_chunk_time()) {
-    const StreamChunk chunk = stream.read_chunk();
-    EXPECT_EQ(chunk.starts_segment, *time == 1s * chunk.segment_index);
-    media.insert(media.end(), chunk.media.begin(), chunk.media.end());
-    if (!chunk.finish_flags) continue;
-    EXPECT_EQ(*time, 1s * (chunk.segment_index + 1));
-    EXPECT_EQ(chunk.finish_flags->is_end_of_stream, chunk.segment_index == 9);
-    EXPECT_TRUE(media == stream.generate_segment(chunk.segment_index));
-    EXPECT_NEAR(media.size(), 500'000, 200'000);
-    sizes.insert(std::exchange(media, {}).size());
+TEST(FaultScheduleTest, SiteFaultsHitAllServersOfTheSiteAndASplitAlsoThoseThatAreDown) {
+  const World world(parse_scenario(R"(
+    duration_s = 10
+    publisher = {standby = true, site = "east", standby_site = "west"}
+    seeders = [{name = "a", count = 2, upload_cap_mbps = 10, site = "west"},
+               {name = "b", count = 2, upload_cap_mbps = 10, site = "east"}]
+    viewers = [{name = "home", count = 1}]
+    faults = [{at_s = 1, action = "kill", target = "east"}, {at_s = 2, action = "split", target = "east"},
+              {at_s = 3, action = "lose_feed", target = "active_publisher"}])"));
+  FaultSchedule schedule(world);
+  schedule.apply_due_changes(3s, [](NodeIndex /*node*/) { return DataRate{}; });
+  for (NodeIndex node = 0; node < world.get_nodes().size(); ++node) {
+    const bool is_east = node == 0 || node == 4 || node == 5;
+    EXPECT_EQ(schedule.is_down(node), is_east) << node;
+    EXPECT_EQ(schedule.get_condition(node).is_split, is_east) << node;
+    EXPECT_EQ(world.is_server_of_other_site(0, node), !is_east && node != 6) << node;
+    EXPECT_EQ(schedule.get_condition(node).has_lost_feed, node == 1) << node;
   }
-  EXPECT_EQ(sizes.size(), 7);
+}
+
+TEST(FaultScheduleTest, ActivePublisherIsTheOneThatSendsMore) {
+  const World world = make_world(R"(
+    publisher = {standby = true}
+    faults = [{at_s = 1, action = "pause", target = "active_publisher"}])");
+  for (const NodeIndex active : {0, 1}) {
+    const auto get_send_rate = [active](NodeIndex node) { return DataRate::from_mbps(node == active ? 20 : 1); };
+    EXPECT_EQ(FaultSchedule(world).apply_due_changes(1s, get_send_rate).at(0).node, active);
+  }
 }
 
 }  // namespace

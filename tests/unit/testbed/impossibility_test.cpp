@@ -31,7 +31,7 @@ class DeliveryProverTest : public ImpossibilityTest {
 
   std::string find_proof() { return ImpossibilityTest::find_proof(Promise::kRecovery); }
   void set_size_mbit(int index, double size_mbit) {
-    records.publishers[0].segments[index].size_bytes = (DataRate::from_mbps(size_mbit) * 1s).bytes;
+    set_segment_size(index, DataRate::from_mbps(size_mbit).bytes_per_second);
   }
 };
 

@@ -17,10 +17,20 @@ TEST_F(PromiseCheckerTest, ViewerThatNeverStartsSkipsFromFiveSecondsAfterItsJoin
   get_viewer().played_runs.clear();
   get_viewer().join_time = 10500ms;
   config.viewer_groups[0].limits.max_skip_ratio = 0.5;
+  config.viewer_groups[0].expects_refusals = true;
   const Report report = check_records();
   EXPECT_EQ(report.total.skipped_segments, kSegmentCount - 12);
   EXPECT_THAT(report.violations.examples, testing::IsEmpty());
   EXPECT_THAT(report.exceeded_limits, testing::ElementsAre("home: skip_ratio is 1; max_skip_ratio is 0.5"));
+}
+
+TEST_F(PromiseCheckerTest, ViewerThatNeverStartsFailsTheRunUnlessRefusalsAreExpected) {
+  get_viewer().played_runs.clear();
+  EXPECT_EQ(check_records().total.unstarted_viewers, 1);
+  EXPECT_THAT(check_records().exceeded_limits,
+              testing::ElementsAre(testing::HasSubstr("1 of 1 viewers never started")));
+  config.viewer_groups[0].expects_refusals = true;
+  EXPECT_TRUE(check_records().has_passed());
 }
 
 TEST_F(PromiseCheckerTest, CrashedViewerSkipsTheRest) {
@@ -34,7 +44,7 @@ TEST_F(PromiseCheckerTest, UnpublishedSegmentNeedsAReportIfTheViewerLearnedOfIt)
   records.publishers[0].segments[20].publish_time = kNoRecordTime;
   skip_segment(20, std::nullopt);
   EXPECT_EQ(count_violations(Promise::kDeadline), 1);
-  records.publishers[0].segments[20].segment = 0;
+  records.publishers[0].segments.erase(records.publishers[0].segments.begin() + 20);
   EXPECT_EQ(check_records().total.skips_by_reason.at("never_published"), 1);
   EXPECT_TRUE(check_records().has_passed());
 }
@@ -120,7 +130,8 @@ TEST_F(PromiseCheckerTest, SkipReportIsDueOneSecondAfterTheEstimatedDeadlineWith
     records.contents.push_back({.segment = kFirstNumber + index,
                                 .epoch = kFirstNumber,
                                 .latest_play_time = index * 1s + 3800ms,
-                                .estimated_deadline = index * 1s + 4s});
+                                .estimated_deadline = index * 1s + 4s,
+                                .media = make_range(index)});
   }
   skip_segment(20, 1000ms);
   skip_segment(22, 1001ms);
@@ -129,6 +140,7 @@ TEST_F(PromiseCheckerTest, SkipReportIsDueOneSecondAfterTheEstimatedDeadlineWith
 
 TEST_F(PromiseCheckerTest, ContentIsComparedWithTheSourceOnTheTrueClock) {
   records.contents = {{kFirstNumber + 1, kFirstNumber, {1}, 2100ms, 5000ms, 1}};
+  records.contents[0].media = make_range(1);
   EXPECT_TRUE(check_records().has_passed());
   records.contents[0].latest_play_time = 5001ms;
   EXPECT_EQ(count_violations(Promise::kLiveEdge), 1);
@@ -139,7 +151,7 @@ TEST_F(PromiseCheckerTest, ContentIsComparedWithTheSourceOnTheTrueClock) {
 }
 
 TEST_F(PromiseCheckerTest, RestartedPublisherMustNotReuseANumber) {
-  records.publishers.push_back({{{41s, {99}, kFirstNumber + 3, 42s, 42s}}});
+  records.publishers.push_back({{make_segment(39, kFirstNumber + 3, kFirstNumber)}});
   records.viewers.clear();
   EXPECT_EQ(count_violations(Promise::kIntegrity), 1);
 }

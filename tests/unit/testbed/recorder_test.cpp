@@ -160,9 +160,12 @@ TEST_F(RecorderTest, ClaimCountsOnlyAfterEveryPacketHasArrived) {
 TEST_F(RecorderTest, PlayerStallsOnlyBeyondItsBuffer) {
   for (const auto& [index, delay] : {std::pair(0, 3000ms), {1, 3200ms}, {3, 3500ms}, {4, 3400ms}}) {
     const Bytes media = sample::generate_media(100, index);
-    const SegmentDescriptor descriptor{sample::kEpoch + index, sample::kEpoch, 0,
-                                       StreamTime{Duration{sample::kEpoch} + index * 1s}};
-    viewer.record_event(index * 1s + delay, PlayedEvent{sample::seal_segment(media, descriptor)});
+    const SegmentDescriptor descriptor{
+        sample::kEpoch + index, sample::kEpoch, 0, StreamTime{Duration{sample::kEpoch} + index * 1s},
+        sample::kEpoch,         index * 1s};
+    Segment segment = sample::seal_segment(media, descriptor);
+    segment.commit.duration = 1s;
+    viewer.record_event(index * 1s + delay, PlayedEvent{segment});
     EXPECT_EQ(collector.get_records().contents.back().media_sha256, compute_sha256(media));
   }
   EXPECT_EQ(viewer.get_record(9s).stall_duration, 300ms);

@@ -79,17 +79,16 @@ TEST_F(RecoveryCheckTest, OverloadExemptsOnlyTheSegmentsThatItOverlaps) {
 
 TEST_F(RecoveryCheckTest, UtilizationFollowsTheSizesOfTheSegmentsWithinOneLiveDelay) {
   skip_segment(12);
-  std::vector<SourceSegmentRecord>& segments = records.publishers[0].segments;
   for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.95);  // 88%.
-  segments[8].size_bytes = segments[16].size_bytes = kSegmentSize * 2;
+  for (const int index : {8, 16}) set_segment_size(index, kSegmentSize * 2);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  segments[15].size_bytes = kSegmentSize * 1.3;
+  set_segment_size(15, kSegmentSize * 1.3);
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 
   for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(0.92);  // 91%.
-  segments[9].size_bytes = kSegmentSize * 0.7;
+  set_segment_size(9, kSegmentSize * 0.7);
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  segments[15].size_bytes = kSegmentSize;
+  set_segment_size(15, kSegmentSize);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
 }
 
@@ -183,7 +182,7 @@ TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochB
   skip_segment_published_at(12, kNoRecordTime);
   add_fault(NodeRole::kPublisher, 0, 10s, 11001ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.publishers[0].segments[12].segment = records.publishers[0].segments[12].epoch = 0;
+  records.publishers[0].segments.erase(records.publishers[0].segments.begin() + 12);
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
   records.faults.back().end_time = 11s;
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
@@ -201,6 +200,8 @@ TEST_F(RecoveryCheckTest, ShortOutageExemptsAnUnpublishedSegmentOnlyIfItsEpochEn
   add_fault(NodeRole::kPublisher, 0, 12500ms, 12510ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
   records.publishers[0].segments.resize(13);
+  add_epoch(kSecondEpoch, kFirstNumber + 11, 13);
+  switch_epoch(12, {kSecondEpoch, kSegmentCount - 13}, 14s);
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 

@@ -1,0 +1,89 @@
+#include "testbed/check/played_segments.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// How much later than its predecessor's duration suggests the next segment may really be due.
+constexpr RecordTime kMaxIngestJitter = 1s;
+
+RecordTime round_to_record_time(MediaTime time) { return std::chrono::round<RecordTime>(time); }
+
+// `deadline` is that of the first byte of `media`.
+void append_unplayed_segments(const MediaRange& media, RecordTime deadline, std::vector<StreamSegment>& segments) {
+  if (media.is_empty()) return;
+  const MediaTime duration = media.get_duration();
+  const std::int64_t count = std::max<std::int64_t>(std::chrono::round<std::chrono::seconds>(duration).count(), 1);
+  for (std::int64_t index = 0; index < count; ++index) {
+    StreamSegment& segment = segments.emplace_back();
+    segment.media = {media.start_time + duration / count * index, media.start_time + duration / count * (index + 1)};
+    segment.deadline = deadline + round_to_record_time(duration / count * index);
+  }
+}
+
+}  // namespace
+
+// A deadline follows from the seeders' clock readings, and is no earlier than the last play.
+std::vector<StreamSegment> list_played_segments(const CheckConfig& config, const RunRecords& records) {
+  std::map<SegmentNumber, PlayedContentRecord> contents;
+  for (const PlayedContentRecord& content : records.contents) {
+    PlayedContentRecord& merged = contents.try_emplace(content.segment, content).first->second;
+    merged.latest_play_time = std::max(merged.latest_play_time, content.latest_play_time);
+    merged.estimated_deadline = std::min(merged.estimated_deadline, content.estimated_deadline);
+  }
+  std::vector<StreamSegment> segments;
+  std::map<std::uint64_t, MediaTime> timeline_offsets;
+  for (const auto& [number, content] : contents) {
+    StreamSegment segment{
+        {number, content.epoch, content.previous_epoch_last_segment, content.media.value_or(MediaRange{})}};
+    segment.media_sha256 = content.media_sha256;
+    segment.deadline = to_record_time(content.latest_play_time);
+    if (content.estimated_deadline != kNoRecordTime) {
+      segment.deadline = std::max(segment.deadline, content.estimated_deadline);
+    }
+    segment.publish_time = segment.ingest_time = segment.deadline - to_record_time(config.live_delay);
+    const auto [offset, is_new] = timeline_offsets.try_emplace(segment.media.encoder);
+    if (is_new && !segments.empty()) {
+      const StreamSegment& previous = segments.back();
+      offset->second =
+          std::max(previous.media.end_time, previous.media.start_time + (segment.deadline - previous.deadline)) -
+          segment.media.start_time;
+    }
+    segment.media.start_time += offset->second;
+    segment.media.end_time += offset->second;
+    segments.push_back(segment);
+  }
+  return segments;
+}
+
+std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
+                                                 const std::vector<StreamSegment>& played_segments) {
+  std::vector<StreamSegment> ordered_segments = played_segments;
+  std::erase_if(ordered_segments, [](const StreamSegment& segment) { return segment.media.is_empty(); });
+  std::ranges::stable_sort(ordered_segments, {}, [](const StreamSegment& segment) { return segment.media.start_time; });
+  std::vector<StreamSegment> segments;
+  MediaTime end_time{};  // Of `segments`. It starts at the media that was due when the run began.
+  RecordTime end_deadline{};
+  if (!ordered_segments.empty()) {
+    end_time = std::max(ordered_segments.front().media.start_time - ordered_segments.front().deadline, 0ns);
+  }
+  for (StreamSegment& segment : ordered_segments) {
+    if (segment.media.end_time <= end_time) continue;
+    const MediaRange gap{end_time, segment.media.start_time};
+    append_unplayed_segments(gap, segment.deadline - round_to_record_time(gap.get_duration()), segments);
+    end_deadline = segment.deadline + round_to_record_time(segment.media.get_duration());
+    segment.media.start_time = std::max(segment.media.start_time, end_time);
+    end_time = segment.media.end_time;
+    segments.push_back(segment);
+  }
+  if (std::ranges::none_of(records.contents, &PlayedContentRecord::is_end_of_stream) && !records.viewers.empty()) {
+    const RecordTime run_end_time =
+        std::ranges::max_element(records.viewers, {}, &ViewerRecord::planned_end_time)->planned_end_time;
+    const auto duration = std::chrono::ceil<std::chrono::seconds>(run_end_time - kMaxIngestJitter - end_deadline);
+    append_unplayed_segments({end_time, end_time + duration}, end_deadline, segments);
+  }
+  return segments;
+}
+
+}  // namespace braidcast

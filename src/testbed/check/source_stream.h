@@ -1,0 +1,64 @@
+// What the encoders of a scenario produce. Every 8 bytes encode their own position, so the checker can tell which media
+// any segment holds, whatever its number and its boundaries.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/bytes.h"
+#include "testbed/check/media_range.h"
+
+namespace braidcast {
+
+inline constexpr std::chrono::duration<std::int32_t, std::milli> kSourceSegmentDuration = 1s;
+
+struct SourcePosition {
+  int encoder = 0;
+  std::int64_t offset = 0;
+};
+
+// Segment i of an encoder starts i seconds after its first, and its bytes follow evenly.
+class SourceStream {
+ public:
+  // Fewer bytes may hold no whole word.
+  static constexpr std::int64_t kMinSegmentSize = 16;
+
+  struct Settings {
+    int segments_per_keyframe = 1;
+    // The standby's encoder then produces other bytes, and its delay shifts its segments against the same events.
+    bool has_independent_encoders = false;
+    std::array<Duration, 2> feed_delays{};  // By publisher: when the first byte reaches it.
+    Duration queue_duration{};  // The segments that start this long into a pause of a publisher wait for it.
+  };
+
+  SourceStream() = default;
+  SourceStream(std::span<const std::int64_t> segment_sizes, const Settings& settings);
+
+  [[nodiscard]] int get_segment_count() const { return static_cast<int>(offsets_.size()) - 1; }
+  // Accepts the segment count too.
+  [[nodiscard]] std::int64_t get_segment_offset(int index) const { return offsets_[index]; }
+  [[nodiscard]] std::int64_t get_segment_size(int index) const { return offsets_[index + 1] - offsets_[index]; }
+  [[nodiscard]] bool has_keyframe(int index) const { return index % settings_.segments_per_keyframe == 0; }
+  [[nodiscard]] int get_encoder(int publisher) const { return settings_.has_independent_encoders ? publisher : 0; }
+  [[nodiscard]] Duration get_feed_delay(int publisher) const { return settings_.feed_delays.at(publisher); }
+  [[nodiscard]] Duration get_queue_duration() const { return settings_.queue_duration; }
+  // When the media of `time` reaches the machine of `publisher`.
+  [[nodiscard]] Duration compute_arrival_time(int publisher, MediaTime time) const;
+
+  [[nodiscard]] static Bytes generate_media(SourcePosition position, std::int64_t size);
+  // Returns std::nullopt unless `media` is consecutive bytes of one encoder.
+  [[nodiscard]] std::optional<SourcePosition> locate_media(ByteView media) const;
+  [[nodiscard]] MediaRange compute_range(SourcePosition position, std::int64_t size) const;
+  // The bytes from `position` to the end of its segment.
+  [[nodiscard]] std::int64_t count_remaining_bytes(SourcePosition position) const;
+
+ private:
+  [[nodiscard]] int find_segment(std::int64_t offset) const;
+  [[nodiscard]] Duration get_encoder_phase(int encoder) const { return get_feed_delay(encoder) - get_feed_delay(0); }
+  [[nodiscard]] MediaTime compute_time(SourcePosition position) const;
+
+  std::vector<std::int64_t> offsets_{0};
+  Settings settings_;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "protocol/records.h"
+#include "testbed/check/source_stream.h"
+
+namespace braidcast {
+
+class Publisher;
+
+// What a publisher's input yields for one frame time of its encoder, in this order.
+struct FeedInput {
+  struct SegmentEnd {
+    SegmentFlags flags;
+    Duration duration{};
+  };
+
+  Duration arrival_time{};  // At the publisher's machine. Times count from the start of the stream.
+  std::optional<SegmentEnd> segment_end;
+  Duration gap_duration{};  // The media that this input has lost since its last segment.
+  Bytes media;
+};
+
+// The input of one publisher process, as the segmenter would cut it. It begins, and resumes after a loss, with a whole
+// segment of the encoder.
+class PublisherFeed {
+ public:
+  struct Settings {
+    int publisher_index = 0;
+    Duration start_time{};          // Of the process.
+    bool has_exact_timers = false;  // Otherwise a short delay of the process is no pause.
+  };
+
+  // `source` must outlive the feed.
+  PublisherFeed(const SourceStream& source, const Settings& settings);
+
+  // Returns std::nullopt after the last input.
+  [[nodiscard]] std::optional<Duration> get_next_time() const;
+  // Requires a next time that is at most `now`. With `is_lost`, the encoder's output does not reach the machine.
+  FeedInput read_input(Duration now, bool is_lost);
+  // Passes on all input up to `now`, at which the clock of `publisher` reads `node_time`.
+  void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher);
+
+ private:
+  struct OpenSegment {
+    Duration start_time{};
+    SegmentFlags flags;
+  };
+
+  [[nodiscard]] Duration get_frame_time() const;
+
+  const SourceStream& source_;
+  Settings settings_;
+  std::int64_t frame_index_ = 0;
+  bool is_receiving_ = false;               // The encoder's current segment has arrived whole so far.
+  Duration timely_read_time_{};             // The latest arrival that the process read without a pause.
+  std::optional<Duration> media_end_time_;  // Of the latest frame that arrived.
+  std::optional<OpenSegment> segment_;
+};
+
+}  // namespace braidcast
