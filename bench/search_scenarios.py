@@ -3,38 +3,56 @@
 
 import argparse
 import collections
+import json
 import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.environment import REPOSITORY_DIRECTORY
+from search.brief_generator import BriefScenarioGenerator
 from search.generator import ScenarioGenerator
-from search.simulation import NO_REPORT, find_violations, format_scenario, minimize_scenario
+from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
+
+GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator}
 
 
-def check_seed(arguments: argparse.Namespace, seed: int) -> dict[str, str]:
-    scenario = ScenarioGenerator(seed).generate_scenario()
-    violations = find_violations(arguments.braidcast, scenario)
-    if violations:
+def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
+    scenario = GENERATORS[arguments.ranges](seed).generate_scenario()
+    if arguments.policy:
+        scenario["viewers"] = [group | {"policy": arguments.policy} for group in scenario["viewers"]]
+    result = simulate_scenario(arguments.braidcast, scenario)
+    if result.violations:
         (arguments.output_directory / f"{seed}.toml").write_text(format_scenario(scenario))
     if arguments.minimize:
-        for promise in violations.keys() - {NO_REPORT}:
+        for promise in result.violations.keys() - {NO_REPORT}:
             (arguments.output_directory / f"{seed}_{promise}.toml").write_text(
                 format_scenario(minimize_scenario(arguments.braidcast, scenario, promise)))
-    return violations
+    return result
+
+
+def print_totals(totals: collections.Counter[str]) -> None:
+    segment_count = max(totals["viewer_segments"], 1)
+    print(f"skipped {totals['skipped_segments']} of {totals['viewer_segments']} viewer-segments "
+          f"({totals['skipped_segments'] / segment_count:.3g}) in {totals['scenarios_with_skips']} scenarios; "
+          f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published")
+    print("per viewer-segment: " + ", ".join(f"{totals[key] / segment_count:.2f} {key}"
+                                             for key in ("sends", "packets", "requests")))
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--braidcast", type=Path, default=REPOSITORY_DIRECTORY / "build" / "braidcast",
                         help="executable to test")
+    parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
+                        help="the whole scenario format, or the specified ranges with a standby and finite CPUs")
+    parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="simulations that run at once")
     parser.add_argument("--minimize", action="store_true", help="also save a reduced scenario for each broken promise")
     parser.add_argument("--output-directory", type=Path, default=REPOSITORY_DIRECTORY / "build" / "failed_scenarios",
-                        help="directory for the scenarios that break a promise")
+                        help="directory for the scenarios that break a promise, and for results.jsonl")
     arguments = parser.parse_args()
     if not arguments.braidcast.is_file():
         parser.error(f"--braidcast is {arguments.braidcast}; expected an executable")
@@ -43,11 +61,16 @@ def main() -> int:
 
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     failure_counts: collections.Counter[str] = collections.Counter()
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        for seed, violations in zip(seeds, executor.map(lambda seed: check_seed(arguments, seed), seeds)):
-            failure_counts.update(violations.keys())
-            for promise, description in violations.items():
+    totals: collections.Counter[str] = collections.Counter()
+    with ThreadPoolExecutor(arguments.jobs) as executor, \
+            (arguments.output_directory / "results.jsonl").open("w") as results_file:
+        for seed, result in zip(seeds, executor.map(lambda seed: check_seed(arguments, seed), seeds)):
+            failure_counts.update(result.violations.keys())
+            totals.update(result.totals)
+            print(json.dumps({"seed": seed, "violations": result.violations, **result.totals}), file=results_file)
+            for promise, description in result.violations.items():
                 print(f"seed {seed}: {promise}: {description}", flush=True)
+    print_totals(totals)
     print(f"{len(seeds)} scenarios; failures by promise: {dict(failure_counts)}")
     return 1 if failure_counts else 0
 

@@ -1,4 +1,4 @@
-"""Draws valid scenarios over the whole scenario format. A seed determines the scenario."""
+"""Draws hostile scenarios. A seed gives the same scenario in every commit, so that commits can be compared."""
 
 import math
 import random
@@ -21,8 +21,11 @@ class ScenarioGenerator:
         self.random = random.Random(seed)
         self.seed = seed
         self.duration_s = self.random.choice([30, 40, 60])
-        self.bitrate_kbps = 4000 if self.draw_flag(0.75) else round(self.draw_logarithmic(500, 8000))
+        self.bitrate_kbps = self.draw_bitrate_kbps()
         self.stream_mbps = self.bitrate_kbps / 1000 * WIRE_OVERHEAD_FACTOR
+
+    def draw_bitrate_kbps(self) -> int:
+        return 4000 if self.draw_flag(0.75) else round(self.draw_logarithmic(500, 8000))
 
     def draw_flag(self, probability: float) -> bool:
         return self.random.random() < probability
@@ -122,11 +125,17 @@ class ScenarioGenerator:
                 fault["repeat_every_s"] = round(fault["duration_s"] + self.draw_number(1, 10), 2)
         return fault
 
-    def generate_scenario(self) -> Table:
+    def generate_audience(self) -> list[Table]:
         counts = self.split_count(round(self.draw_logarithmic(5, 150)))
-        viewers = [self.generate_viewers(f"home{index}", count) for index, count in enumerate(counts)]
-        demand_mbps = sum(group["count"] * self.compute_demand_mbps(sum(group["loss_percent"]) / 2, 0)
-                          for group in viewers)
+        return [self.generate_viewers(f"home{index}", count) for index, count in enumerate(counts)]
+
+    def compute_audience_demand_mbps(self, viewers: list[Table]) -> float:
+        return float(sum(group["count"] * self.compute_demand_mbps(sum(group["loss_percent"]) / 2, 0)
+                         for group in viewers))
+
+    def generate_scenario(self) -> Table:
+        viewers = self.generate_audience()
+        demand_mbps = self.compute_audience_demand_mbps(viewers)
         scenario: Table = {
             "seed": self.seed, "duration_s": self.duration_s,
             "stream": {"bitrate_kbps": self.bitrate_kbps, "size_variation": self.random.choice([0, 0, 0.2, 0.3, 0.5])},

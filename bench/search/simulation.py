@@ -1,6 +1,7 @@
 """Runs a scenario in `braidcast sim`, and reduces one that breaks a promise."""
 
 import copy
+import dataclasses
 import json
 import subprocess
 import tempfile
@@ -15,6 +16,12 @@ NO_REPORT = "no_report"
 # Follows the name of a promise if the checker proves that no protocol could have avoided any of its violations.
 IMPOSSIBLE_SUFFIX = "_impossible"
 REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target"}
+
+
+@dataclasses.dataclass
+class SimulationResult:
+    violations: dict[str, str]  # The count and the first example of each broken promise.
+    totals: dict[str, int] = dataclasses.field(default_factory=dict)  # Counts that add up across scenarios.
 
 
 def format_value(value: object) -> str:
@@ -39,8 +46,18 @@ def describe_violations(report: Table, first: Table) -> tuple[str, str]:
     return promise + (IMPOSSIBLE_SUFFIX if is_impossible else ""), description
 
 
-def find_violations(braidcast: Path, scenario: Table) -> dict[str, str]:
-    """Returns the count and the first example of each promise that `scenario` breaks."""
+def extract_totals(report: Table) -> dict[str, int]:
+    """A send is one burst of media from a seeder to a viewer. A viewer-segment stands for 1 s of watching."""
+    diagnostics = report["diagnostics"]
+    packet_count = diagnostics.get("media_packet_count", 0)
+    return {"viewer_segments": report["viewer_segments"], "skipped_segments": report["skipped_segments"],
+            "unpublished_skips": report["skips_by_reason"].get("never_published", 0),
+            "scenarios_with_skips": int(report["skipped_segments"] > 0), "packets": packet_count,
+            "sends": round(packet_count / diagnostics.get("mean_burst_packets", 1)),
+            "requests": round(diagnostics.get("requests_per_viewer_s", 0) * report["viewer_segments"])}
+
+
+def simulate_scenario(braidcast: Path, scenario: Table) -> SimulationResult:
     with tempfile.TemporaryDirectory() as directory:
         scenario_path, report_path = Path(directory, "scenario.toml"), Path(directory, "report.json")
         scenario_path.write_text(format_scenario(scenario))
@@ -48,11 +65,12 @@ def find_violations(braidcast: Path, scenario: Table) -> dict[str, str]:
             result = subprocess.run([braidcast, "sim", scenario_path, "--threads", "1", "--report", report_path],
                                     capture_output=True, text=True, timeout=SIMULATION_TIMEOUT_S)
         except subprocess.TimeoutExpired:
-            return {NO_REPORT: f"the simulator ran for over {SIMULATION_TIMEOUT_S} s"}
+            return SimulationResult({NO_REPORT: f"the simulator ran for over {SIMULATION_TIMEOUT_S} s"})
         if not report_path.exists():
-            return {NO_REPORT: f"exit status {result.returncode}: {result.stderr.strip()}"}
+            return SimulationResult({NO_REPORT: f"exit status {result.returncode}: {result.stderr.strip()}"})
         report = json.loads(report_path.read_text())
-    return dict(describe_violations(report, first) for first in reversed(report["first_violations"]))
+    return SimulationResult(dict(describe_violations(report, first) for first in reversed(report["first_violations"])),
+                            extract_totals(report))
 
 
 def generate_reductions(scenario: Table) -> Iterator[Table]:
@@ -74,7 +92,7 @@ def minimize_scenario(braidcast: Path, scenario: Table, promise: str) -> Table:
     """Removes tables and keys for as long as `promise` stays broken."""
     kept_count = 0
     while reductions := list(generate_reductions(scenario))[kept_count:]:
-        if promise in find_violations(braidcast, reductions[0]):
+        if promise in simulate_scenario(braidcast, reductions[0]).violations:
             scenario = reductions[0]
         else:
             kept_count += 1
