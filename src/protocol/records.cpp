@@ -45,6 +45,16 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
 
 }  // namespace
 
+GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit) {
+  const SegmentDescriptor& descriptor = commit.descriptor;
+  if (!previous) return make_first_group(descriptor.segment, descriptor.ingest_time);
+  if (commit.media_size == 0) return previous->group;
+  const bool is_break = commit.flags.is_discontinuity || previous->flags.is_end_of_stream ||
+                        descriptor.timeline != previous->descriptor.timeline ||
+                        descriptor.position != previous->get_end_position();
+  return advance_group(previous->group, commit.flags.starts_with_keyframe, is_break);
+}
+
 void sign_record(IngestRecord& record, const Signer& signer) { sign_statement(record, signer); }
 void sign_record(Commit& commit, const Signer& signer) { sign_statement(commit, signer); }
 void sign_record(MemberRecord& member, const Signer& signer) { sign_statement(member, signer); }

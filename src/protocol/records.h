@@ -1,7 +1,10 @@
 // Statements that the publisher signs one by one, so that any node can forward them.
 #pragma once
 
+#include <optional>
+
 #include "common/endpoint.h"
+#include "protocol/group_position.h"
 #include "protocol/part.h"
 
 namespace braidcast {
@@ -34,6 +37,7 @@ struct Commit {
   MediaDigest digest = 0;
   MediaDigest previous_digest = 0;  // Of the segment whose bytes it continues, or 0.
   SegmentFlags flags;
+  GroupPosition group;
   Signature signature{};
 
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
@@ -49,6 +53,9 @@ struct MemberRecord {
 
   bool operator==(const MemberRecord&) const = default;
 };
+
+// Returns the `group` of `commit`, from the last commit before it, if the publisher knows one.
+GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit);
 
 void sign_record(IngestRecord& record, const Signer& signer);
 void sign_record(Commit& commit, const Signer& signer);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "common/time.h"
+
+namespace braidcast {
+
+// A group is one or two consecutive segments, and becomes one HLS media segment. With a keyframe interval of up to
+// 2 s, it is whole groups of pictures.
+struct GroupPosition {
+  std::uint64_t number = 0;
+  std::uint32_t discontinuity_count = 0;  // With the one before this group.
+  bool starts_group = false;
+  bool follows_break = false;
+  bool follows_full_group = false;  // Shows a viewer that missed the previous segment whether it has that whole group.
+
+  bool operator==(const GroupPosition&) const = default;
+};
+
+// Returns the position of a segment whose predecessor is unknown. RFC 8216, Section 6.2.2 forbids a decrease of either
+// count, so they start from values that grow faster.
+constexpr GroupPosition make_first_group(std::uint64_t segment, StreamTime ingest_time) {
+  return {segment, static_cast<std::uint32_t>(ingest_time.time_since_epoch() / 1s), true};
+}
+
+// Returns the position of the segment after the one at `previous`.
+constexpr GroupPosition advance_group(const GroupPosition& previous, bool starts_with_keyframe, bool is_break) {
+  const bool starts_group = starts_with_keyframe || is_break || !previous.starts_group;
+  return {previous.number + (starts_group ? 1 : 0), previous.discontinuity_count + (is_break ? 1 : 0), starts_group,
+          is_break, !previous.starts_group};
+}
+
+}  // namespace braidcast
