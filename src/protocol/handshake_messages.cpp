@@ -6,6 +6,9 @@ namespace {
 
 constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 2 + kMacSize;
 constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + kCommitSize + 1 + kMacSize;
+// A Welcome's retry delay shares a byte with its flags.
+constexpr int kWelcomeFlagCount = 3;
+constexpr Duration kRetryDelayStep = 250ms;
 
 constexpr std::size_t compute_hello_padding_size(std::size_t member_count) {
   const std::size_t welcome_size = kMaxEmptyWelcomeSize + member_count * kMemberRecordSize;
@@ -48,7 +51,9 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   writer.write_rate(welcome.available_rate);
   write_load(writer, welcome.load);
   write_clock(writer, welcome.clock);
-  writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting));
+  const auto retry_steps = std::clamp<Duration>(welcome.retry_delay, 0ms, kMaxRetryDelay) / kRetryDelayStep;
+  writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting) |
+                  static_cast<std::uint8_t>(retry_steps << kWelcomeFlagCount));
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
@@ -64,8 +69,12 @@ void read_message(WireReader& reader, Welcome& welcome) {
   welcome.available_rate = reader.read_rate();
   read_load(reader, welcome.load);
   welcome.clock = read_clock(reader);
-  bool has_commit = false;
-  reader.read_flags(welcome.load.is_draining, has_commit, welcome.load.is_corrupting);
+  const std::uint8_t flags = reader.read_u8();
+  welcome.load.is_draining = (flags & 1) != 0;
+  const bool has_commit = (flags & 2) != 0;
+  welcome.load.is_corrupting = (flags & 4) != 0;
+  welcome.retry_delay = (flags >> kWelcomeFlagCount) * kRetryDelayStep;
+  reader.require_condition(welcome.retry_delay <= kMaxRetryDelay);
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();

@@ -70,6 +70,7 @@ inline constexpr double kMaxGrantedUtilization = 0.96;
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
 inline constexpr Duration kWelcomeLifetime = 30s;
+inline constexpr Duration kMaxRetryDelay = 4s;
 
 // Authenticated with the handshake key. `connection_id` is also the address validation cookie: it is valid from the
 // Hello's source address for at least kWelcomeLifetime.
@@ -83,6 +84,8 @@ struct Welcome {
   std::optional<Commit> newest_commit;
   std::vector<MemberRecord> members;  // Drawn at random, weighted by upload cap.
   Verdicts verdicts;                  // In place of one member.
+  // Not 0 if the server is full: the mean time until a viewer without senders may ask again, in steps of 250 ms.
+  Duration retry_delay{};
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.
@@ -165,6 +168,8 @@ struct Request {
   absl::InlinedVector<JobId, 8> canceled_jobs;  // Up to kMaxPendingJobCount.
   std::optional<RequestTiming> timing;
   SegmentNumber known_segment = 0;  // The newest of which the client has an ingest record.
+  // Since the viewer last started without senders, in whole milliseconds. Only a request with an opening carries it.
+  Duration session_age{};
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.

@@ -4,14 +4,12 @@
 
 #include "common/error.h"
 #include "runtime/socket_steering.h"
+#include "runtime/tunnel_host.h"
 
 namespace braidcast {
 namespace {
 
 constexpr Duration kBudgetInterval = 100ms;
-// One idle interval must not admit all the viewers that are waiting.
-constexpr double kCpuRiseGain = 0.5;
-constexpr double kCpuFallGain = 0.15;
 
 using CorruptionReportHandler = std::function<void(const ForwardedReport&)>;
 
@@ -49,7 +47,7 @@ class ServingThreads::BudgetTimer {
   BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index)
       : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
-            update_cpu_utilization(now);
+            server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time()});
             update_budget(now);
           });
         }) {
@@ -76,15 +74,6 @@ class ServingThreads::BudgetTimer {
   }
 
  private:
-  void update_cpu_utilization(TimePoint now) {
-    const Duration cpu_time = read_thread_cpu_time();
-    const double sample = to_seconds(cpu_time - cpu_time_) / to_seconds(now - cpu_reading_time_);
-    cpu_utilization_ += (sample > cpu_utilization_ ? kCpuRiseGain : kCpuFallGain) * (sample - cpu_utilization_);
-    server_.set_cpu_utilization(now, cpu_utilization_);
-    cpu_time_ = cpu_time;
-    cpu_reading_time_ = now;
-  }
-
   void update_budget(TimePoint now) {
     renew_budget(now);
     timer_.set_deadline(now + kBudgetInterval);
@@ -97,9 +86,6 @@ class ServingThreads::BudgetTimer {
   int index_;
   Server& server_;
   Timer timer_;
-  Duration cpu_time_{};
-  TimePoint cpu_reading_time_ = kDistantPast;
-  double cpu_utilization_ = 0;
   mutable std::mutex mutex_;
   SocketStatistics socket_statistics_;
 };
@@ -108,8 +94,10 @@ class ServingThreads::Worker {
  public:
   Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
-        budget_timer_(host_, host_.get_node().server, pool, index),
-        thread_([this] { loop_.run_until_stopped(); }) {}
+        budget_timer_(host_, host_.get_node().server, pool, index) {
+    accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap);
+    thread_ = std::thread([this] { loop_.run_until_stopped(); });
+  }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
@@ -140,6 +128,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                     (kMinCapPerServer * thread_count).to_mbps(), thread_count);
   }
   NodeDecorator::attach_node(seeder);
+  accept_browsers(host, seeder.get_server(), config.key, config.upload_cap);
   budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
 
   socket.local_endpoint = host.get_socket()->get_local_endpoint();

@@ -84,6 +84,8 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.committed_rate += part.committed_rate;
     total.usable_capacity += part.usable_capacity;
     total.excess_loss += part.excess_loss / static_cast<double>(entries_.size());
+    total.cpu_utilization = std::max(total.cpu_utilization, part.cpu_utilization);
+    total.shed_viewer_count += part.shed_viewer_count;
     total.sent_size += part.sent_size;
     total.reported_played_count += part.reported_played_count;
     total.reported_skipped_count += part.reported_skipped_count;

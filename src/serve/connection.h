@@ -1,8 +1,10 @@
 // What a server keeps for one client.
 #pragma once
 
+#include "serve/event_budget.h"
 #include "serve/grant_ledger.h"
 #include "serve/job_list.h"
+#include "serve/shedding_order.h"
 #include "serve/sliding_window_counter.h"
 #include "serve/token_bucket.h"
 
@@ -15,6 +17,7 @@ struct Connection {
   Claims::Role role = Claims::Role::kViewer;
   bool needs_status = false;
   bool has_sent_media = false;
+  bool is_shed = false;
   JobKind job_kind = JobKind::kSpare;  // As JobSchedule::kind.
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
@@ -26,13 +29,15 @@ struct Connection {
   TimePoint idle_start_time;           // That, or when the server's owner last renewed the connection.
   TimePoint status_time;               // When the latest Status was sent.
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
-  TimePoint token_expiry_time;
+  TimePoint end_time;                  // When its token expires, or earlier if it is shed.
+  ViewerSession session;
   SegmentNumber newest_sent_commit = 0;
   SegmentNumber known_segment = 0;  // As in the newest request.
   Edge proven_edge;                 // The latest that was sent with its ingest record.
   TimePoint proof_time = kDistantPast;
   Grant grant;
   TokenBucket committed_bucket;  // While it has tokens, the client is within its committed rate.
+  EventBudget message_budget;
   SlidingWindowCounter sent_counter;
   JobList jobs;
 
@@ -42,8 +47,11 @@ struct Connection {
     jobs.prefetch_jobs();
   }
 
+  // For a message in either direction.
+  void count_message(TimePoint now) { message_budget.add_event(now, grant.compute_message_rate()); }
+
   [[nodiscard]] TimePoint get_expiry_time() const {
-    return std::min(token_expiry_time, idle_start_time + kConnectionIdleTimeout);
+    return std::min(end_time, idle_start_time + kConnectionIdleTimeout);
   }
 };
 

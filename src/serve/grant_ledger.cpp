@@ -18,10 +18,6 @@ constexpr double kMinReductionFraction = 0.2;
 constexpr double kMaxReductionFraction = 0.5;
 constexpr Duration kReductionInterval = 500ms;  // Lets the client react to the last reduction.
 
-// A saturated thread is late for everyone, and their repeated requests then keep it saturated.
-constexpr double kNewViewerCpuUtilization = 0.8;
-constexpr double kPlayingViewerCpuUtilization = 0.95;
-
 // Replication has priority, so on a seeder with a small cap it would otherwise leave nothing for viewers.
 constexpr double kMaxSeederShare = 0.5;
 
@@ -51,7 +47,8 @@ void GrantLedger::update_grant(TimePoint now, const GrantRequest& request, Grant
     rate = std::max(rate - std::min(excess_rate, rate * fraction), std::min(rate, kMinPartialRate));
     grant.reduction_time = now;
   }
-  rate = std::min(request.desired_rate, rate + get_available_rate(request.role, request.is_playing));
+  rate = std::min(request.desired_rate,
+                  rate + std::max(get_available_rate(request.role, request.is_playing), request.displaced_rate));
   set_committed_rate(request.role, round_rate(rate), grant);
   grant.burst_rate = round_rate(compute_burst_rate(request.role, grant.committed_rate));
 }
@@ -62,10 +59,17 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
   if (role == Claims::Role::kSeeder) {
     rate = capacity_ * kSeederUtilization - committed_rate_;
     if (accepts_viewers_) rate = std::min(rate, total_capacity_ * kMaxSeederShare - seeder_committed_rate_);
-  } else if (cpu_utilization_ < (is_playing ? kPlayingViewerCpuUtilization : kNewViewerCpuUtilization)) {
-    rate = capacity_ * (is_playing && !is_shedding_ ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
+  } else if (is_playing || cpu_limit_.admits_new_viewers) {
+    const bool has_reserve = is_playing && !is_shedding_ && cpu_limit_.has_reserve;
+    rate = get_viewer_capacity() * (has_reserve ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
   }
   return rate < kMinPartialRate ? DataRate{} : round_rate(rate);
+}
+
+bool GrantLedger::has_excess() const { return get_utilization() > kNewViewerUtilization; }
+
+DataRate GrantLedger::get_viewer_capacity() const {
+  return std::min(capacity_, std::max(cpu_limit_.capacity.value_or(capacity_), kMinPartialRate));
 }
 
 void GrantLedger::set_committed_rate(Claims::Role role, DataRate rate, Grant& grant) {
@@ -78,7 +82,7 @@ DataRate GrantLedger::compute_burst_rate(Claims::Role role, DataRate committed_r
   if (role == Claims::Role::kSeeder) return total_capacity_ * kMaxBurstUtilization;
   const DataRate max_rate = capacity_ * kMaxBurstUtilization;
   if (committed_rate == DataRate{}) return {};
-  const DataRate idle_rate = std::min(kIdleBurstRate, committed_rate + capacity_ - committed_rate_);
+  const DataRate idle_rate = std::min(kIdleBurstRate, committed_rate + get_viewer_capacity() - committed_rate_);
   return std::min(max_rate, std::max({committed_rate * kBurstFactor, kMinBurstRate, idle_rate}));
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "common/units.h"
 #include "protocol/keys.h"
@@ -12,12 +13,23 @@ struct Grant {
   DataRate committed_rate;
   DataRate burst_rate;
   TimePoint reduction_time = kDistantPast;  // When the server last lowered `committed_rate` to shed load.
+
+  // The messages per second, of both directions, that have the priority of the committed rate.
+  [[nodiscard]] double compute_message_rate() const { return 10 + 25 * committed_rate.to_mbps(); }
 };
 
 struct GrantRequest {
   Claims::Role role = Claims::Role::kViewer;
   DataRate desired_rate;
   bool is_playing = false;
+  DataRate displaced_rate;  // Just taken from other clients for this one.
+};
+
+// Limits viewers only, because replication has priority.
+struct CpuLimit {
+  std::optional<DataRate> capacity;
+  bool admits_new_viewers = true;
+  bool has_reserve = true;  // For playing viewers whose sender has failed.
 };
 
 class GrantLedger {
@@ -32,27 +44,36 @@ class GrantLedger {
   }
   // While false, no grant grows.
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
-
-  // The fraction of a core that the server's thread uses. Near 1, viewers' grants do not grow, whatever the capacity.
-  void set_cpu_utilization(double utilization) { cpu_utilization_ = utilization; }
+  [[nodiscard]] bool is_accepting() const { return is_accepting_; }
+  void set_cpu_limit(const CpuLimit& limit) { cpu_limit_ = limit; }
+  // Whether the CPU is scarcer than the capacity in bytes.
+  [[nodiscard]] bool is_cpu_bound() const { return get_viewer_capacity() < capacity_; }
 
   // Moves `grant` toward the desired rate, or lowers it if the committed rates exceed the capacity.
   void update_grant(TimePoint now, const GrantRequest& request, Grant& grant);
-  void release_grant(Claims::Role role, Grant& grant) { set_committed_rate(role, {}, grant); }
+  void release_grant(Claims::Role role, Grant& grant) {
+    set_committed_rate(role, {}, grant);
+    grant.burst_rate = {};
+  }
 
   // What a client could add to its committed rate now.
   [[nodiscard]] DataRate get_available_rate(Claims::Role role, bool is_playing) const;
   [[nodiscard]] DataRate get_committed_rate() const { return committed_rate_; }
   [[nodiscard]] DataRate get_capacity() const { return capacity_; }
+  // Of the scarcer resource, from 0 to 1.
+  [[nodiscard]] double get_utilization() const { return std::min(1.0, committed_rate_ / get_viewer_capacity()); }
+  // Whether the committed rates are above the level up to which new viewers are admitted.
+  [[nodiscard]] bool has_excess() const;
 
  private:
+  [[nodiscard]] DataRate get_viewer_capacity() const;
   void set_committed_rate(Claims::Role role, DataRate rate, Grant& grant);
   [[nodiscard]] DataRate compute_burst_rate(Claims::Role role, DataRate committed_rate) const;
 
   bool accepts_viewers_;
   bool is_accepting_ = true;
   bool is_shedding_ = false;
-  double cpu_utilization_ = 0;
+  CpuLimit cpu_limit_;
   DataRate capacity_;
   DataRate total_capacity_;
   DataRate committed_rate_;

@@ -7,7 +7,12 @@ namespace {
 
 // Longer than any deadline delay, so that adding it to a deadline moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
-constexpr int kSpareClass = 3;
+enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
+// Until the CPU estimate includes a session's load.
+constexpr Duration kNewSessionDuration = 4s;
+// Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
+constexpr int kMaxBurstCount = 64;
+constexpr int kMaxBackloggedStatusCount = 8;
 // Seeders above their committed rates outrank viewers for this share of the capacity, and for all of it for as long as
 // restoring three holders may take.
 constexpr double kReplicationShare = 0.15;
@@ -82,15 +87,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
     if (allowance < kMaxIpPacketSize) {
       timer = std::min(timer, connection.sent_counter.get_slot_end());
     } else if (schedule.due_deadline != kNever) {
-      const TimePoint refill_time = get_refill_time(connection);
-      int priority_class = connection.role == Claims::Role::kSeeder ? 0 : 1;
-      if (schedule.kind == JobKind::kSpare) {
-        priority_class = kSpareClass;
-      } else if (refill_time > now) {
-        priority_class = 2;
-        timer = std::min(timer, refill_time);
-      }
-      priority = schedule.due_deadline + priority_class * kPriorityClassOffset;
+      priority = compute_priority(now, connection, schedule.due_deadline, timer);
       burst_time_ = std::min(burst_time_, now);
     }
   }
@@ -98,7 +95,33 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   timers_.set_time(index, timer);
   ready_.set_time(index, priority);
   waiting_.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
-  if (can_send_status != statuses_.has_index(index)) statuses_.set_time(index, can_send_status ? now : kNever);
+  if (can_send_status == statuses_.has_index(index)) return;
+  // A viewer has at most two urgent Statuses: the one with its first grant, and the one that ends it.
+  const bool is_urgent =
+      connection.role == Claims::Role::kSeeder || connection.status_sequence == 0 || connection.is_shed;
+  const TimePoint status_priority =
+      is_urgent && is_cpu_bound_ ? now - kPriorityClassOffset * (connection.role == Claims::Role::kSeeder ? 2 : 1)
+                                 : now;
+  statuses_.set_time(index, can_send_status ? status_priority : kNever);
+}
+
+TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& connection, TimePoint deadline,
+                                          TimePoint& timer) const {
+  if (connection.job_kind == JobKind::kSpare) return deadline + int{kSpareClass} * kPriorityClassOffset;
+  const bool is_viewer = connection.role == Claims::Role::kViewer;
+  if (const TimePoint end_time = connection.session.start_time + kNewSessionDuration;
+      is_viewer && is_cpu_bound_ && now < end_time) {
+    timer = std::min(timer, end_time);
+    return connection.session.start_time + int{kNewSessionClass} * kPriorityClassOffset;
+  }
+  int priority_class = is_viewer ? kViewerClass : kSeederClass;
+  TimePoint refill_time = get_refill_time(connection);
+  if (is_viewer && is_cpu_bound_) refill_time = std::max(refill_time, connection.message_budget.get_refill_time());
+  if (refill_time > now) {
+    priority_class = kExcessClass;
+    timer = std::min(timer, refill_time);
+  }
+  return deadline + priority_class * kPriorityClassOffset;
 }
 
 TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
@@ -163,11 +186,19 @@ void SendScheduler::update_backlog(TimePoint now) {
 
 TimePoint SendScheduler::get_next_timeout() const {
   return std::min({timers_.get_first_time(), burst_time_, output_.get_queue_timeout(),
-                   statuses_.is_empty() ? kNever : std::max(statuses_.get_first_time(), output_.get_control_time())});
+                   statuses_.is_empty()
+                       ? kNever
+                       : std::max({statuses_.get_first_time(), control_time_, output_.get_control_time()})});
 }
 
 void SendScheduler::send_bursts(TimePoint now) {
-  while (!ready_.is_empty()) {
+  const TimePoint backlog_time = std::exchange(cpu_backlog_time_, kNever);
+  for (int burst_count = 0; !ready_.is_empty();) {
+    if (burst_count == kMaxBurstCount) {
+      cpu_backlog_time_ = std::min(backlog_time, now);
+      burst_time_ = now + 1us;
+      return;
+    }
     const std::uint32_t index = ready_.get_first_index();
     // Its jobs may have expired or lost their content while it waited.
     schedule_connection(now, index);
@@ -180,6 +211,7 @@ void SendScheduler::send_bursts(TimePoint now) {
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) return;
     const DataSize size = send_burst(now, connection, plan);
+    ++burst_count;
     if (connection.job_kind != JobKind::kSpare) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
@@ -206,6 +238,7 @@ DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const 
   const ByteView status = plan.job_indexes.empty() ? ByteView{} : encode_status(now, connection, plan, buffer);
   const DataSize size = output_.send_burst(now, {connection.endpoint, plan.selections, status}, plan.packet_count);
   connection.sent_counter.add_size(now, size);
+  connection.count_message(now);
   connection.has_sent_media |= plan.packet_count > 0;
 
   ++(plan.packet_count > 0 ? statistics_.burst_count : statistics_.lone_status_count);
@@ -215,7 +248,9 @@ DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const 
 }
 
 void SendScheduler::send_control_messages(TimePoint now) {
-  while (!statuses_.is_empty() && output_.get_control_time() <= now) {
+  int remaining_count = cpu_backlog_time_ == kNever ? kMaxBurstCount : kMaxBackloggedStatusCount;
+  while (!statuses_.is_empty() && std::max(control_time_, output_.get_control_time()) <= now) {
+    if (--remaining_count == 0) control_time_ = now + 1us;
     const std::uint32_t index = statuses_.get_first_index();
     Connection& connection = connections_[index];
     MessageBuffer buffer;

@@ -3,6 +3,8 @@
 // Connections with a due job are served by priority class, then by earliest deadline, which JobList limits to 1 s after
 // the job became due, and moves 1 s earlier for a repair. The classes are: seeders within their committed rate or a
 // share that all seeders have in common, viewers within their committed rate, everything above those, and spare jobs.
+// While the CPU is the scarcer resource, a viewer above its message rate counts as above its committed rate, and new
+// sessions come after it, oldest first, so that admitting too many harms only the latest.
 #pragma once
 
 #include "common/indexed_heap.h"
@@ -29,6 +31,11 @@ class SendScheduler {
   }
   [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const;
   void set_load(const ServerLoad& load) { load_ = load; }
+  void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
+  // For how long the thread has had more bursts to send than one call takes.
+  [[nodiscard]] Duration get_cpu_backlog_duration(TimePoint now) const {
+    return now - std::min(now, cpu_backlog_time_);
+  }
 
   // Must follow each change to a connection, and its timer.
   void schedule_connection(TimePoint now, std::uint32_t index);
@@ -37,7 +44,7 @@ class SendScheduler {
   // A connection that has expired, or needs schedule_connection.
   [[nodiscard]] std::optional<std::uint32_t> find_elapsed_timer(TimePoint now) const;
 
-  // Sends all that is due and that the rate allows.
+  // Sends what is due and what the rate allows, but returns within about 1 ms, so that the driver can read its sockets.
   void send_due_messages(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
@@ -47,6 +54,8 @@ class SendScheduler {
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
   void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
+  // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
+  TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;
   void send_bursts(TimePoint now);
   void update_backlog(TimePoint now);
   DataSize send_burst(TimePoint now, Connection& connection, const BurstPlan& plan);
@@ -68,17 +77,20 @@ class SendScheduler {
   const Commit* newest_commit_ = nullptr;
   Holdings holdings_;
   ServerLoad load_;
+  bool is_cpu_bound_ = false;
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
 
   IndexedHeap timers_;       // All connections.
   IndexedHeap ready_;        // Those with a due job, by priority.
-  IndexedHeap statuses_;     // Those that need a Status, oldest first.
+  IndexedHeap statuses_;     // Those that need a Status: the urgent ones, then the oldest.
   IndexedHeap waiting_;      // Those with a job that waits for content.
   IndexedHeap subscribers_;  // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
   TimePoint burst_time_ = kNever;                // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;           // Since when due bursts have been waiting for the rate limit.
+  TimePoint cpu_backlog_time_ = kNever;          // The same, for the thread.
+  TimePoint control_time_ = kDistantPast;        // Before this, no lone Status is sent.
   TimePoint urgent_backlog_time_ = kNever;       // The same, for seeders' bursts that precede viewers.
   TimePoint spare_backlog_time_ = kDistantPast;  // When another burst of a seeder last waited.
 };

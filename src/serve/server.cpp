@@ -5,19 +5,8 @@
 namespace braidcast {
 namespace {
 
-// Bounds the memory: one connection per this much of the budget is ten times what viewers use.
-constexpr DataRate kRatePerConnection = DataRate::from_kbps(64);
-constexpr double kMinConnectionLimit = 4096;  // Not less than a large pool of seeders.
-constexpr double kMaxConnectionLimit = 1 << 18;
-
-// A Welcome costs about as much as a burst, and refused viewers keep asking. This is about a thousand Hellos a second.
-constexpr double kBusyCpuUtilization = 0.85;
-constexpr DataRate kBusyHelloRate = DataRate::from_mbps(2);
-
-// A seeder that takes a whole segment's share at once is still within its committed rate. So is a viewer that works off
-// the backlog of a failover: one shared queue absorbs that best, and only a lasting excess loses priority.
-constexpr Duration kSeederBucketDuration = 1s;
-constexpr Duration kViewerBucketDuration = 4s;
+// The client has repeated an older Hello or Request, so a reply would only be more work.
+constexpr Duration kMaxAnsweredAge = 500ms;
 
 // Bounds the work that one connection causes the seeder's main thread.
 constexpr Duration kMinCorruptionReportInterval = 200ms;
@@ -56,21 +45,12 @@ void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
   update_limits(now);
 }
 
-void Server::set_cpu_utilization(TimePoint now, double utilization) {
-  ledger_.set_cpu_utilization(utilization);
-  if (utilization < kBusyCpuUtilization) {
-    hello_bucket_.reset();
-  } else if (!hello_bucket_) {
-    hello_bucket_.emplace().set_rate(now, kBusyHelloRate, kBusyHelloRate * 100ms);
-  }
-}
-
 void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (datagram.payload.empty()) return;
   update_estimates(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
-  if (type == MessageType::kHello) receive_hello(now, datagram);
+  if (type == MessageType::kHello && now - datagram.arrival_time < kMaxAnsweredAge) receive_hello(now, datagram);
 }
 
 std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, const Datagram& datagram) {
@@ -99,6 +79,7 @@ void Server::process_timeouts(TimePoint now) {
     }
   }
   scheduler_.set_load(get_load(now));
+  cpu_.add_delay(scheduler_.get_cpu_backlog_duration(now));
   scheduler_.send_due_messages(now);
 }
 
@@ -115,52 +96,17 @@ ServerStatistics Server::get_statistics() const {
   ServerStatistics statistics = statistics_;
   statistics.committed_rate = ledger_.get_committed_rate();
   statistics.usable_capacity = ledger_.get_capacity();
+  statistics.cpu_utilization = cpu_.get_utilization();
   statistics.excess_loss = estimator_.get_excess_loss();
   statistics.sent_size = output_.get_sent_size();
   return statistics;
 }
 
-void Server::receive_hello(TimePoint now, const Datagram& datagram) {
-  const auto hello = decode_message<Hello>(datagram.payload);
-  if (!hello || !output_.can_queue_handshake_reply()) return;
-  if (hello_bucket_ && hello->claims.role == Claims::Role::kViewer) {
-    if (!hello_bucket_->has_tokens(now, {0})) return;
-    hello_bucket_->consume_tokens(now, {std::ssize(datagram.payload)});
-  }
-  MessageBuffer buffer;
-  const auto result = authenticator_.verify_hello(now, datagram, *hello);
-  if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
-    output_.send_unauthenticated_reply(now, datagram.source, encode_message(Refusal{hello->nonce, *reason}, buffer));
-    return;
-  }
-
-  const ServerContent& content = scheduler_.get_content();
-  const Claims::Role role = hello->claims.role;
-  // Clients compare seeders, not threads, and a thread's budget follows its demand.
-  const DataRate available_rate =
-      ledger_.get_available_rate(role, hello->is_playing) * (upload_cap_ / upload_budget_.grant_rate);
-  Welcome welcome{.nonce = hello->nonce,
-                  .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
-                  .upload_cap = upload_cap_,
-                  .available_rate = can_open_connection(role) ? available_rate : DataRate{},
-                  .load = get_load(now),
-                  .clock = content.read_clock(now),
-                  .members = member_sampler_.draw_members(content.members,
-                                                          std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
-  if (!content.verdicts.empty() && welcome.members.size() > 1) {
-    welcome.members.pop_back();
-    welcome.verdicts = content.verdicts;
-  }
-  if (const Commit* commit = content.window.get_newest_commit()) welcome.newest_commit = *commit;
-  const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
-  if (message.size() <= kAmplificationLimit * datagram.payload.size()) {
-    output_.send_handshake_reply(now, datagram.source, message);
-  }
-}
-
 void Server::receive_request(TimePoint now, const Datagram& datagram) {
   const auto request = decode_message<Request>(datagram.payload);
   if (!request) return;
+  const TimePoint arrival_time = std::min(datagram.arrival_time, now);
+  cpu_.add_delay(now - arrival_time);
   std::optional<std::uint32_t> index;
   if (const auto entry = connection_indexes_.find(request->connection_id); entry == connection_indexes_.end()) {
     index = open_connection(now, datagram, *request);
@@ -172,7 +118,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     if (connection.get_expiry_time() > now) index = entry->second;
   }
   if (!index) {
-    if (request->is_closing) return;
+    if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
     MessageBuffer buffer;
     output_.send_unauthenticated_reply(now, datagram.source, encode_message(Reset{request->connection_id}, buffer));
     return;
@@ -181,15 +127,17 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   Connection& connection = connections_[*index];
   if (datagram.source != connection.endpoint && !migrate_connection(now, datagram.source, *request, connection)) return;
   ++statistics_.request_count;
+  connection.count_message(now);
   connection.requests.add_sequence(request->sequence);
   if (request->sequence == connection.requests.get_highest()) {
+    connection.request_time = arrival_time;
     apply_newest_request(now, *request, *index);
     if (request->is_closing) return close_connection(now, *index);
   }
   for (const JobId id : request->canceled_jobs) connection.jobs.cancel_job(id);
   // A seeder without a committed rate is served with what viewers leave, so that a full server still replicates.
   if (connection.grant.burst_rate > DataRate{}) {
-    for (const Job& job : request->jobs) connection.jobs.add_job(now, job, request->timing);
+    for (const Job& job : request->jobs) connection.jobs.add_job(arrival_time, job, request->timing);
   }
   scheduler_.schedule_connection(now, *index);
 }
@@ -197,9 +145,10 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
 std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagram& datagram, const Request& request) {
   if (!request.opening || request.sequence == 0) return std::nullopt;
   const Claims& claims = request.opening->claims;
-  if (!can_open_connection(claims.role)) return std::nullopt;
+  if (!can_open_connection(claims) && !can_displace(claims)) return std::nullopt;
   const auto key = authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening);
   if (!key) return std::nullopt;
+  if (!can_open_connection(claims)) shed_connection(now);
 
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<std::uint32_t>(connections_.size()));
@@ -213,7 +162,9 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   connection.endpoint = datagram.source;
   connection.role = claims.role;
   connection.open_time = now;
-  connection.token_expiry_time = authenticator_.get_expiry_time(claims);
+  connection.end_time = authenticator_.get_expiry_time(claims);
+  connection.session = {claims.token_id, std::min(datagram.arrival_time, now) - request.session_age};
+  if (claims.role == Claims::Role::kViewer) shedding_order_.add_connection(connection.session, index);
   connection_indexes_.emplace(request.connection_id, index);
   ++(claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   ++statistics_.opened_connection_count;
@@ -238,18 +189,12 @@ bool Server::migrate_connection(TimePoint now, const Endpoint& source, const Req
 
 void Server::apply_newest_request(TimePoint now, const Request& request, std::uint32_t index) {
   Connection& connection = connections_[index];
-  connection.request_time = connection.idle_start_time = now;
+  connection.idle_start_time = now;
   connection.known_segment = request.known_segment;
   connection.needs_status |= request.needs_status || request.opening.has_value();
   connection.jobs.set_pacing_rate(request.pacing_rate);
   scheduler_.set_announcements(index, request.needs_announcements);
-
-  const DataRate previous_rate = connection.grant.committed_rate;
-  ledger_.update_grant(now, {connection.role, request.desired_rate, request.is_playing}, connection.grant);
-  if (const DataRate rate = connection.grant.committed_rate; rate != previous_rate) {
-    const bool is_seeder = connection.role == Claims::Role::kSeeder;
-    connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : kViewerBucketDuration));
-  }
+  update_grant(now, request, connection);
 
   statistics_.reported_played_count += request.report.played_count;
   statistics_.reported_skipped_count += request.report.skipped_count;
@@ -264,7 +209,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
 void Server::close_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
   scheduler_.remove_connection(index);
-  ledger_.release_grant(connection.role, connection.grant);
+  release_grant(index);
   authenticator_.retire_connection_id(now, connection.open_time, connection.id);
   connection_indexes_.erase(connection.id);
   --(connection.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
@@ -287,19 +232,6 @@ void Server::update_limits(TimePoint now) {
   ledger_.set_capacity(capacity, get_usable_rate(upload_cap_));
   scheduler_.set_capacity(now, get_usable_rate(upload_cap_));
   ledger_.set_accepting(content.is_accepting && !content.is_draining);
-}
-
-bool Server::can_open_connection(Claims::Role role) const {
-  const int count = role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count;
-  return count < std::clamp(upload_budget_.grant_rate / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
-}
-
-ServerLoad Server::get_load(TimePoint now) const {
-  return {.utilization = static_cast<float>(std::min(1.0, ledger_.get_committed_rate() / ledger_.get_capacity())),
-          .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
-          .is_draining = scheduler_.get_content().is_draining,
-          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
-          .is_corrupting = corruption_monitor_.is_corrupting(now)};
 }
 
 }  // namespace braidcast

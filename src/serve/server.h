@@ -8,6 +8,7 @@
 #include "serve/authenticator.h"
 #include "serve/capacity_estimator.h"
 #include "serve/corruption_monitor.h"
+#include "serve/cpu_estimator.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
 
@@ -27,9 +28,9 @@ class Server {
   [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const {
     return scheduler_.get_replication_backlog(now);
   }
-  // For a driver that measures the share of a core that its thread uses. Near 1, new viewers get no grant, and only
-  // some get a Welcome.
-  void set_cpu_utilization(TimePoint now, double utilization);
+  // For a driver that measures its thread, at least every 100 ms. Grants and the advertised load then follow the CPU
+  // where it is scarcer than the upload cap, and an overload sheds viewers.
+  void record_thread_times(TimePoint now, const ThreadTimes& times);
 
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
@@ -51,7 +52,6 @@ class Server {
   [[nodiscard]] ServerStatistics get_statistics() const;
 
  private:
-  void receive_hello(TimePoint now, const Datagram& datagram);
   void receive_request(TimePoint now, const Datagram& datagram);
   // Returns the new connection's index.
   std::optional<std::uint32_t> open_connection(TimePoint now, const Datagram& datagram, const Request& request);
@@ -61,7 +61,18 @@ class Server {
   void close_connection(TimePoint now, std::uint32_t index);
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
-  [[nodiscard]] bool can_open_connection(Claims::Role role) const;
+
+  // These are in server_admission.cpp.
+  void receive_hello(TimePoint now, const Datagram& datagram);
+  [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
+  Duration assign_retry_delay(TimePoint now, double retries_per_second);
+  // Whether the client may take the place of another token's connection.
+  [[nodiscard]] bool can_displace(const Claims& claims) const;
+  [[nodiscard]] bool can_open_connection(const Claims& claims) const;
+  void update_grant(TimePoint now, const Request& request, Connection& connection);
+  void release_grant(std::uint32_t index);
+  // Ends the first connection of the shedding order. Returns false if there is none.
+  bool shed_connection(TimePoint now);
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   DataRate upload_cap_;
@@ -73,7 +84,11 @@ class Server {
   CorruptionMonitor corruption_monitor_;
   GrantLedger ledger_;
   PacedOutput output_;
-  std::optional<TokenBucket> hello_bucket_;  // Of viewers' Hellos, while the thread is busy.
+  CpuEstimator cpu_;
+  SheddingOrder shedding_order_;
+  TimePoint shedding_time_ = kDistantPast;
+  std::array<EventBudget, 2> refusal_budgets_;  // By Hello::is_playing.
+  TimePoint last_retry_time_ = kDistantPast;    // The latest that a refused viewer was given.
   std::vector<Connection> connections_;
   std::vector<std::uint32_t> free_indexes_;
   absl::flat_hash_map<ConnectionId, std::uint32_t> connection_indexes_;

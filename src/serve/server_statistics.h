@@ -16,9 +16,11 @@ struct ServerStatistics {
   int viewer_count = 0;
   int seeder_count = 0;
   DataRate committed_rate;
-  DataRate usable_capacity;  // The upload cap, or less if clients' reports show that the link carries less.
-  double excess_loss = 0;    // As in ServerLoad.
+  DataRate usable_capacity;    // The upload cap, or less if clients' reports show that the link carries less.
+  double excess_loss = 0;      // As in ServerLoad.
+  double cpu_utilization = 0;  // Of the time that the thread can get, from 0 to 1. Of several threads, the highest.
   DataSize sent_size;
+  std::uint64_t shed_viewer_count = 0;
   std::uint64_t reported_played_count = 0;
   std::uint64_t reported_skipped_count = 0;
   std::uint64_t corruption_report_count = 0;

@@ -3,15 +3,46 @@
 #include <algorithm>
 
 namespace braidcast {
+namespace {
 
-void AdmissionController::add_ticket(const Ticket& ticket) {
+// For how long a playing viewer seeks grants, on average. The latest sessions yield first, and free grants for the
+// rest.
+constexpr Duration kMinYieldDelay = 300ms;
+constexpr Duration kMaxYieldDelay = 1500ms;
+constexpr int kSessionAgePerYieldDelay = 8;
+
+}  // namespace
+
+void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   if (survey_time_ == kNever) survey_rtt_ = ticket.rtt;
+  const bool is_refusal = welcome.retry_delay > 0ms;
+  refusal_margin_ += is_refusal ? 1 : -1;
+  if (is_refusal) {
+    refusal_time_ = now;
+    retry_delay_ = welcome.retry_delay;
+    if (is_waiting()) schedule_retry(now);
+  } else if (ticket.available_rate >= kTokenRate && ticket.hello_time > waiting_start_time_) {
+    retry_time_ = kNever;
+  }
 }
 
 bool AdmissionController::check_admission(TimePoint now) {
-  if (is_backing_off(now) || senders_.get_contact().get_contact_time() == kDistantPast) return false;
+  if (!is_waiting()) return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now);
+  if (now >= retry_time_) {
+    senders_.get_pool().send_probes(now, fetcher_, 1);
+    // These apply only if no Welcome arrives.
+    retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
+    schedule_retry(now);
+  }
+  return false;
+}
+
+bool AdmissionController::check_new_viewer(TimePoint now) {
+  if (senders_.get_contact().get_contact_time() == kDistantPast) return false;
   if (survey_time_ == kNever) {
     survey_time_ = now;
+    refusal_margin_ = refusal_time_ == now ? 1 : 0;
+    fetcher_.start_session(now);
     probes_.send_survey(now);
   }
   const FetchState& state = senders_.get_state();
@@ -22,17 +53,46 @@ bool AdmissionController::check_admission(TimePoint now) {
   shortage_time_ = std::min(shortage_time_, now);
   // A viewer that holds a whole segment is about to play it, and would skip the next ones without its grants.
   if (!is_pool_overloaded() || std::ranges::any_of(state.downloads, &Download::has_all_parts)) return true;
-  if (now - shortage_time_ < 4 * survey_rtt_ + 1s) {
-    return !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
+  const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
+  if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
+  start_waiting(now);
+  return false;
+}
+
+bool AdmissionController::check_playing_viewer(TimePoint now) {
+  const Duration session_age = now - survey_time_;
+  // Without a refusal, the seeders have failed or the home link has, and the viewer must resume as soon as it can.
+  const bool is_refused = now - refusal_time_ < kMaxYieldDelay &&
+                          (senders_.lacks_grants() || fetcher_.get_paths().size() < kMinSenderCount);
+  if (!is_refused || !is_pool_overloaded()) {
+    yield_time_ = kNever;
+    if (session_age > kMaxRetryDelay && std::exchange(has_reported_waiting_, false))
+      output_.emit_event(LogEvent{LogEvent::Level::kInfo, "the seeders have admitted this viewer"});
+    return true;
   }
-  // Grants that do not add up to a stream help nobody, so the viewer returns them and tries again later.
-  if (!std::exchange(has_reported_overload_, true)) {
+  if (yield_time_ == kNever) {
+    const Duration delay = std::clamp(session_age / kSessionAgePerYieldDelay, kMinYieldDelay, kMaxYieldDelay);
+    yield_time_ = now + 2 * survey_rtt_ + scale_duration(delay, random_.draw_between(0.5, 1.5));
+  }
+  if (now < yield_time_) return true;
+  start_waiting(now);
+  return false;
+}
+
+void AdmissionController::start_waiting(TimePoint now) {
+  if (!std::exchange(has_reported_waiting_, true)) {
     output_.emit_event(LogEvent{LogEvent::Level::kWarning, "the seeders have no capacity for this viewer; retrying"});
   }
-  while (!state.paths.empty()) senders_.remove_sender(now, *state.paths.back());
-  retry_time_ = now + random_.draw_between(1s, 5s);
-  survey_time_ = shortage_time_ = kNever;
-  return false;
+  while (!fetcher_.get_paths().empty()) senders_.remove_sender(now, *fetcher_.get_paths().back());
+  for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.ticket.available_rate = {};
+  fetcher_.start_session(now);
+  waiting_start_time_ = now;
+  survey_time_ = shortage_time_ = yield_time_ = kNever;
+  schedule_retry(now);
+}
+
+void AdmissionController::schedule_retry(TimePoint now) {
+  retry_time_ = now + scale_duration(retry_delay_, random_.draw_between(0.5, 1.5));
 }
 
 bool AdmissionController::is_pool_overloaded() const {

@@ -4,32 +4,43 @@
 
 namespace braidcast {
 
-// Decides when a viewer that has not played yet may take senders. When the pool is full, it yields to those that play.
+// Decides when a viewer may have senders. Grants that do not add up to a stream help nobody, so in a full pool it
+// returns them and waits, with one Hello per retry delay. See journal/overload.md.
 class AdmissionController {
  public:
-  AdmissionController(SenderSet& senders, ProbeScheduler& probes, Random& random, NodeOutput& output)
-      : senders_(senders), probes_(probes), random_(random), output_(output) {}
+  AdmissionController(SenderSet& senders, Fetcher& fetcher, ProbeScheduler& probes, Random& random, NodeOutput& output)
+      : senders_(senders), fetcher_(fetcher), probes_(probes), random_(random), output_(output) {}
 
-  void add_ticket(const Ticket& ticket);
+  void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
   // Returns whether the viewer may take senders now.
   bool check_admission(TimePoint now);
   void mark_senders_sufficient() { shortage_time_ = kNever; }
-  // Whether the viewer has returned its grants, and waits for its next attempt.
-  [[nodiscard]] bool is_backing_off(TimePoint now) const { return now < retry_time_; }
+  // Whether the viewer has returned its grants. This class then sends all probes.
+  [[nodiscard]] bool is_waiting() const { return retry_time_ != kNever; }
 
  private:
+  bool check_new_viewer(TimePoint now);
+  bool check_playing_viewer(TimePoint now);
+  void start_waiting(TimePoint now);
+  void schedule_retry(TimePoint now);
   [[nodiscard]] bool is_pool_overloaded() const;
   [[nodiscard]] DataRate compute_available_rate(TimePoint now) const;
 
   SenderSet& senders_;
+  Fetcher& fetcher_;
   ProbeScheduler& probes_;
   Random& random_;
   NodeOutput& output_;
   TimePoint survey_time_ = kNever;    // When the probes for the first choice of senders were sent.
   TimePoint shortage_time_ = kNever;  // Since when the senders have not sufficed.
-  TimePoint retry_time_ = kDistantPast;
+  TimePoint refusal_time_ = kDistantPast;
+  TimePoint yield_time_ = kNever;  // When a playing viewer starts to wait, unless it finds grants.
+  TimePoint retry_time_ = kNever;
+  TimePoint waiting_start_time_ = kNever;
+  Duration retry_delay_ = kMaxRetryDelay / 2;
   Duration survey_rtt_{};
-  bool has_reported_overload_ = false;
+  int refusal_margin_ = 0;  // Refusals minus other Welcomes, since the survey.
+  bool has_reported_waiting_ = false;
 };
 
 }  // namespace braidcast

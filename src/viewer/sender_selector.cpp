@@ -38,7 +38,7 @@ SenderSelector::SenderSelector(CandidatePool pool, Fetcher& fetcher, NodeOutput&
       random_(random_seed),
       senders_(std::move(pool), fetcher, output),
       probes_(senders_, random_),
-      admission_(senders_, probes_, random_, output),
+      admission_(senders_, fetcher, probes_, random_, output),
       evictor_(senders_, random_, output),
       share_rate_(compute_demand(state_) / kMinSenderCount) {}
 
@@ -46,7 +46,7 @@ void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welc
   senders_.get_pool().add_welcome(ticket, welcome);
   senders_.get_contact().record_contact(now);
   evictor_.add_welcome(now, ticket.endpoint, welcome);
-  admission_.add_ticket(ticket);
+  admission_.add_welcome(now, ticket, welcome);
   // In a split network, the senders may all be on the side of the old epoch.
   if (state_.newest_epoch != 0 && ticket.clock.epoch > state_.newest_epoch)
     probes_.start_epoch_search(now, ticket.clock.epoch);
@@ -59,7 +59,11 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   const SenderRanking ranking(state_, share_rate_);
   evictor_.evict_senders(now, ranking);
   if (is_playing) add_emergency_sender(now, ranking);
-  const bool has_enough_senders = (is_playing || admission_.check_admission(now)) && add_senders(now, ranking);
+  const bool has_enough_senders = admission_.check_admission(now) && add_senders(now, ranking);
+  if (admission_.is_waiting()) {
+    next_timeout_ = now + kUpdateInterval;
+    return;
+  }
   if (has_enough_senders) admission_.mark_senders_sufficient();
   const bool has_doubtful_sender =
       std::ranges::any_of(state_.paths, [&](const auto& path) { return is_doubtful(now, *path); });
@@ -78,9 +82,8 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
 
   // The senders may all be cut off from the publisher, which only a newer commit in a Welcome can show.
   const bool is_commit_overdue = is_playing && now > fetcher_.get_commit_due_time();
-  const bool is_urgent =
-      !admission_.is_backing_off(now) && (!has_enough_senders || lacks_headroom || has_doubtful_sender ||
-                                          is_commit_overdue || evictor_.has_pending_eviction());
+  const bool is_urgent = !has_enough_senders || lacks_headroom || has_doubtful_sender || is_commit_overdue ||
+                         evictor_.has_pending_eviction();
   probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);

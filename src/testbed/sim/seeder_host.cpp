@@ -36,11 +36,8 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
 }
 
 void SeederHost::run_action() {
-  const LinkTime running_time = get_loop()->get_cpu().get_times(get_true_time()).running;
-  const double sample = to_seconds(to_true_time(running_time - std::exchange(running_time_, running_time))) /
-                        to_seconds(get_true_time() - std::exchange(reading_time_, get_true_time()));
-  cpu_utilization_ += (sample > cpu_utilization_ ? 0.5 : 0.15) * (sample - cpu_utilization_);
-  seeder_->get_server().set_cpu_utilization(read_clock(), cpu_utilization_);
+  const CpuTimes times = get_loop()->get_cpu().get_times(get_true_time());
+  seeder_->get_server().record_thread_times(read_clock(), {to_true_time(times.running), to_true_time(times.idle)});
   set_action_time(get_true_time() + kCpuReadingInterval);
 }
 

@@ -21,9 +21,6 @@ class SeederHost final : public Host {
 
   std::optional<SeederRecorder> recorder_;
   Seeder* seeder_ = nullptr;  // Null if a test replaced it.
-  LinkTime running_time_{};
-  TrueTime reading_time_ = -kWarmUpDuration;
-  double cpu_utilization_ = 0;
 };
 
 }  // namespace braidcast

@@ -102,7 +102,8 @@ class ServerHarness : public NodeOutput {
       now = time;
       server.process_timeouts(now);
       ASSERT_GT(server.get_next_timeout(), now);
-      next_call_time_ = now + timer_granularity;
+      // As NodeHost does, it continues interrupted work at once.
+      next_call_time_ = server.get_next_timeout() == now + 1us ? now : now + timer_granularity;
     }
     now = end;
   }

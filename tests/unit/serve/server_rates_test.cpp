@@ -232,31 +232,6 @@ TEST(BacklogTest, TellsAViewerThatItsJobIsWaiting) {
   EXPECT_EQ(status.backlog, 0ms);
 }
 
-TEST_F(ServerRatesTest, BusyThreadKeepsItsViewersAndRefusesNewOnes) {
-  TestClient client = connect_client();
-  server.set_cpu_utilization(now, 0.9);
-  connect_client();
-  EXPECT_EQ(opening_status.committed_rate, DataRate{});
-  connect_client(1, {}, {.is_playing = true});
-  EXPECT_EQ(opening_status.committed_rate, DataRate::from_mbps(1));
-  server.set_cpu_utilization(now, 1);
-  EXPECT_EQ(request_status(client).committed_rate, client.desired_rate);
-}
-
-TEST_F(ServerRatesTest, BusyThreadLimitsWelcomesToViewersOnly) {
-  const std::array clients{make_client(), make_client(kSeederClaims)};
-  const auto count_welcomes = [&](const TestClient& client) {
-    sent.clear();
-    for (int index = 0; index < 1000; ++index) deliver_datagram(client.endpoint, encode_hello(client));
-    return get_messages<Welcome>(client).size();
-  };
-  server.set_cpu_utilization(now, 0.9);
-  EXPECT_THAT(count_welcomes(clients[0]), testing::AllOf(testing::Gt(0), testing::Lt(500)));
-  EXPECT_EQ(count_welcomes(clients[1]), 1000);
-  server.set_cpu_utilization(now, 0.5);
-  EXPECT_EQ(count_welcomes(clients[0]), 1000);
-}
-
 TEST(GrantTest, SeedersLeavePartOfASmallCapToViewers) {
   ServerHarness harness(2);
   harness.connect_client(5, kSeederClaims);

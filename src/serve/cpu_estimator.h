@@ -1,0 +1,56 @@
+// Estimates the rate that a server's thread can send with the CPU time that it gets. See journal/overload.md.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/units.h"
+
+namespace braidcast {
+
+// Both are cumulative. In the rest of the time the thread was stalled, or waited for a core.
+struct ThreadTimes {
+  Duration running{};
+  Duration idle{};  // It had nothing to do.
+};
+
+class CpuEstimator {
+ public:
+  // Records how long work has waited for the thread: a datagram in its queue, or bursts that the rate limit allows.
+  void add_delay(Duration delay) { max_delay_ = std::max(max_delay_, delay); }
+  // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
+  bool update_estimate(TimePoint now, const ThreadTimes& times, DataSize sent_size, DataRate committed_rate);
+
+  // From 0 to 1.
+  [[nodiscard]] double get_utilization() const { return utilization_; }
+  // Unknown while the thread is nearly idle.
+  [[nodiscard]] std::optional<DataRate> get_capacity() const { return capacity_; }
+  // Whether work has waited for kSaturationDuration in the last interval.
+  [[nodiscard]] bool is_saturated() const { return saturated_count_ > 0; }
+  // Whether the thread keeps falling behind the committed rates, so that all viewers would soon skip.
+  [[nodiscard]] bool is_overloaded() const;
+  // Must follow the removal of an overload's excess.
+  void clear_deficit() { deficit_ = {}; }
+
+ private:
+  struct Sample {
+    double busy_fraction = 0;
+    double idle_fraction = 1;
+    DataRate send_rate;
+    DataRate committed_rate;
+  };
+
+  [[nodiscard]] Sample compute_mean(int sample_count) const;
+
+  TimePoint interval_start_ = kDistantPast;
+  ThreadTimes start_times_;
+  DataSize start_size_;
+  Duration max_delay_{};
+  std::array<Sample, 20> samples_{};  // Newest first.
+  int saturated_count_ = 0;           // Of the newest samples.
+  Duration deficit_{};                // The committed media time that was not sent during the saturation.
+  double utilization_ = 0;
+  std::optional<DataRate> capacity_;
+};
+
+}  // namespace braidcast

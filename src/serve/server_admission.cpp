@@ -1,0 +1,166 @@
+// The part of Server that decides whom it serves: Welcomes, grants and shedding. See journal/overload.md.
+#include "serve/server.h"
+
+namespace braidcast {
+namespace {
+
+// Bounds the memory: one connection per this much of the budget is ten times what viewers use.
+constexpr DataRate kRatePerConnection = DataRate::from_kbps(64);
+constexpr double kMinConnectionLimit = 4096;  // Not less than a large pool of seeders.
+constexpr double kMaxConnectionLimit = 1 << 18;
+
+// A Welcome costs about half as much as a burst, so these refusals per second take a few percent of a full thread.
+constexpr double kMinRefusalRate = 200;
+constexpr double kRefusalRatePerConnection = 0.25;
+constexpr Duration kMinRetryDelay = 500ms;
+
+// The most that one connection takes from another token.
+constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
+// Shed viewers would otherwise return through the failover reserve, which the others need to catch up.
+constexpr Duration kReserveClosureDuration = 5s;
+// For the Status that tells the viewer.
+constexpr Duration kShedConnectionLifetime = 500ms;
+
+// A seeder that takes a whole segment's share at once is still within its committed rate. So is a viewer that works off
+// the backlog of a failover: one shared queue absorbs that best, and only a lasting excess loses priority.
+constexpr Duration kSeederBucketDuration = 1s;
+constexpr Duration kViewerBucketDuration = 4s;
+
+}  // namespace
+
+void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
+  if (!cpu_.update_estimate(now, times, output_.get_sent_size(), ledger_.get_committed_rate())) return;
+  ledger_.set_cpu_limit({.capacity = cpu_.get_capacity(),
+                         .admits_new_viewers = !cpu_.is_saturated(),
+                         .has_reserve = now - shedding_time_ > kReserveClosureDuration});
+  scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
+  if (!cpu_.is_overloaded()) return;
+  cpu_.clear_deficit();
+  while (ledger_.has_excess() && shed_connection(now)) continue;
+}
+
+void Server::receive_hello(TimePoint now, const Datagram& datagram) {
+  const auto hello = decode_message<Hello>(datagram.payload);
+  if (!hello || !output_.can_queue_handshake_reply()) return;
+  const DataRate available_rate = compute_offer(*hello);
+  const bool is_viewer = hello->claims.role == Claims::Role::kViewer;
+  const bool is_refusal = is_viewer && available_rate == DataRate{} && ledger_.is_accepting();
+  // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
+  EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
+  const bool is_budgeted = is_viewer && ledger_.is_cpu_bound() && (is_refusal || cpu_.is_saturated());
+  if (is_budgeted && refusal_budget.is_exhausted(now)) return;
+
+  MessageBuffer buffer;
+  const auto result = authenticator_.verify_hello(now, datagram, *hello);
+  if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
+    output_.send_unauthenticated_reply(now, datagram.source, encode_message(Refusal{hello->nonce, *reason}, buffer));
+    return;
+  }
+
+  const ServerContent& content = scheduler_.get_content();
+  Welcome welcome{.nonce = hello->nonce,
+                  .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
+                  .upload_cap = upload_cap_,
+                  .available_rate = available_rate,
+                  .load = get_load(now),
+                  .clock = content.read_clock(now),
+                  .members = member_sampler_.draw_members(content.members,
+                                                          std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
+  const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
+  if (is_budgeted) refusal_budget.add_event(now, max_rate);
+  if (is_refusal && !hello->is_playing) welcome.retry_delay = assign_retry_delay(now, max_rate / 2);
+  // Where only bytes are short, playing viewers keep partial grants, with which they resume sooner after a failure.
+  if (is_refusal && hello->is_playing && (ledger_.is_cpu_bound() || now - shedding_time_ < kReserveClosureDuration))
+    welcome.retry_delay = kMinRetryDelay;
+  if (!content.verdicts.empty() && welcome.members.size() > 1) {
+    welcome.members.pop_back();
+    welcome.verdicts = content.verdicts;
+  }
+  if (const Commit* commit = content.window.get_newest_commit()) welcome.newest_commit = *commit;
+  const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
+  if (message.size() <= kAmplificationLimit * datagram.payload.size()) {
+    output_.send_handshake_reply(now, datagram.source, message);
+  }
+}
+
+DataRate Server::compute_offer(const Hello& hello) const {
+  // Clients compare seeders, not threads, and a thread's budget follows its demand.
+  const DataRate available_rate =
+      can_open_connection(hello.claims)
+          ? ledger_.get_available_rate(hello.claims.role, hello.is_playing) * (upload_cap_ / upload_budget_.grant_rate)
+          : DataRate{};
+  return can_displace(hello.claims) ? std::max(available_rate, std::min(kMaxDisplacedRate, ledger_.get_capacity() / 2))
+                                    : available_rate;
+}
+
+Duration Server::assign_retry_delay(TimePoint now, double retries_per_second) {
+  last_retry_time_ =
+      std::clamp(last_retry_time_ + from_seconds(1 / retries_per_second), now + kMinRetryDelay, now + kMaxRetryDelay);
+  return last_retry_time_ - now;
+}
+
+bool Server::can_displace(const Claims& claims) const {
+  return claims.role == Claims::Role::kViewer && ledger_.is_accepting() &&
+         shedding_order_.can_displace(claims.token_id);
+}
+
+bool Server::can_open_connection(const Claims& claims) const {
+  const int count = claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count;
+  return count < std::clamp(upload_budget_.grant_rate / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
+}
+
+void Server::update_grant(TimePoint now, const Request& request, Connection& connection) {
+  if (connection.is_shed) return;
+  const DataRate previous_rate = connection.grant.committed_rate;
+  GrantRequest grant_request{connection.role, request.desired_rate, request.is_playing};
+  const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
+  if (missing_rate > ledger_.get_available_rate(connection.role, request.is_playing)) {
+    const DataRate total_rate = ledger_.get_committed_rate();
+    while (grant_request.displaced_rate < missing_rate &&
+           can_displace({connection.role, connection.session.token_id})) {
+      shed_connection(now);
+      grant_request.displaced_rate = total_rate - ledger_.get_committed_rate();
+    }
+  }
+  ledger_.update_grant(now, grant_request, connection.grant);
+
+  const DataRate rate = connection.grant.committed_rate;
+  if (rate == previous_rate) return;
+  const bool is_seeder = connection.role == Claims::Role::kSeeder;
+  connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : kViewerBucketDuration));
+  if (!is_seeder) shedding_order_.add_committed_rate(connection.session.token_id, rate - previous_rate);
+}
+
+void Server::release_grant(std::uint32_t index) {
+  Connection& connection = connections_[index];
+  if (connection.role == Claims::Role::kViewer && !connection.is_shed) {
+    shedding_order_.add_committed_rate(connection.session.token_id, DataRate{} - connection.grant.committed_rate);
+    shedding_order_.remove_connection(connection.session, index);
+  }
+  ledger_.release_grant(connection.role, connection.grant);
+}
+
+bool Server::shed_connection(TimePoint now) {
+  const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
+  if (!index) return false;
+  release_grant(*index);
+  Connection& connection = connections_[*index];
+  connection.is_shed = connection.needs_status = true;
+  connection.jobs = {};
+  connection.end_time = std::min(connection.end_time, now + kShedConnectionLifetime);
+  scheduler_.remove_connection(*index);
+  scheduler_.schedule_connection(now, *index);
+  ++statistics_.shed_viewer_count;
+  shedding_time_ = now;
+  return true;
+}
+
+ServerLoad Server::get_load(TimePoint now) const {
+  return {.utilization = static_cast<float>(ledger_.get_utilization()),
+          .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
+          .is_draining = scheduler_.get_content().is_draining,
+          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
+          .is_corrupting = corruption_monitor_.is_corrupting(now)};
+}
+
+}  // namespace braidcast
