@@ -25,10 +25,10 @@ std::vector<StreamSegment> list_numbered_segments(const CheckConfig& config, con
       const bool has_successor = record != publisher.segments.rbegin() &&
                                  std::prev(record)->segment == record->segment + 1 &&
                                  !segments.rbegin()[1].media.is_empty();
-      if (segment.media.is_empty()) {
+      if (segment.media.is_empty() && !segment.is_published()) {
         segment.media = {next_start_time - (has_successor ? kSourceSegmentDuration : 0s), next_start_time};
       }
-      next_start_time = segment.media.start_time;
+      if (!segment.media.is_empty()) next_start_time = segment.media.start_time;
       set_times(config, segment);
     }
   }

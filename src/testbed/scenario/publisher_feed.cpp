@@ -13,6 +13,12 @@ constexpr Duration kMaxSchedulingDelay = 500ms;
 
 }  // namespace
 
+void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher) {
+  if (input.segment_end) publisher.finish_segment(node_time, input.segment_end->flags, input.segment_end->duration);
+  if (input.gap_duration > 0s) publisher.add_input_gap(node_time, input.gap_duration);
+  if (!input.media.empty()) publisher.append_media(node_time, node_time - (now - input.arrival_time), input.media);
+}
+
 PublisherFeed::PublisherFeed(const SourceStream& source, const Settings& settings)
     : source_(source), settings_(settings), timely_read_time_(std::max(settings.start_time, get_frame_time())) {
   frame_index_ = std::chrono::ceil<std::chrono::seconds>(timely_read_time_ - get_frame_time()) / kFrameDuration;
@@ -65,10 +71,7 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
 
 void PublisherFeed::deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher) {
   while (get_next_time().value_or(Duration::max()) <= now) {
-    const FeedInput input = read_input(now, is_lost);
-    if (input.segment_end) publisher.finish_segment(node_time, input.segment_end->flags, input.segment_end->duration);
-    if (input.gap_duration > 0s) publisher.add_input_gap(node_time, input.gap_duration);
-    if (!input.media.empty()) publisher.append_media(node_time, node_time - (now - input.arrival_time), input.media);
+    pass_input(read_input(now, is_lost), now, node_time, publisher);
   }
 }
 

@@ -20,6 +20,9 @@ struct FeedInput {
   Bytes media;
 };
 
+// The clock of `publisher` reads `node_time` at `now`.
+void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher);
+
 // The input of one publisher process, as the segmenter would cut it. It begins, and resumes after a loss, with a whole
 // segment of the encoder.
 class PublisherFeed {
@@ -37,7 +40,7 @@ class PublisherFeed {
   [[nodiscard]] std::optional<Duration> get_next_time() const;
   // Requires a next time that is at most `now`. With `is_lost`, the encoder's output does not reach the machine.
   FeedInput read_input(Duration now, bool is_lost);
-  // Passes on all input up to `now`, at which the clock of `publisher` reads `node_time`.
+  // Passes on all input up to `now`.
   void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher);
 
  private:

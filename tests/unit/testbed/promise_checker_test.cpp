@@ -124,20 +124,6 @@ TEST_F(PromiseCheckerTest, MediaWithTwoNumbersNeedsHoldersOfEach) {
   EXPECT_EQ(count_violations(Promise::kReplication), 1);
 }
 
-TEST_F(PromiseCheckerTest, SkipReportIsDueOneSecondAfterTheEstimatedDeadlineWithoutServersRecords) {
-  config.observes_servers = false;
-  for (int index = 0; index < kSegmentCount; ++index) {
-    records.contents.push_back({.segment = kFirstNumber + index,
-                                .epoch = kFirstNumber,
-                                .latest_play_time = index * 1s + 3800ms,
-                                .estimated_deadline = index * 1s + 4s,
-                                .media = make_range(index)});
-  }
-  skip_segment(20, 1000ms);
-  skip_segment(22, 1001ms);
-  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
-}
-
 TEST_F(PromiseCheckerTest, ContentIsComparedWithTheSourceOnTheTrueClock) {
   records.contents = {{kFirstNumber + 1, kFirstNumber, {1}, 2100ms, 5000ms, 1}};
   records.contents[0].media = make_range(1);

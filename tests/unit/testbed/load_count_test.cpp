@@ -1,0 +1,72 @@
+// Without servers' records, as in `load`, the checker counts by the signed positions of what viewers played.
+#include "checker_fixture.h"
+
+namespace braidcast {
+namespace {
+
+class LoadCountTest : public PromiseCheckerTest {
+ protected:
+  LoadCountTest() {
+    config.observes_servers = false;
+    config.source = {};
+    records.publishers.clear();
+    records.seeders.clear();
+  }
+
+  // Some viewer played the source's segments from `first_index` up to `end_index`, as the first numbers of `epoch`.
+  void add_contents(SegmentNumber epoch, int first_index, int end_index) {
+    for (int index = first_index; index < end_index; ++index) {
+      records.contents.push_back({.segment = epoch + index - first_index,
+                                  .epoch = epoch,
+                                  .latest_play_time = index * 1s + 3800ms,
+                                  .estimated_deadline = index * 1s + 4s,
+                                  .media = make_range(index),
+                                  .is_end_of_stream = index == kSegmentCount - 1});
+    }
+  }
+};
+
+TEST_F(LoadCountTest, SkipReportIsDueOneSecondAfterTheEstimatedDeadline) {
+  add_contents(kFirstNumber, 0, kSegmentCount);
+  skip_segment(20, 1000ms);
+  skip_segment(22, 1001ms);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+}
+
+TEST_F(LoadCountTest, OutageCountsItsMediaOnOneTimelineAndItsDurationBetweenTwo) {
+  add_contents(kFirstNumber, 0, 10);
+  add_contents(kSecondEpoch, 30, kSegmentCount);
+  switch_epoch(10, {kSecondEpoch, 10}, 31s);
+  EXPECT_EQ(check_records().total.skipped_segments, 20);
+  for (int index = 0; index < 10; ++index) records.contents[10 + index].media = {index * 1s, index * 1s + 1s, 1, true};
+  EXPECT_EQ(check_records().total.skipped_segments, 20);
+  EXPECT_EQ(check_records().total.viewer_segments, kSegmentCount);
+}
+
+TEST_F(LoadCountTest, OutageThatOutlastsTheRunCounts) {
+  add_contents(kFirstNumber, 0, 10);
+  get_viewer().played_runs[0].count = 10;
+  EXPECT_EQ(check_records().total.skipped_segments, 31);
+}
+
+TEST_F(LoadCountTest, MediaThatViewersPlayedUnderDifferentNumbersCountsOnce) {
+  add_contents(kFirstNumber, 0, 25);
+  add_contents(kSecondEpoch, 15, kSegmentCount);
+  switch_epoch(20, {kSecondEpoch + 5, 20}, 16s);
+  const Report report = check_records();
+  EXPECT_TRUE(report.has_passed()) << format_report_summary(report);
+  EXPECT_EQ(report.total.viewer_segments, kSegmentCount);
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+TEST_F(LoadCountTest, ViewersCountEvenIfNoneStarts) {
+  get_viewer().played_runs.clear();
+  get_viewer().first_play_time = kNoRecordTime;
+  const ViewerMetrics total = check_records().total;
+  EXPECT_EQ(total.unstarted_viewers, 1);
+  EXPECT_EQ(total.skip_ratio, 1);
+  EXPECT_EQ(total.startup_ms.p50, kEndTime.count());
+}
+
+}  // namespace
+}  // namespace braidcast
