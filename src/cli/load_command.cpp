@@ -12,6 +12,7 @@
 #include "testbed/check/promise_checker.h"
 #include "testbed/check/viewer_recorder.h"
 #include "testbed/lab/recorded_node.h"
+#include "testbed/lab/verified_part_cache.h"
 
 namespace braidcast {
 namespace {
@@ -30,6 +31,7 @@ struct LoadOptions {
   int viewer_count = 0;
   double duration_s = 0;
   std::string report_path;
+  bool hashes_all_packets = false;
   int thread_count = 0;
   double join_rate = 1000;
   bool expects_refusals = false;
@@ -113,16 +115,25 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
                  LoadProgress& progress) {
   const TimePoint start_time = read_clock();
   const TimePoint end_time = start_time + from_seconds(options.duration_s);
+  std::deque<VerifiedPartCache> part_caches;
+  while (part_caches.size() < collectors.size()) part_caches.emplace_back(viewer.token.publisher_public_key);
   std::vector<ViewerPlan> plans;
   for (int index = 0; index < options.viewer_count; ++index) {
     NodeHostConfig host = options.host;
     host.handle_event = [&progress, has_started = false](const Event& event) mutable {
       progress.record_event(event, has_started);
     };
-    host.make_decorator = chain_decorators(options.make_link, [=, &collectors](NodeOutput& output) {
+    LinkFactory make_decorator = chain_decorators(options.make_link, [=, &collectors](NodeOutput& output) {
       return std::make_unique<RecordedViewer>(output, collectors[index % collectors.size()], index, start_time,
                                               end_time);
     });
+    if (!options.hashes_all_packets) {
+      const auto share_parts = [&cache = part_caches[index % collectors.size()]](NodeOutput& output) {
+        return std::make_unique<PartSharingNode>(output, cache);
+      };
+      make_decorator = chain_decorators(share_parts, std::move(make_decorator));
+    }
+    host.make_decorator = std::move(make_decorator);
     plans.push_back({start_time + from_seconds(index / options.join_rate), end_time, viewer, std::move(host)});
   }
 
@@ -189,6 +200,8 @@ CommandRunner configure_load_command(CLI::App& parser) {
   parser.add_flag("--expect-refusals", options->expects_refusals,
                   "Viewers that never start count as skipping, but do not fail the run");
   add_socket_options(parser, options->host.socket);
+  parser.add_flag("--hash-all-packets", options->hashes_all_packets,
+                  "Do not compare a packet with a verified copy in place of hashing it");
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });
   parser.footer(
       "Exits with status 1 if a promise was violated, a viewer failed or never started, or nothing was played.");

@@ -7,10 +7,16 @@
 #include "runtime/host_resolver.h"
 
 namespace braidcast {
+namespace {
+
+constexpr Duration kPollIntervalPerViewer = 5us;
+constexpr Duration kMaxPollInterval = 5ms;
+
+}  // namespace
 
 class ViewerPool::Worker {
  public:
-  explicit Worker(ViewerPool& pool) : pool_(pool) {}
+  Worker(ViewerPool& pool, Duration poll_interval) : pool_(pool), loop_(poll_interval) {}
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
   ~Worker() {
@@ -91,7 +97,7 @@ class ViewerPool::Worker {
   }
 
   ViewerPool& pool_;
-  EventLoop loop_{kBusyPollInterval};
+  EventLoop loop_;
   SignatureCache signature_cache_;
   std::deque<Slot> slots_;
   std::thread thread_;
@@ -100,7 +106,10 @@ class ViewerPool::Worker {
 ViewerPool::ViewerPool(std::vector<ViewerPlan> plans, int thread_count, Callback on_finished)
     : on_finished_(std::move(on_finished)), remaining_count_(plans.size()) {
   raise_descriptor_limit(plans.size());
-  for (int index = 0; index < thread_count; ++index) workers_.push_back(std::make_unique<Worker>(*this));
+  // A viewer's state leaves the cache between iterations, so a busy thread handles more of its packets in each.
+  const Duration poll_interval = std::clamp<Duration>(kPollIntervalPerViewer * (std::ssize(plans) / thread_count),
+                                                      kBusyPollInterval, kMaxPollInterval);
+  for (int index = 0; index < thread_count; ++index) workers_.push_back(std::make_unique<Worker>(*this, poll_interval));
   for (std::size_t index = 0; index < plans.size(); ++index) {
     workers_[index % workers_.size()]->add_viewer(std::move(plans[index]));
   }

@@ -142,17 +142,31 @@ void EmulatedLink::receive_datagram(TimePoint now, const Datagram& datagram) {
       (path.loss_ratio > 0 && random_.draw_bernoulli(path.loss_ratio))) {
     return;
   }
-  if (free_packets_.empty()) free_packets_.push_back(&packet_storage_.emplace_back());
-  InboundPacket* packet = free_packets_.back();
-  free_packets_.pop_back();
-  packet->source = datagram.source;
-  packet->size = static_cast<std::uint16_t>(datagram.payload.size());
-  packet->socket_delay = now - std::min(datagram.arrival_time, now);
-  // GCC 12 compiles std::ranges::copy from const bytes to a byte loop.
-  std::copy(datagram.payload.begin(), datagram.payload.end(), packet->payload.begin());
   // The driver was late to read the packet, and will be late to deliver it.
   const Duration delay = std::max((config_.condition.link.rtt + path.rtt) / 2 - 2 * config_.polling_delay, Duration{0});
-  inbound_steps_.push({to_link_time(now + delay), next_sequence_++, packet, static_cast<int>(ip_size.bytes)});
+  const LinkTime time = to_link_time(now + delay);
+  const Part* part = datagram.origin;
+  const PacketMask packet = PacketMask{1}
+                            << (part ? (datagram.payload.data() - part->get_packets(0).data()) / kPacketSize : 0);
+  if (part != nullptr && !arrivals_.empty() && arrivals_.back().time == time) {
+    InboundRun& run = *arrivals_.back().run;
+    if (run.part.get() == part && run.source == datagram.source && run.packets < packet) {
+      run.packets |= packet;
+      return;
+    }
+  }
+  if (free_runs_.empty()) free_runs_.push_back(&run_storage_.emplace_back());
+  InboundRun& run = *free_runs_.back();
+  free_runs_.pop_back();
+  run.source = datagram.source;
+  run.socket_delay = now - std::min(datagram.arrival_time, now);
+  run.packets = packet;
+  if (part != nullptr) {
+    run.part = part->shared_from_this();
+  } else {
+    run.payload.assign(datagram.payload.begin(), datagram.payload.end());
+  }
+  insert_step(arrivals_, {time, &run});
   if (delay == 0s) deliver_inbound_packets(now);
 }
 
@@ -169,29 +183,42 @@ void EmulatedLink::replay_timeouts(TimePoint now) {
   node_time_ = now;
 }
 
+void EmulatedLink::insert_step(std::deque<InboundStep>& steps, const InboundStep& step) {
+  if (steps.empty() || steps.back().time <= step.time) return steps.push_back(step);
+  steps.insert(std::ranges::upper_bound(steps, step.time, {}, &InboundStep::time), step);
+}
+
+void EmulatedLink::transmit_run(LinkTime time, InboundRun& run) {
+  last_downlink_time_ = std::max(last_downlink_time_, time);
+  if (tcp_flows_) tcp_flows_->advance_to(last_downlink_time_, downlink_);
+  const DataSize ip_size = compute_ip_size(run.source, run.part ? kPacketSize : run.payload.size());
+  for (PacketMask packets = run.packets; packets != 0; packets &= packets - 1) {
+    const Transit transit = downlink_.transmit_packet(last_downlink_time_, ip_size);
+    for (int count = 0; count < transit.copy_count; ++count, ++run.pending_count) {
+      insert_step(deliveries_, {transit.exit_time, &run, std::countr_zero(packets)});
+    }
+  }
+  if (run.pending_count == 0) release_run(run);
+}
+
+void EmulatedLink::release_run(InboundRun& run) {
+  run.part.reset();
+  free_runs_.push_back(&run);
+}
+
 void EmulatedLink::deliver_inbound_packets(TimePoint now) {
-  while (!inbound_steps_.empty() && inbound_steps_.top().time <= to_link_time(now)) {
-    InboundStep step = inbound_steps_.top();
-    inbound_steps_.pop();
-    // The packets have left the cache while they waited.
-    if (!inbound_steps_.empty() && inbound_steps_.top().copy_count > 0) __builtin_prefetch(inbound_steps_.top().packet);
-    const InboundPacket& packet = *step.packet;
-    if (step.copy_count == 0) {
-      last_downlink_time_ = std::max(last_downlink_time_, step.time);
-      if (tcp_flows_) tcp_flows_->advance_to(last_downlink_time_, downlink_);
-      const Transit transit = downlink_.transmit_packet(last_downlink_time_, DataSize{step.ip_bytes});
-      if (transit.copy_count > 0) {
-        inbound_steps_.push({transit.exit_time, step.sequence, step.packet, step.ip_bytes, transit.copy_count});
-        continue;
-      }
+  for (; !arrivals_.empty() && arrivals_.front().time <= to_link_time(now); arrivals_.pop_front()) {
+    transmit_run(arrivals_.front().time, *arrivals_.front().run);
+  }
+  while (!deliveries_.empty() && deliveries_.front().time <= to_link_time(now)) {
+    const auto [time, run, packet_index] = deliveries_.front();
+    deliveries_.pop_front();
+    if (!is_blocked(run->source)) {
+      NodeDecorator::receive_datagram(
+          now, {run->source, run->part ? run->part->get_packets(packet_index) : run->payload, run->part.get(),
+                to_time_point(time) - run->socket_delay});
     }
-    for (; step.copy_count > 0 && !is_blocked(packet.source); --step.copy_count) {
-      NodeDecorator::receive_datagram(now, {packet.source,
-                                            {packet.payload.data(), packet.size},
-                                            nullptr,
-                                            to_time_point(step.time) - packet.socket_delay});
-    }
-    free_packets_.push_back(step.packet);
+    if (--run->pending_count == 0) release_run(*run);
   }
 }
 
@@ -220,7 +247,9 @@ void EmulatedLink::send_due_bursts(LinkTime time) {
 
 TimePoint EmulatedLink::get_next_timeout() const {
   TimePoint timeout = NodeDecorator::get_next_timeout();
-  if (!inbound_steps_.empty()) timeout = std::min(timeout, to_time_point(inbound_steps_.top().time));
+  for (const auto* steps : {&arrivals_, &deliveries_}) {
+    if (!steps->empty()) timeout = std::min(timeout, to_time_point(steps->front().time));
+  }
   if (!outbound_bursts_.empty()) timeout = std::min(timeout, to_time_point(outbound_bursts_.begin()->first));
   if (!probe_times_.empty())
     timeout = std::min(timeout, to_time_point(*probe_times_.begin() - resolution_ - kWakeupMargin));

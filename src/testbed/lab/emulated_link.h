@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <queue>
 #include <set>
 
 #include "runtime/node_decorator.h"
@@ -47,22 +46,19 @@ class EmulatedLink : public NodeDecorator {
   void emit_event(Event event) override;
 
  private:
-  struct InboundPacket {
+  // Packets of `part` that arrived together by reference, or else one copied datagram.
+  struct InboundRun {
     Endpoint source;
-    std::uint16_t size = 0;
+    int pending_count = 0;    // Its entries in `deliveries_`.
     Duration socket_delay{};  // How long it waited in the socket, if the driver knows that.
-    ByteArray<kPacketSize> payload;
+    PartPointer part;
+    PacketMask packets = 0;
+    Bytes payload;
   };
   struct InboundStep {
     LinkTime time{};
-    std::uint64_t sequence = 0;
-    InboundPacket* packet = nullptr;
-    int ip_bytes = 0;    // Here, because reading the packet is a cache miss.
-    int copy_count = 0;  // 0 until the packet has passed the downlink.
-
-    bool operator>(const InboundStep& other) const {
-      return std::tie(time, sequence) > std::tie(other.time, other.sequence);
-    }
+    InboundRun* run = nullptr;
+    int packet_index = 0;
   };
   struct OutboundBurst {
     Endpoint destination;
@@ -75,6 +71,9 @@ class EmulatedLink : public NodeDecorator {
   [[nodiscard]] bool is_blocked(const Endpoint& peer) const;
   [[nodiscard]] PathProfile get_path(const Endpoint& peer);
   void replay_timeouts(TimePoint now);
+  static void insert_step(std::deque<InboundStep>& steps, const InboundStep& step);
+  void transmit_run(LinkTime time, InboundRun& run);
+  void release_run(InboundRun& run);
   void deliver_inbound_packets(TimePoint now);
   void send_due_bursts(LinkTime time);
   void send_to_socket(const Burst& burst);
@@ -89,10 +88,11 @@ class EmulatedLink : public NodeDecorator {
   TimePoint node_time_ = kDistantPast;  // The latest that the node has seen.
   bool is_replaying_ = false;
   LinkTime last_downlink_time_ = -kLinkNever;
-  std::uint64_t next_sequence_ = 0;
-  std::priority_queue<InboundStep, std::vector<InboundStep>, std::greater<>> inbound_steps_;
-  std::deque<InboundPacket> packet_storage_;
-  std::vector<InboundPacket*> free_packets_;
+  // Both are ordered by time.
+  std::deque<InboundStep> arrivals_;    // Of runs at the downlink.
+  std::deque<InboundStep> deliveries_;  // Of single packets to the node.
+  std::deque<InboundRun> run_storage_;
+  std::vector<InboundRun*> free_runs_;
   std::multimap<LinkTime, OutboundBurst> outbound_bursts_;
   std::set<LinkTime> probe_times_;       // The keys in `outbound_bursts_` of the UplinkProbes that a peer times.
   std::vector<PartPointer> sent_parts_;  // The driver sends them after the current call.

@@ -21,6 +21,7 @@ class LinkProbe : public Node, public NodeOutput {
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
     arrival_times.push_back(now);
     timestamps.push_back(datagram.arrival_time);
+    payloads.emplace_back(datagram.payload.begin(), datagram.payload.end());
   }
   void process_timeouts(TimePoint /*now*/) override {}
   [[nodiscard]] TimePoint get_next_timeout() const override { return kNever; }
@@ -34,6 +35,7 @@ class LinkProbe : public Node, public NodeOutput {
 
   std::vector<TimePoint> arrival_times;
   std::vector<TimePoint> timestamps;
+  std::vector<Bytes> payloads;
   int burst_count = 0;
   int packet_count = 0;
   int message_count = 0;
@@ -66,6 +68,24 @@ TEST_F(EmulatedLinkTest, DropsSinglePacketsAndKeepsBurstsWhole) {
   run_timers(lossy_link);
   EXPECT_EQ(probe.burst_count, 500);
   EXPECT_NEAR(probe.packet_count, 18'000, 200);
+}
+
+TEST_F(EmulatedLinkTest, DeliversReferencedPacketsExactlyAsCopiedOnes) {
+  LinkProfile profile{.downlink = DataRate::from_mbps(10), .loss_ratio = 0.1, .rtt = 60ms};
+  profile.queue_limit = 70ms;
+  profile.reorder_ratio = profile.duplicate_ratio = 0.1;
+  const auto receive_part = [&](const Part* origin) {
+    probe = {};
+    create_link({.link = profile});
+    for (int count = 0; count < 80; ++count) {
+      link->receive_datagram(TimePoint{1s}, {kPeer, segment.parts[0]->get_packets(count * 3 % 64), origin});
+    }
+    run_timers(*link);
+    return std::pair(probe.arrival_times, probe.payloads);
+  };
+  const auto expected = receive_part(nullptr);
+  EXPECT_GT(expected.first.size(), 40);
+  EXPECT_TRUE(receive_part(segment.parts[0].get()) == expected);
 }
 
 TEST_F(EmulatedLinkTest, KeepsTheGapBetweenTimestampsOfPacketsThatAreReadTogether) {

@@ -1,0 +1,34 @@
+#include "testbed/lab/verified_part_cache.h"
+
+namespace braidcast {
+namespace {
+
+// The whole window of a 4 Mbit/s stream.
+constexpr std::size_t kMaxCachedPartCount = 256;
+
+}  // namespace
+
+Datagram VerifiedPartCache::share_packet(const Datagram& datagram) {
+  const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
+  if (!header) return datagram;
+  PartAssembler& assembler = get_assembler({header->segment, header->part_index});
+  if (!assembler.get_part()) assembler.add_packet(*header, datagram.payload, nullptr, verifier_);
+  const Part* part = assembler.get_part().get();
+  if (part == nullptr || header->packet_index >= part->get_packet_count()) return datagram;
+  const ByteView packet = part->get_packets(header->packet_index);
+  if (std::memcmp(packet.data(), datagram.payload.data(), kPacketSize) != 0) return datagram;
+  return {datagram.source, packet, part, datagram.arrival_time};
+}
+
+PartAssembler& VerifiedPartCache::get_assembler(const Key& key) {
+  if (last_entry_.second != nullptr && last_entry_.first == key) return *last_entry_.second;
+  if (!assemblers_.contains(key)) keys_.push_back(key);
+  if (keys_.size() > kMaxCachedPartCount) {
+    assemblers_.erase(keys_.front());
+    keys_.pop_front();
+  }
+  last_entry_ = {key, &assemblers_[key]};
+  return *last_entry_.second;
+}
+
+}  // namespace braidcast
