@@ -1,0 +1,1 @@
+"""Overloads seeders with real processes, and measures what still plays."""

@@ -1,0 +1,173 @@
+"""The cases of bench/overload.py. Each takes a started deployment and its capacity in viewers."""
+
+import math
+import statistics
+import time
+from collections.abc import Callable
+from functools import partial
+
+from harness.environment import Row, print_progress
+from harness.sandbox import BenchmarkError, sleep_for, sleep_until
+from stress.deployment import Audience, Deployment
+
+SETTLED_S = 15.5  # From an audience's start until a progress interval has passed in its steady state.
+MAX_VIEWERS_PER_PROCESS = 15_000  # Within common limits on open files.
+RECOVERED_UTILIZATION_MARGIN = 0.05
+
+Trigger = Callable[[Deployment], None]
+Case = Callable[[Deployment, int], Row]
+
+
+def measure_capacity(deployment: Deployment) -> int:
+    """Adds viewers until some do not play. Returns the last audience that did, divided by the utilization it caused."""
+    audiences: list[Audience] = []
+    capacity, step_count = 0, 500.0
+    while True:
+        audiences.append(deployment.start_audience(step_count))
+        sleep_for(SETTLED_S - 5)
+        utilization = deployment.measure_utilization(5)
+        viewer_count = sum(audience.viewer_count for audience in audiences)
+        playing_count = sum(audience.count_playing_viewers() for audience in audiences)
+        print_progress(f"{playing_count:.0f} of {viewer_count} viewers play at {utilization:.0%} CPU")
+        capacity = max(capacity, round(playing_count / utilization))
+        if playing_count < 0.99 * viewer_count:
+            break
+        step_count = viewer_count * min(2, max(0.15, 0.9 / utilization - 1))
+    if len(audiences) == 1:
+        raise BenchmarkError(f"{playing_count} of the first {viewer_count} viewers play; expected all")
+    return capacity
+
+
+def start_steady_audience(deployment: Deployment, viewer_count: float) -> tuple[Audience, float]:
+    """Also returns the CPU utilization."""
+    audience = deployment.start_audience(viewer_count)
+    sleep_for(SETTLED_S - 4)
+    return audience, deployment.measure_utilization(4)
+
+
+def format_skips(audience: Audience) -> str:
+    report = audience.read_report()
+    return f"{report['skipped_segments']} of {report['viewer_segments']}"
+
+
+def measure_demand(demand_ratio: float, deployment: Deployment, capacity: int) -> Row:
+    """Half of the capacity is watching when the rest of the demand joins within 5 s."""
+    watching, _ = start_steady_audience(deployment, 0.5 * capacity)
+    commit_count = len(deployment.read_commit_delays_ms())
+    surge_count = (demand_ratio - 0.5) * capacity
+    process_count = math.ceil(surge_count / MAX_VIEWERS_PER_PROCESS)
+    surge = [deployment.start_audience(surge_count / process_count) for _ in range(process_count)]
+    sleep_for(SETTLED_S)
+    utilization = deployment.measure_utilization(15)
+    playing_count = sum(audience.count_playing_viewers(3) for audience in (watching, *surge))
+    delays_ms = deployment.read_commit_delays_ms()[commit_count:]
+    watching.stop_viewers()
+    return {"demand / C": demand_ratio, "playing / C": round(playing_count / capacity, 3), "CPU": round(utilization, 2),
+            "skipped": format_skips(watching), "commits in 30 s": len(delays_ms),
+            "max commit delay ms": max(delays_ms, default="")}
+
+
+def measure_trigger(trigger: Trigger, load_ratio: float, deployment: Deployment, capacity: int) -> Row:
+    audience, initial_utilization = start_steady_audience(deployment, load_ratio * capacity)
+    trigger(deployment)
+    end_s = time.monotonic()
+    utilizations = [deployment.measure_utilization(1) for _ in range(20)]
+    playing_count = audience.count_playing_viewers()
+    audience.stop_viewers()
+    last_skip_s = audience.find_last_skip_s()
+    recovered_seconds = (second for second in range(18) if statistics.mean(utilizations[second:second + 3])
+                         <= initial_utilization + RECOVERED_UTILIZATION_MARGIN)
+    return {"playing / C": round(playing_count / capacity, 3), "CPU": round(initial_utilization, 2),
+            "skipped": format_skips(audience), "last skip s": round(last_skip_s - end_s, 1) if last_skip_s else "",
+            "CPU back s": next(recovered_seconds, "never")}
+
+
+def run_hogs(deployment: Deployment) -> None:
+    hogs = deployment.start_hogs()
+    sleep_for(5)
+    for hog in hogs:
+        hog.kill()
+
+
+def drop_packets(deployment: Deployment) -> None:
+    deployment.namespace.run_command("tc", "qdisc", "add", "dev", "lo", "root", "netem", "loss", "25%", "limit", 10**6)
+    sleep_for(3)
+    deployment.namespace.run_command("tc", "qdisc", "del", "dev", "lo", "root")
+
+
+def restart_seeders(deployment: Deployment) -> None:
+    for seeder in deployment.seeders:
+        seeder.kill()
+    deployment.start_seeders()
+
+
+def measure_half_cpu(deployment: Deployment, capacity: int) -> Row:
+    """The earlier audience fits into half of the CPU, so only the later one should be shed."""
+    earlier = deployment.start_audience(0.3 * capacity, 2)
+    sleep_for(5)
+    later, _ = start_steady_audience(deployment, 0.5 * capacity)
+    hogs = deployment.start_hogs()
+    sleep_until(later.start_s + SETTLED_S + 15)
+    playing_count = earlier.count_playing_viewers(2) + later.count_playing_viewers(2)
+    for hog in hogs:
+        hog.kill()
+    end_s = time.monotonic()
+    sleep_for(15)
+    earlier.stop_viewers()
+    later.stop_viewers()
+    return {"playing / C": round(playing_count / capacity, 3), "skipped": format_skips(earlier),
+            "last skip s": round((later.find_last_skip_s() or end_s) - end_s, 1)}
+
+
+def measure_join(audience: Audience) -> Row:
+    sleep_for(SETTLED_S)
+    audience.stop_viewers()
+    return {"skipped": format_skips(audience), "startup p99 ms": audience.read_report()["startup_ms"]["p99"]}
+
+
+def measure_flash_crowd(deployment: Deployment, capacity: int) -> Row:
+    return measure_join(deployment.start_audience(0.7 * capacity, 1, bootstrap_count=1))
+
+
+def measure_rejoin(deployment: Deployment, capacity: int) -> Row:
+    start_steady_audience(deployment, 0.85 * capacity)[0].stop_viewers()
+    return measure_join(deployment.start_audience(0.85 * capacity, 1))
+
+
+def measure_token_flood(deployment: Deployment, capacity: int) -> Row:
+    start_steady_audience(deployment, 2 * capacity)
+    return measure_join(deployment.start_audience(0.2 * capacity, token_path=deployment.issue_token()))
+
+
+def measure_pool_restart(deployment: Deployment, _capacity: int) -> Row:
+    """Needs no viewers. It is for hundreds of seeders."""
+    def wait_until_accepting() -> float | str:
+        start_s = time.monotonic()
+        while (count := deployment.count_accepting_seeders()) < len(deployment.seeders):
+            if time.monotonic() - start_s > 30:
+                return f"only {count} after 30 s"
+            sleep_for(0.5)
+        return round(time.monotonic() - start_s, 1)
+
+    start_duration_s = wait_until_accepting()
+    sleep_for(30)  # Fills the window.
+    utilization = deployment.measure_utilization(3)
+    restart_seeders(deployment)
+    return {"accepting after start s": start_duration_s, "CPU": round(utilization, 2),
+            "accepting after restart s": wait_until_accepting(),
+            "CPU afterward": round(deployment.measure_utilization(5), 2)}
+
+
+CASES: dict[str, Case] = {
+    **{f"demand_{ratio}": partial(measure_demand, ratio) for ratio in (0.8, 1, 1.5, 3, 10)},
+    "pause_1s": partial(measure_trigger, lambda deployment: deployment.pause_seeders(1), 0.7),
+    "pause_5s": partial(measure_trigger, lambda deployment: deployment.pause_seeders(5), 0.85),
+    "hog": partial(measure_trigger, run_hogs, 0.85),
+    "loss": partial(measure_trigger, drop_packets, 0.85),
+    "restart": partial(measure_trigger, restart_seeders, 0.85),
+    "rejoin": measure_rejoin,
+    "half_cpu": measure_half_cpu,
+    "flash_crowd": measure_flash_crowd,
+    "token_flood": measure_token_flood,
+    "pool_restart": measure_pool_restart,
+}
