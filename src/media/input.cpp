@@ -126,7 +126,7 @@ class Input::Reader {
   }
 
   [[nodiscard]] std::string find_stall_cause() const {
-    if (input_time_ - gate_.get_last_queue_time() < FillerGate::kMaxQueueDuration) return kFillerCause;
+    if (gate_.has_only_filler(input_time_)) return kFillerCause;
     const std::string problem = source_->get_problem();
     return problem.empty() ? "waiting for the encoder" : problem;
   }

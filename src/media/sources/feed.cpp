@@ -21,15 +21,20 @@ Feed::Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_pac
   if (rtp_packet) rtp_.emplace(message.arrival_time, *rtp_packet);
 }
 
-bool Feed::owns_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) const {
+bool Feed::claim_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) {
   if (!rtp_) {
     // A datagram from the middle of a plain stream can resemble RTP or RTCP.
     return senders_.contains({message.sender, 0}) &&
            (!rtp_packet || message.arrival_time - last_packet_time_ < kMinRestartDuration);
   }
-  // The SSRC does not identify a copy from another address, because many encoders use a constant one.
-  return rtp_packet && (has_received(*rtp_packet) ||
-                        (senders_.contains({message.sender, rtp_packet->ssrc}) && rtp_->is_in_sequence(*rtp_packet)));
+  if (!rtp_packet) return false;
+  // Only its content identifies a copy, because many encoders use a constant SSRC.
+  const std::pair sender(message.sender, rtp_packet->ssrc);
+  if (rtp_->has_conflict(*rtp_packet)) {
+    if (senders_.size() > 1) senders_.erase(sender);
+    return false;
+  }
+  return has_received(*rtp_packet) || (senders_.contains(sender) && rtp_->is_in_sequence(*rtp_packet));
 }
 
 void Feed::merge_feed(TimePoint now, const Feed& copy) {
@@ -62,7 +67,10 @@ TimePoint Feed::get_next_timeout() const { return std::min(get_horizon() + get_m
 
 void Feed::continue_from(const Feed& previous) {
   const auto displacement = has_overlap(previous) ? previous.index_.find_displacement(index_) : std::nullopt;
-  start_offset_ = displacement ? previous.media_end_offset_ + *displacement : 0;
+  // Filler that went on after the media is not part of the shared stream.
+  const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;
+  const std::int64_t end_offset = has_stopped ? previous.index_.get_size() : previous.media_end_offset_;
+  start_offset_ = displacement ? end_offset + *displacement : 0;
   if (!displacement) discard_runs_before(previous.last_media_time_);
   const bool may_continue = displacement ? start_offset_ >= queue_offset_ : !has_overlap(previous);
   start_continuity_ = may_continue ? Continuity::kNewSender : Continuity::kBroken;

@@ -25,7 +25,8 @@ class Feed {
   // `rtp_packet`, here and below, is the result of parse_rtp_packet for `message`.
   Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
 
-  [[nodiscard]] bool owns_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) const;
+  // Returns whether `message` belongs to this feed. Forgets a sender that turns out not to send a copy.
+  bool claim_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
   [[nodiscard]] bool has_received(const RtpPacket& packet) const { return rtp_ && rtp_->has_received(packet); }
   // Takes over the senders of `copy`, which carries the same RTP stream.
   void merge_feed(TimePoint now, const Feed& copy);

@@ -8,11 +8,6 @@
 #include "media/ts/format_check.h"
 
 namespace braidcast {
-namespace {
-
-constexpr std::size_t kReadSize = 65'536;  // The capacity of a pipe.
-
-}  // namespace
 
 // O_NONBLOCK lets a named pipe open before its writer does.
 FileSource::FileSource(const std::string& path)
@@ -36,11 +31,9 @@ FileSource::FileSource(const std::string& path)
 FileData FileSource::read_data(Duration timeout) {
   if (!wait_for_descriptor(file_.get(), POLLIN, timeout)) return {};
   Bytes bytes = std::exchange(pending_bytes_, {});
-  const std::size_t previous_size = bytes.size();
-  bytes.resize(previous_size + kReadSize);
-  const ssize_t size = read(file_.get(), &bytes[previous_size], kReadSize);
+  const ssize_t size = read(file_.get(), buffer_.data(), buffer_.size());
   if (size < 0 && errno != EAGAIN && errno != EINTR) throw UserError("cannot read input {}: {}", name_, format_errno());
-  bytes.resize(previous_size + std::max<ssize_t>(size, 0));
+  bytes.insert(bytes.end(), buffer_.begin(), buffer_.begin() + std::max<ssize_t>(size, 0));
   if (!is_format_checked_) {
     if (size != 0 && bytes.size() < kFormatProbeSize) {
       pending_bytes_ = std::move(bytes);

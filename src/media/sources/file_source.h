@@ -24,7 +24,8 @@ class FileSource {
   std::string name_;
   FileDescriptor file_;
   InputKind kind_ = InputKind::kPipe;
-  Bytes pending_bytes_;  // Read for the format check, and not yet returned.
+  Bytes buffer_ = Bytes(65'536);  // The capacity of a pipe.
+  Bytes pending_bytes_;           // Read for the format check, and not yet returned.
   bool is_format_checked_ = false;
 };
 

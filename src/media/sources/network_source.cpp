@@ -58,7 +58,7 @@ void NetworkSource::route_message(const SenderMessage& message) {
         "input was lost in a full receive buffer: the publisher was paused, or net.core.rmem_max is too low");
   }
   const std::optional<RtpPacket> rtp_packet = parse_rtp_packet(message.bytes);
-  auto feed = std::ranges::find_if(feeds_, [&](const Feed& entry) { return entry.owns_message(message, rtp_packet); });
+  auto feed = std::ranges::find_if(feeds_, [&](Feed& entry) { return entry.claim_message(message, rtp_packet); });
   if (feed == feeds_.end()) {
     if (is_rtcp_packet(message.bytes)) return;
     if (feeds_.size() == kMaxFeedCount) {

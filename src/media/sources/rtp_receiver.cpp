@@ -54,6 +54,11 @@ bool RtpReceiver::is_in_sequence(const RtpPacket& packet) const {
   return number >= next_sequence_number_ - kMaxMisorder && number < highest_number + kMaxDropout;
 }
 
+bool RtpReceiver::has_received(const RtpPacket& packet) const {
+  const auto entry = digests_.find(packet.sequence_number);
+  return entry != digests_.end() && entry->second == packet.digest;
+}
+
 void RtpReceiver::expect_copies(TimePoint now) { merge_end_time_ = now + kCopyLifetime; }
 
 void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
@@ -61,8 +66,8 @@ void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
   if (is_on_probation_) next_sequence_number_ = std::min(next_sequence_number_, number);
   if (number < next_sequence_number_ || payloads_.contains(number)) return expect_copies(now);
   payloads_.emplace(number, PacketRun{now, {packet.payload.begin(), packet.payload.end()}});
-  digests_.insert(packet.digest);
-  digest_expiry_times_.emplace_back(now + kDigestLifetime, packet.digest);
+  digests_[packet.sequence_number] = packet.digest;
+  digest_expiry_times_.emplace_back(now + kDigestLifetime, packet.sequence_number);
 }
 
 std::optional<PacketRun> RtpReceiver::take_payload(TimePoint now) {

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <unordered_set>
+#include <unordered_map>
 
 #include "media/ts/packet_run.h"
 
@@ -36,7 +36,11 @@ class RtpReceiver {
   // Whether `packet` has a valid sequence number (RFC 3550, Appendix A.1).
   [[nodiscard]] bool is_in_sequence(const RtpPacket& packet) const;
   // Whether a copy of `packet` arrived in the last second.
-  [[nodiscard]] bool has_received(const RtpPacket& packet) const { return digests_.contains(packet.digest); }
+  [[nodiscard]] bool has_received(const RtpPacket& packet) const;
+  // Whether another packet with its sequence number did.
+  [[nodiscard]] bool has_conflict(const RtpPacket& packet) const {
+    return digests_.contains(packet.sequence_number) && !has_received(packet);
+  }
   // Records that a second copy of the stream arrives.
   void expect_copies(TimePoint now);
 
@@ -57,8 +61,8 @@ class RtpReceiver {
   TimePoint merge_end_time_;
   bool is_on_probation_ = true;
   std::map<std::int64_t, PacketRun> payloads_;
-  std::unordered_set<std::size_t> digests_;
-  std::deque<std::pair<TimePoint, std::size_t>> digest_expiry_times_;
+  std::unordered_map<std::uint16_t, std::size_t> digests_;  // By sequence number.
+  std::deque<std::pair<TimePoint, std::uint16_t>> digest_expiry_times_;
 };
 
 }  // namespace braidcast

@@ -30,9 +30,10 @@ class FillerGate {
   // Returns `run` behind the filler that waited for it, or std::nullopt if `run` has to wait.
   std::optional<PacketRun> filter_run(PacketRun run);
 
-  [[nodiscard]] TimePoint get_last_media_time() const { return last_media_time_; }
-  [[nodiscard]] TimePoint get_last_queue_time() const {
-    return queue_.empty() ? kDistantPast : queue_.back().ingest_time;
+  // Whether filler alone has kept arriving until `now`.
+  [[nodiscard]] bool has_only_filler(TimePoint now) const {
+    return !queue_.empty() && now - queue_.back().ingest_time < kMaxQueueDuration &&
+           queue_.back().ingest_time - queue_.front().ingest_time > kOpenDuration;
   }
 
  private:

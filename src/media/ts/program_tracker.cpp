@@ -110,19 +110,21 @@ bool ProgramTracker::select_program() {
   const auto get_rank = [&](const ElementaryStream& stream) {
     return std::pair(!silent_pids_.contains(stream.pid), get_boundary_priority(stream));
   };
-  std::optional<Program> best;
+  Program* best = nullptr;
   std::optional<ElementaryStream> preferred;
-  for (const auto& [number, program] : programs_) {
+  for (auto& [number, program] : programs_) {
     for (const ElementaryStream& stream : program.streams) {
       if (!preferred || get_boundary_priority(stream) > get_boundary_priority(*preferred)) preferred = stream;
-      if (best && get_rank(stream) <= get_rank(best->boundary_stream)) continue;
-      best = program;
+      if (best != nullptr && get_rank(stream) <= get_rank(best->boundary_stream)) continue;
+      best = &program;
       best->boundary_stream = stream;
     }
   }
-  if (!best) return false;
+  if (best == nullptr) return false;
   silent_stream_ = preferred == best->boundary_stream ? std::nullopt : preferred;
-  return std::exchange(selected_program_, *best) != *best;
+  if (*best == selected_program_) return false;
+  selected_program_ = *best;
+  return true;
 }
 
 bool ProgramTracker::lists_stream(const ElementaryStream& stream) const {

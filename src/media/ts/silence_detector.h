@@ -21,6 +21,13 @@ class SilenceDetector {
 
   void end_silence() { progress_.clear(); }
 
+  // How far the fastest stream has advanced during the silence.
+  [[nodiscard]] Ticks get_elapsed_time() const {
+    Ticks elapsed_time{};
+    for (const auto& entry : progress_) elapsed_time = std::max(elapsed_time, entry.second.elapsed_time);
+    return elapsed_time;
+  }
+
   // The PIDs that had a timestamp during the silence.
   [[nodiscard]] std::set<std::uint16_t> get_active_pids() const {
     std::set<std::uint16_t> pids;

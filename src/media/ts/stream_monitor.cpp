@@ -68,6 +68,7 @@ void StreamMonitor::observe_frame(const Frame& frame) {
     log_warning(fmt::format("input has a discontinuity at {:.1f} s: the encoder restarted or its source changed",
                             to_seconds(frame.position)));
   }
+  if (frame.follows_loss) keyframe_position_ = std::min(keyframe_position_ + frame.interval, frame.position);
   const Duration interval = frame.position - keyframe_position_;
   ++frame_count_since_keyframe_;
   if (frame.is_keyframe) {

@@ -14,9 +14,10 @@ namespace {
 constexpr std::size_t kMaxPrefixSize = 16'384;
 // Parameter sets, SEI and the picture may each have a PES packet.
 constexpr int kMaxPesCountPerFrame = 4;
-// The boundary stream is silent once another stream has advanced this far beyond its expected frame. It exceeds the 1 s
-// by which a multiplexer may skew two streams (ITU-T H.222.0, Section 2.4.2.7).
-constexpr Duration kMaxSilence = 2s;
+// Between two streams of a multiplex (ITU-T H.222.0, Section 2.4.2).
+constexpr std::chrono::seconds kMaxSkew = 1s;
+// The boundary stream is silent once another stream has advanced this far beyond its expected frame.
+constexpr Duration kMaxSilence = 2 * kMaxSkew;
 // Assumed after a stream's first frame, which may be that of a slide show.
 constexpr Duration kUnknownFrameInterval = 4s;
 
@@ -119,8 +120,20 @@ void StreamParser::reset_continuity_counters() {
   for (const ElementaryStream& stream : program.streams) continuity_counters_.try_emplace(stream.pid);
 }
 
+// One outage in eight leaves a plausible continuity counter. Unlike a still picture, it also takes the audio.
+bool StreamParser::is_outage(std::uint64_t frame_timestamp) const {
+  const Ticks step = subtract_timestamps(frame_timestamp, frame_timeline_.get_timestamp());
+  const Duration last_step = frame_timeline_.get_last_step();
+  if (!has_frame_timestamps_ || step <= kMaxSkew || last_step == 0s || last_step > kMaxConcealedLoss) return false;
+  const bool has_audio = std::ranges::any_of(tables_.get_program().streams, [&](const ElementaryStream& stream) {
+    return stream.kind == StreamKind::kAudio && continuity_counters_.at(stream.pid).has_value();
+  });
+  return has_audio && silence_detector_.get_elapsed_time() < step / 2;
+}
+
 Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   const PartialFrame frame = std::exchange(partial_frame_, std::nullopt).value();
+  if (frame.timestamp && is_outage(*frame.timestamp)) record_loss();
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
   has_frames_ = true;

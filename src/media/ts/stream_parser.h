@@ -55,6 +55,7 @@ class StreamParser {
   bool track_activity(TsPacket packet);
   void reset_boundary_stream();
   void reset_continuity_counters();
+  [[nodiscard]] bool is_outage(std::uint64_t frame_timestamp) const;
   Frame finish_frame(bool is_keyframe, bool is_scrambled);
   [[nodiscard]] bool is_duplicate(TsPacket packet) const;
   bool advance_continuity_counter(TsPacket packet);

@@ -87,6 +87,17 @@ TEST_F(InputFaultTest, LosesNothingToAStallOrANewAddress) {
   EXPECT_TRUE(recorder.gaps.empty());
 }
 
+TEST_F(InputFaultTest, TellsAnOutageWithMatchingCountersFromAStillPictureByTheAudio) {
+  clock_offset = 0s;
+  send_video(0s, 1s);
+  send_audio(1s, 3s);
+  send_video(3s, 4s);
+  send_video(9s, 10s);
+  finish_stream();
+  EXPECT_THAT(recorder.gaps, ElementsAre(5s));
+  EXPECT_THAT(recorder.log, testing::Not(HasSubstr("keyframe interval")));
+}
+
 TEST_F(InputFaultTest, ResumesWithTheTablesThatTheGapTook) {
   send_video(0s, 1s);
   builder = {.video_pid = 0x100};
@@ -179,9 +190,11 @@ TEST(FillerGateTest, PassesNullPacketsAndTablesOnlyNextToMedia) {
     return gate.filter_run({TimePoint{time}, packets}).value_or(PacketRun{}).packets;
   };
   for (Duration time{}; time < 10s; time += 400ms) EXPECT_TRUE(filter_packets(time, filler).empty());
+  EXPECT_TRUE(gate.has_only_filler(TimePoint{10s}));
   EXPECT_EQ(filter_packets(10s, frame), join_bytes({filler, filler, frame}));
   EXPECT_EQ(filter_packets(10'200ms, filler), filler);
   EXPECT_TRUE(filter_packets(10'300ms, filler).empty());
+  EXPECT_FALSE(gate.has_only_filler(TimePoint{11s}));
   EXPECT_EQ(filter_packets(11s, frame), join_bytes({filler, frame}));
 }
 

@@ -61,7 +61,10 @@ TEST(NetworkSourceTest, IgnoresASecondSenderUntilTheFirstHasNoMedia) {
 TEST(NetworkSourceTest, ContinuesAtTheNextByteFromACopyOfTheFeed) {
   StreamBuilder builder;
   Bytes stream;
-  for (Duration time{}; time < 8s; time += 1s) append_bytes(stream, builder.build_second(time, true));
+  for (Duration time{}; time < 8s; time += 1s) {
+    append_bytes(stream,
+                 join_bytes({builder.build_second(time, true), builder.build_packets(kNullPid, Bytes(3000), false)}));
+  }
   for (const Duration delay : {-1000ms, -100ms, 0ms, 100ms, 1000ms}) {
     ScriptedSource source;
     const auto send_copy = [&](const std::string& sender, std::size_t start, std::size_t end, std::size_t size,
@@ -71,7 +74,7 @@ TEST(NetworkSourceTest, ContinuesAtTheNextByteFromACopyOfTheFeed) {
         source.add_message(time + Duration{8s} * offset / stream.size(), sender, {bytes.begin(), bytes.end()});
       }
     };
-    send_copy("first", 0, stream.size() * 2 / 3, 1472, 1s);
+    send_copy("first", 0, stream.size() * 5 / 8 - 100, 1472, 1s);
     send_copy("second", stream.size() / 4, stream.size(), 1316, 1s + delay);
     Bytes output;
     for (const PacketRun& run : source.read_runs()) {
@@ -168,20 +171,23 @@ TEST(RtpTest, MergesTwoLossyCopiesAndSurvivesTheEndOfEither) {
       for (const std::size_t path : {0, 1}) {
         if ((path == late_path && index < 300) || (path == lossy_path && index >= first_lossy_index)) continue;
         source.add_message(index * 2600us + delay * path, shares_address ? "a" : std::to_string(path),
-                           make_rtp_datagram(65'000 + index, index));
+                           make_rtp_datagram(65'000 + index, index, seed % 3 == 0 ? path : 0));
       }
     }
     ASSERT_EQ(read_values(source), make_sequence(kPacketCount));
   }
 }
 
-TEST(RtpTest, KeepsApartTwoEncodersWithTheSameSsrcAndSequenceNumbers) {
+TEST(RtpTest, KeepsApartTwoEncodersWithTheSameHeadersAndFirstPacket) {
   ScriptedSource source;
-  for (int index = 0; index < 200; ++index) {
-    source.add_message(index * 10ms, "first", make_rtp_datagram(index, index));
-    source.add_message(index * 10ms + 15ms, "second", make_rtp_datagram(index + 3, 1000 + index));
+  std::vector<int> expected = make_sequence(200);
+  expected.push_back(kBroken);
+  for (int index = 0; index < 400; ++index) {
+    if (index < 200) source.add_message(index * 10ms, "first", make_rtp_datagram(index, index));
+    source.add_message(index * 10ms + 15ms, "second", make_rtp_datagram(index, index == 0 ? 0 : 1000 + index));
+    if (index >= 198) expected.push_back(1000 + index);
   }
-  EXPECT_EQ(read_values(source), make_sequence(200));
+  EXPECT_EQ(read_values(source), expected);
 }
 
 TEST(RtpTest, SkipsContributingSourcesAnExtensionAndPadding) {
