@@ -99,7 +99,8 @@ TEST_P(CutAgreementTest, HoldsAtAnyTimingAndReturnsAfterALateJoinOrALoss) {
     std::vector<PacketRun> lossy_feed = feed;
     const auto lost_count = static_cast<std::ptrdiff_t>(random.draw_index(is_outage ? 40 : 3));
     lossy_feed.erase(lossy_feed.begin() + index, lossy_feed.begin() + index + lost_count);
-    lossy_feed[index - 1].packets.resize(lossy_feed[index - 1].packets.size() - kTsPacketSize);
+    Bytes& damaged_frame = lossy_feed[index - 1].packets;
+    damaged_frame.erase(damaged_frame.end() - kTsPacketSize, damaged_frame.end());
     if (is_outage && random.draw_bernoulli(0.5)) lossy_feed[index].continuity = Continuity::kBroken;
     expect_same_ending(cut_feed(lossy_feed, 140ms, random), expected,
                        lossy_feed[index].ingest_time + GetParam().agreement_delay);

@@ -1,0 +1,61 @@
+# What the input does when its feed is late, broken or doubled
+
+All figures are from real processes on one machine.
+
+## Ingest time
+
+At f2dcd1d a publisher that was paused for 14 s dated its backlog by when it read it, and viewers played it as live. The
+segmenter and the choice of sender now run on arrival times, and learn of the present only once the socket is empty.
+
+| input, 4 Mbit/s, paused for 14 s | source of the time | result |
+| --- | --- | --- |
+| UDP, RTP | `SO_TIMESTAMP`; `SO_RXQ_OVFL` marks the first datagram after the overflow | 10 s of backlog with true times, then one gap of 4.4 to 5.4 s |
+| SRT | the delivery time in `SRT_MSGCTRL` | the sender timed out; one gap of 9.9 s |
+| pipe from `ffmpeg -re` | the stream's clock | no input lost; ingest times 1 s apart |
+
+No case had a corrupt frame. A pipe has no timestamps, and dating it by its clock for good would discard everything from
+an encoder that never catches up. So that lasts only while the writer gains 50 ms on real time in each 500 ms. A writer
+that was being throttled may be `cat`, or an encoder that started before the seeders. Reading ahead tells them apart,
+because only a live backlog runs out.
+
+## Gaps
+
+Ending the segment at every lost packet would cost up to a keyframe interval for what a decoder conceals, so the limit is
+200 ms. Beyond it the input discards up to the next keyframe itself. If viewers did that, one outage would be two reports.
+
+Known miss: a 4-bit continuity counter looks right, or like a duplicate, after one outage in eight. Missing audio reveals
+such an outage if it is longer than 1 s, the skew that a multiplexer may put between two streams.
+
+## Null packets
+
+They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's
+timeout would hide a dead source for 1.25 s, most of a takeover's budget. They pass for 200 ms after media.
+
+## RTP
+
+RFC 3550's rule, a restart after two packets in sequence, would fail on two late duplicates, and on a second path that is
+190 packets behind. A run of invalid sequence numbers is therefore another feed, which takes over only when the current
+one is silent. Copies are recognized by content, since the SSRC is often a constant.
+
+Wrong guess: that a datagram of plain MPEG-TS practically never parses as RTP. With ffmpeg's 1,472-byte datagrams, one did
+within a 6 s clip. An intermediate version lost it, and 24 of 150 frames were corrupt while the multicast check that
+showed this still passed.
+
+## SRT
+
+libsrt 1.5.1 answers from the address that the routing table prefers, so a wildcard became one listener per address.
+Sizing the receive buffer from `latency_ms` would miss an encoder that asks for more, so it is always sized for 10 s.
+
+## Cost
+
+`bench/ingest.py`, Mbit per CPU-second of the input's threads, range of three alternating runs on a busy machine:
+
+| input | f2dcd1d, 4 Mbit/s | new | f2dcd1d, 30 Mbit/s | new |
+| --- | --- | --- | --- | --- |
+| pipe | 2,024 to 2,235 | 1,745 to 2,361 | 4,638 to 6,238 | 5,389 to 5,664 |
+| UDP | 1,277 to 1,328 | 1,215 to 1,727 | 1,951 to 2,407 | 2,176 to 2,546 |
+| RTP | 1,221 to 1,360 | 1,181 to 1,430 | 2,079 to 2,608 | 2,133 to 2,544 |
+| SRT | 282 to 322 | 281 to 364 | 1,103 to 1,241 | 1,034 to 1,106 |
+
+Two earlier series had single medians up to 18% lower (pipe and RTP at 4 Mbit/s), which is about the spread between runs.
+The framer and the segmenter alone, in memory, took 9.6 to 15.6 Gbit/s, against 8.0 to 14.3.
