@@ -87,7 +87,12 @@ bool is_withheld_from_publishers(const RunTimeline& timeline, const StreamSegmen
   const auto stops_input = [&](const FaultRecord& fault) {
     using enum FaultRecord::ProcessState;
     const bool is_queued = segment.ingest_time - fault.start_time < timeline.get_config().source.get_queue_duration();
-    return fault.effect == FaultRecord::Effect::kFeedLost || fault.process_state == kEnded ||
+    const bool is_draining =
+        std::ranges::any_of(timeline.get_records().publishers, [&](const PublisherRecord& process) {
+          return process.index == fault.index &&
+                 TimeInterval{segment.ingest_time, fault.end_time}.contains_time(process.finish_time);
+        });
+    return fault.effect == FaultRecord::Effect::kFeedLost || (fault.process_state == kEnded && !is_draining) ||
            (fault.process_state == kPaused && !is_queued);
   };
   return segment.segment == 0 && timeline.get_config().observes_servers &&

@@ -9,8 +9,8 @@
 namespace braidcast {
 namespace {
 
-// An active sender delivers media for every segment.
-constexpr RecordTime kServingGap = 1500ms;
+// An active sender delivers media for at least every other segment.
+constexpr RecordTime kServingGap = 2500ms;
 constexpr RecordTime kRecoveryWindow = 10s;
 constexpr RecordTime kRecoveryIngestLimit = 1s;
 constexpr std::size_t kMaxRecoverySkipCount = 2;

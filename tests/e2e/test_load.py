@@ -1,0 +1,27 @@
+"""`load` never reports a failure as a success."""
+import json
+
+from processes import BRAIDCAST
+
+
+def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, tmp_path, sample_path):
+    deployment.start_seeders(4, "--upload-cap-mbps", 10)[0].wait_for_log("listening on")
+    loads = {name: deployment.start_process("load", [
+        BRAIDCAST, "load", "--token-file", deployment.token_path, "--seeders", deployment.get_seeder_addresses(),
+        "--viewers", 20, "--join-rate", 10, "--duration-s", 14, "--report", tmp_path / name, *arguments])
+        for name, arguments in {"strict": [], "tolerant": ["--expect-refusals"]}.items()}
+    publisher = deployment.start_publisher(sample_path)
+    publisher.wait_for_events("published", 4)
+    publisher.kill()
+
+    statuses = {name: load.wait(30) for name, load in loads.items()}
+    reports = {name: json.loads((tmp_path / name).read_text()) for name in loads}
+    assert statuses["strict"] == 1
+    for name, report in reports.items():
+        # The pool carries at most 9 viewers, and no segment is due in the last 4 s.
+        assert report["unstarted_viewers"] >= 11
+        assert report["viewers_with_skips"] == 20
+        assert report["skipped_segments"] >= 11 * 6 + 9 * 3
+        assert f"{report['unstarted_viewers']} never started" in loads[name].read_log()
+        assert any("never started" in limit for limit in report["exceeded_limits"]) == (name == "strict")
+        assert statuses[name] == (0 if report["passed"] else 1)
