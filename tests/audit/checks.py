@@ -5,21 +5,21 @@ Each yields one (time, problem) pair per item that it examines. The problem is N
 
 import bisect
 import collections
-import hashlib
 import itertools
 import math
 
 from capture import HEADER_SIZE, MAX_PAYLOAD_SIZE, MEDIA, decode_request
-from record import EPOCH_DISTANCE
+from media import find_event, list_played_segments, locate_publications
+from media_checks import MEDIA_CHECKS
+from record import EPOCH_DISTANCE, EVENT_RESOLUTION_S, compute_media_time
 
-EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 WINDOW_S = 30
 MIN_HOLDER_COUNT = 3
 RESTORATION_TIME_S = 2
 REPORT_TIMEOUT_S = 1
 # The time that a viewer has to reconnect and to learn what it missed: two segments.
 RECONNECTION_TIME_S = 2
-STARTUP_TIMEOUT_S = 5
+SERVING_GAP_S = 2.5  # An active sender delivers media for at least every other segment.
 UPTAKE_TIME_S = 5
 CATCH_UP_SEGMENT_COUNT = 4
 MAX_VIEWER_MEMORY_MB = 30
@@ -27,78 +27,11 @@ PART_DATA_PACKET_COUNT = 63
 PACKET_MEDIA_SIZE = 1220
 
 
-def locate_publications(record):
-    """Returns the publications, each with the `offset` of its bytes in the source."""
-    publications, next_offset = record.get_publications(), 0
-    for publication in publications.values():
-        if "offset" not in publication:
-            publication["offset"] = record.find_source_offset(publication, next_offset)
-        next_offset = (publication["offset"] or 0) + publication["size_bytes"]
-    return publications
-
-
-def list_played_segments(record, viewer):
-    """Returns (event, publication, end offset in the player's input) of each played segment that was published."""
-    publications, events = locate_publications(record), viewer.get_events("played")
-    end_offsets = itertools.accumulate(event["size_bytes"] for event in events)
-    return [(event, publications[event["segment"]], end_offset) for event, end_offset in zip(events, end_offsets)
-            if publications.get(event["segment"], {}).get("offset") is not None]
-
-
-def check_integrity(record):
-    publications = locate_publications(record)
-    for run in record.get_runs("publish"):
-        for event in run.get_events("published"):
-            is_valid = publications[event["segment"]] is event and event["offset"] is not None
-            yield event["time"], None if is_valid else f"segment {event['segment']} is reused or is not source bytes"
-    for viewer in record.get_runs("watch"):
-        output_offset, previous_segment, previous_end = 0, -1, 0
-        for event in viewer.get_events("played"):
-            segment, size = event["segment"], event["size_bytes"]
-            content = viewer.output[output_offset:output_offset + size]
-            output_offset += size
-            publication, problem = publications.get(segment), None
-            if publication is None:
-                # A publisher can be killed between sending a commit and writing its event.
-                is_final_commit = any(run.exit_status == -9 and 0 < event["time"] - run.end < viewer.live_delay_s
-                                      for run in record.get_runs("publish"))
-                if not is_final_commit or content not in record.source:
-                    problem = "was never published"
-            elif not hashlib.sha256(content).hexdigest() == event["sha256"] == publication["sha256"]:
-                problem = "differs from the published bytes"
-            elif publication["offset"] is not None:
-                if publication["offset"] < previous_end:
-                    problem = f"repeats {previous_end - publication['offset']} source bytes"
-                previous_end = publication["offset"] + size
-            if segment <= previous_segment:
-                problem = f"follows segment {previous_segment}"
-            previous_segment = segment
-            yield event["time"], problem and f"{viewer.name}: segment {segment} {problem}"
-        if output_offset != len(viewer.output):
-            yield record.end, f"{viewer.name}: the output has {len(viewer.output)} bytes; expected {output_offset}"
-        if record.is_finite_stream and viewer.output != record.source:
-            yield record.end, f"{viewer.name}: the output is not the whole source"
-
-
-def check_live_edge(record):
-    locate_publications(record)
-    for run in record.get_runs("publish"):
-        # Deadlines count from the reported ingest time, so it is compared with the time of the feed.
-        for event in run.get_events("published"):
-            feed_time = record.get_feed_time(event.get("offset") or 0) + run.feed_lag_s
-            lag_s = event["ingest_time"] - feed_time
-            was_paused = any(interval.includes(run.name, feed_time, 0.1) for interval in record.unreachable)
-            if lag_s < -0.1 or (lag_s > 0.25 and not was_paused):
-                yield feed_time, f"segment {event['segment']}: the ingest time is {lag_s:.3f} s after the feed's"
-    for viewer in record.get_runs("watch"):
-        for event, publication, end_offset in list_played_segments(record, viewer):
-            deadline = publication["ingest_time"] + viewer.live_delay_s
-            read_index = min(bisect.bisect_left(viewer.output_times, (end_offset,)), len(viewer.output_times) - 1)
-            is_stalled = any(stall.includes(viewer.name, event["time"], 0.1) for stall in record.stalled_players)
-            play_time = event["time"] if is_stalled else max(event["time"], viewer.output_times[read_index][1])
-            yield deadline, None if play_time <= deadline + EVENT_RESOLUTION_S else (
-                f"{viewer.name}: segment {event['segment']} reached the player {play_time - deadline:.3f} s late "
-                f"(event: {event['time'] - deadline:+.3f} s)")
+def find_media_event(record, played_segments, publication, ingest_time):
+    """Returns the event that played or reported a segment's media under any number. `publication` may be None."""
+    if publication and publication["offset"] is not None:
+        return find_event(played_segments, compute_media_time(publication["offset"], publication["size_bytes"] / 2))
+    return find_event(played_segments, ingest_time - record.feed_times[0])
 
 
 def list_arrival_times(record, viewer):
@@ -128,7 +61,7 @@ def find_announcement_time(record, viewer, segment):
 
 
 def check_deadline(record):
-    publications = record.get_publications()
+    publications = locate_publications(record)
     ingest_times = {segment: publication["ingest_time"] for segment, publication in publications.items()}
     for first, second in itertools.pairwise(publications):
         if second - first < EPOCH_DISTANCE:
@@ -139,7 +72,7 @@ def check_deadline(record):
         for event in viewer.events:
             reports[event["segment"]].append(event)
         first_segment = min((event["segment"] for event in viewer.get_events("played")), default=math.inf)
-        arrival_times = list_arrival_times(record, viewer)
+        arrival_times, played_segments = list_arrival_times(record, viewer), list_played_segments(record, viewer)
         for segment in sorted(ingest_times.keys() | arrival_times.keys()):
             # A segment that was never published has no known ingest time, but that precedes its packets.
             ingest_time = min(ingest_times.get(segment, math.inf), arrival_times.get(segment, math.inf))
@@ -160,6 +93,11 @@ def check_deadline(record):
             if segment < first_segment or limit > record.end or is_unknown:
                 continue
             events, problem = reports[segment], None
+            if not events and (event := find_media_event(record, played_segments, publications.get(segment),
+                                                         ingest_time)):
+                if event["event"] == "played":
+                    continue
+                events = [event]
             if len(events) != 1:
                 problem = f"has the events {[event['event'] for event in events]}; expected one"
             elif events[0]["event"] == "skipped" and not events[0].get("reason"):
@@ -183,10 +121,11 @@ def check_replication(record):
                    < event_times.get((id(run), "evicted", segment), math.inf) for run in runs)
 
     step_s = 0.05
-    sample_times = [record.feed_times[0] + step_s * index
-                    for index in range(int((record.end - record.feed_times[0]) / step_s))]
+    start = record.runs[0].start
+    sample_times = [start + step_s * index for index in range(int((record.end - start) / step_s))]
     samples = [(time, list_live_seeders(record, time)) for time in sample_times]
-    for segment, publication in record.get_publications().items():
+    publications = record.get_publications()
+    for segment, publication in publications.items():
         publish_time = publication["time"]
         if publish_time > record.end:
             continue
@@ -211,8 +150,8 @@ def check_replication(record):
                               f"to {time - publish_time:.2f} s after its publication"
         yield publish_time, problem and f"segment {segment} {problem}"
     for viewer in record.get_runs("watch"):
-        for event, publication, _ in list_played_segments(record, viewer):
-            if event["time"] < publication["time"] - EVENT_RESOLUTION_S:
+        for event in viewer.get_events("played"):
+            if event["time"] < publications.get(event["segment"], event)["time"] - EVENT_RESOLUTION_S:
                 yield event["time"], f"{viewer.name}: segment {event['segment']} was played before its publication"
 
 
@@ -305,16 +244,17 @@ def check_upload_cap(record):
 
 
 def check_recovery(record):
-    publications = record.get_publications()
+    publications = {event["sha256"]: event for event in locate_publications(record).values()}
     for failure, viewer in itertools.product(record.sender_failures, record.get_runs("watch")):
-        first_index, end_index = (bisect.bisect(record.datagrams, (failure.start + offset_s,)) for offset_s in (-1, 0))
+        first_index, end_index = (bisect.bisect(record.datagrams, (failure.start + offset_s,))
+                                  for offset_s in (-SERVING_GAP_S, 0))
         if not any(datagram.sender in failure.names and datagram.receiver == viewer.name
                    and datagram.first_byte == MEDIA for datagram in record.datagrams[first_index:end_index]):
             continue
-        played_segments = {event["segment"] for event in viewer.get_events("played")}
+        played_segments = list_played_segments(record, viewer)
         missed_times = [
-            event["ingest_time"] - failure.start for segment, event in publications.items()
-            if segment not in played_segments
+            event["ingest_time"] - failure.start for event in publications.values()
+            if (find_media_event(record, played_segments, event, event["ingest_time"]) or {}).get("event") != "played"
             and failure.start <= event["ingest_time"] + viewer.live_delay_s <= min(failure.start + 10, record.end)
             and not any(gap.is_exempt and gap.includes(viewer.name, event["ingest_time"])
                         for gap in record.permitted_gaps)]
@@ -322,32 +262,6 @@ def check_recovery(record):
         yield failure.start, None if is_valid else (
             f"{viewer.name} skipped the segments ingested {[round(time, 1) for time in missed_times]} s after the "
             f"failure of {' '.join(failure.names)}")
-
-
-def check_continuity(record):
-    """Every viewer plays all media from its start to the end of the scenario, apart from the permitted gaps."""
-    for viewer in record.get_runs("watch"):
-        played_ranges = [(record.get_feed_time(publication["offset"]),
-                          record.get_feed_time(publication["offset"] + publication["size_bytes"]))
-                         for _, publication, _ in list_played_segments(record, viewer)]
-        start = record.feed_times[0]
-        if viewer.start > start:
-            start = viewer.start + STARTUP_TIMEOUT_S - viewer.live_delay_s
-        end = min(record.end - viewer.live_delay_s, record.feed_times[-1])
-        gap_totals = collections.Counter()
-        for (_, gap_start), (gap_end, _) in itertools.pairwise([(start, start), *played_ranges, (end, end)]):
-            if gap_end <= gap_start:
-                yield gap_start, None
-                continue
-            gap_totals_key = next((index for index, gap in enumerate(record.permitted_gaps)
-                                   if gap.includes(viewer.name, gap_start) and gap_end <= gap.end), None)
-            gap_totals[gap_totals_key] += gap_end - gap_start
-            is_permitted = (gap_totals_key is not None
-                            and gap_totals[gap_totals_key] <= record.permitted_gaps[gap_totals_key].max_duration_s)
-            reasons = collections.Counter(event["reason"] for event in viewer.get_events("skipped")
-                                          if gap_start <= event["time"] - viewer.live_delay_s + 0.5 <= gap_end)
-            yield gap_start, None if is_permitted else (
-                f"{viewer.name} missed {gap_end - gap_start:.1f} s of media; reported: {dict(reasons)}")
 
 
 def check_corruption_response(record):
@@ -399,6 +313,5 @@ def check_load_report(record):
 
 
 CHECKS = {function.__name__.removeprefix("check_"): function for function in [
-    check_integrity, check_deadline, check_replication, check_upload_cap, check_live_edge, check_recovery,
-    check_continuity, check_corruption_response, check_processes, check_confidentiality, check_load_report,
-    check_holdings, check_access, check_uptake]}
+    *MEDIA_CHECKS, check_deadline, check_replication, check_upload_cap, check_recovery, check_corruption_response,
+    check_processes, check_confidentiality, check_load_report, check_holdings, check_access, check_uptake]}

@@ -49,7 +49,7 @@ class Client:
         self.socket.settimeout(1)
         self.socket.connect(address)
         nonce = os.urandom(8)
-        hello = (bytes([HELLO]) + nonce + b"\1" + claims + b"\0").ljust(52, b"\0")
+        hello = (bytes([HELLO]) + nonce + b"\2" + claims + b"\0").ljust(59, b"\0")
         self.hello_size = self.socket.send(hello + compute_mac(derive_secret(credential, "handshake")[:16], hello))
         self.welcome = welcome = self.socket.recv(2048)
         if welcome[0] != WELCOME:
@@ -96,7 +96,7 @@ class Client:
         content = b""
         for part_index in part_indexes:
             if manifest := packets.get((part_index, 0)):
-                part_size, salt = struct.unpack_from("<I16s", manifest, 36)
+                part_size, salt = struct.unpack_from("<I16s", manifest, 52)
                 ciphertext = b"".join(packets.get((part_index, index), b"")[12:] for index in range(1, 64))
                 key = derive_secret(self.content_secret, "segment", salt + struct.pack("<Q", segment))[:16]
                 content += subprocess.run(

@@ -9,7 +9,6 @@ import os
 import pathlib
 import re
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -17,12 +16,11 @@ import time
 
 from capture import Capture
 from client import Client
+from encoder import Feed
 from network import Network
-from record import FEED_DATAGRAM_SIZE, Record, Run
+from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE, Record, Run
 
-SOURCE_BIT_RATE = 4_200_000
 PORT = 7000
-FEED_PORT = 5000
 MONITOR_INTERVAL_S = 0.1
 MIN_RECORDED_DELAY_S = 0.02
 CLOCK_LIBRARY_NAME = "wall_clock_offset.so"  # Beside the executable.
@@ -70,17 +68,20 @@ class Process:
         if events_path.exists():
             self.run.events = [json.loads(line) for line in events_path.read_text().splitlines()]
         for event in self.run.events:
+            event["duration_s"] = event.get("duration_ms", 1000) / 1000
             for field in ("time", "ingest_time"):
                 if f"{field}_ms" in event:
                     event[field] = event[f"{field}_ms"] / 1000 - self.clock_offset_s
 
 
 class Deployment:
-    def __init__(self, executable, source, directory, generator):
+    def __init__(self, executable, directory, generator):
         self.executable, self.directory, self.generator = executable, directory, generator
         self.capture = Capture()
         self.network = Network()
-        self.record = Record(source)
+        self.record = Record()
+        self.select_source("keyframes_1s")
+        self.feeds = {}
         self.processes = []
         self.launch_settings = {}
         self.is_recording = True
@@ -89,6 +90,22 @@ class Deployment:
         self.record.secrets = [path.read_text().strip().split(".")[-1] for path in self.keys.iterdir()]
         self.monitor = threading.Thread(target=self.monitor_processes, daemon=True)
         self.monitor.start()
+
+    def select_source(self, *encoder_names, duration_s=None):
+        """A stream with a duration ends by itself."""
+        source = b"".join(self.executable.with_name(f"{name}.ts").read_bytes() for name in encoder_names)
+        size = duration_s and duration_s * SOURCE_BIT_RATE // 8 // TS_PACKET_SIZE * TS_PACKET_SIZE
+        self.record.source = source[:size]
+
+    def expect_completion(self, names):
+        for name in names:
+            run = self.get_process(name).run
+            run.expected_status, run.expects_whole_source = 0, True
+
+    def set_clock_offset(self, name, clock_offset_s):
+        """Applies from the node's next start."""
+        role, arguments, _, run_fields = self.launch_settings[name]
+        self.launch_settings[name] = (role, arguments, clock_offset_s, run_fields)
 
     def get_names(self, role):
         return [name for name, settings in self.launch_settings.items() if settings[0] == role]
@@ -122,16 +139,24 @@ class Deployment:
         run = Run(name, role, time.time(), **run_fields)
         with open(f"{path_prefix}.log", "w") as log_file:
             popen = subprocess.Popen(map(str, command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log_file)
+        if name in self.feeds:
+            self.feeds[name].attach_process(popen)
         process = Process(run, popen, path_prefix, clock_offset_s)
         self.record.runs.append(run)
         self.processes.append(process)
         start_thread(process.read_output)
 
-    def add_publisher(self, name, *arguments, clock_offset_s=0, feed_lag_s=0.0):
+    def add_publisher(self, name, *arguments, transport, clock_offset_s=0, feed_lag_s=0.0, encoder_index=0):
         endpoint = self.get_endpoint(name)
-        feed = "-" if self.record.is_finite_stream else f"udp://{self.network.get_address(name)}:{FEED_PORT}"
-        self.add_node(name, "publish", ["--key", self.keys / "publisher.key", "--listen", endpoint, "--input", feed,
-                                        *arguments], clock_offset_s, cap_mbps=1000, feed_lag_s=feed_lag_s)
+        if transport == "file":
+            input_argument = self.directory / "input.ts"
+            input_argument.write_bytes(self.record.source)
+        else:
+            feed = self.feeds[name] = Feed(transport, self.network.get_address(name), feed_lag_s, encoder_index)
+            input_argument, feed_lag_s = feed.input_argument, feed.delay_s
+        self.add_node(name, "publish", ["--key", self.keys / "publisher.key", "--listen", endpoint, "--input",
+                                        input_argument, *arguments], clock_offset_s, cap_mbps=1000,
+                      feed_lag_s=feed_lag_s)
 
     def add_seeder(self, name, cap_mbps, *arguments):
         publishers = ",".join(map(self.get_endpoint, self.get_names("publish")))
@@ -148,9 +173,10 @@ class Deployment:
                                       live_delay_s * 1000, *arguments], clock_offset_s, live_delay_s=live_delay_s,
                       has_emulated_link="--emulate-link" in arguments)
 
-    def add_load(self, viewer_count):
+    def add_load(self, viewer_count, *arguments):
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3]), "--viewers",
-                                       viewer_count, "--duration-s", 600, "--report", self.directory / "load.json"])
+                                       viewer_count, "--duration-s", 600, "--report", self.directory / "load.json",
+                                       *arguments])
 
     def issue_token(self, name, publisher_key_path, lifetime_s):
         token_path = self.directory / f"{name}.token"
@@ -194,23 +220,20 @@ class Deployment:
     def send_feed(self):
         """Sends the constant-rate source in real time, to every publisher, each after its feed lag."""
         record, start_time = self.record, time.monotonic()
-        lag_sizes = {run.name: round(run.feed_lag_s * SOURCE_BIT_RATE / 8 / FEED_DATAGRAM_SIZE) * FEED_DATAGRAM_SIZE
-                     for run in record.get_runs("publish")}
-        pipe = self.get_process("publisher0").popen.stdin
-        with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as feed_socket:
-            for offset in range(0, len(record.source), FEED_DATAGRAM_SIZE):
-                if (wait_s := start_time + offset * 8 / SOURCE_BIT_RATE - time.monotonic()) > 0:
-                    time.sleep(wait_s)
-                if not self.is_recording:
-                    return
-                record.feed_times.append(time.time())
-                for name, lag_size in lag_sizes.items():
-                    payload = record.source[offset - lag_size:offset - lag_size + FEED_DATAGRAM_SIZE]
-                    if record.is_finite_stream:
-                        os.write(pipe.fileno(), payload)
-                    elif offset >= lag_size:
-                        feed_socket.sendto(payload, (self.network.get_address(name), FEED_PORT))
-        pipe.close()
+        size = min(len(record.source), SOURCE_SIZE)
+        for offset in range(0, size, FEED_DATAGRAM_SIZE):
+            if (wait_s := start_time + offset * 8 / SOURCE_BIT_RATE - time.monotonic()) > 0:
+                time.sleep(wait_s)
+            if not self.is_recording:
+                return
+            record.feed_times.append(time.time())
+            for feed in list(self.feeds.values()):
+                start = offset - round(feed.lag_s * SOURCE_BIT_RATE / 8 / FEED_DATAGRAM_SIZE) * FEED_DATAGRAM_SIZE
+                if start >= 0:
+                    start += feed.encoder_index * SOURCE_SIZE
+                    feed.send_payload(record.source[start:start + FEED_DATAGRAM_SIZE])
+        for feed in self.feeds.values():
+            feed.pipe.close()
 
     def monitor_processes(self):
         """Records exits, and the scheduling delays that distinguish an overloaded machine from a product fault."""

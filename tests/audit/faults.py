@@ -11,8 +11,8 @@ SEGMENT_DURATION_S = 1.0
 LIVE_DELAY_S = 4.0
 # After a fault ends, delivery resumes within two segments. The first can start up to one segment later.
 RESUMPTION_TIME_S = 3 * SEGMENT_DURATION_S
-# A takeover costs at most three segments. The margin covers the jitter of the cuts in a constant-rate multiplex.
-TAKEOVER_COST_S = 3.3 * SEGMENT_DURATION_S
+# The margin covers the jitter of the cuts in a constant-rate multiplex.
+THREE_SEGMENTS_S = 3.3 * SEGMENT_DURATION_S
 
 
 class FaultInjector:
@@ -107,6 +107,30 @@ class FaultInjector:
     def isolate_nodes(self, names):
         self.record_failure(names)
         with self.record_interval(self.record.unreachable, names), self.partition_nodes(names):
+            yield
+
+    @contextlib.contextmanager
+    def split_servers(self, first_side, second_side):
+        """Viewers reach both sides."""
+        with self.record_interval(self.record.splits, self.deployment.get_names("watch")), \
+                self.partition_nodes(first_side, second_side):
+            yield
+
+    @contextlib.contextmanager
+    def lose_feeds(self, names, state="lost"):
+        self.log_fault(f"{state} feed of", names)
+        feeds = [self.deployment.feeds[name] for name in names]
+        for feed in feeds:
+            feed.state = state
+        yield
+        for feed in feeds:
+            feed.state = "media"
+        self.log_fault("restore the feed")
+
+    @contextlib.contextmanager
+    def fail_active_publisher(self, fault):
+        name = self.find_active_publisher()
+        with self.record_interval(self.record.takeovers, [name]), fault([name]):
             yield
 
     @contextlib.contextmanager

@@ -3,10 +3,11 @@
 import collections
 import copy
 import dataclasses
+import hashlib
 
 from capture import MEDIA
 from checks import CHECKS
-from record import Datagram
+from record import SOURCE_SIZE, Datagram
 
 Mutation = collections.namedtuple("Mutation", "scenario check function")
 MUTATIONS = []
@@ -23,6 +24,25 @@ def get_viewer(record):
 
 def get_publication(record):
     return list(record.get_publications().values())[EVENT_INDEX]
+
+
+def remove_plays(viewer, is_removed):
+    """Removes the matching events, and the bytes of those that played a segment."""
+    events, chunks, offset = [], [], 0
+    for event in viewer.events:
+        size = event["size_bytes"] if event["event"] == "played" else 0
+        if not is_removed(event):
+            events.append(event)
+            chunks.append(viewer.output[offset:offset + size])
+        offset += size
+    viewer.events, viewer.output = events, b"".join(chunks)
+
+
+def replace_play_by_report(record, **fields):
+    viewer = get_viewer(record)
+    played = viewer.events[EVENT_INDEX]
+    remove_plays(viewer, lambda event: event is played)
+    viewer.events.insert(EVENT_INDEX, played | {"event": "skipped"} | fields)
 
 
 @register_mutation("integrity")
@@ -62,18 +82,18 @@ def reuse_segment_number(record):
 
 @register_mutation("deadline")
 def omit_report(record):
+    replace_play_by_report(record)
     del get_viewer(record).events[EVENT_INDEX]
 
 
 @register_mutation("deadline")
 def delay_skip_report(record):
-    event = get_viewer(record).events[EVENT_INDEX]
-    event.update(event="skipped", reason="late", time=event["time"] + 1.5)
+    replace_play_by_report(record, reason="late", time=get_viewer(record).events[EVENT_INDEX]["time"] + 1.5)
 
 
 @register_mutation("deadline")
 def omit_skip_reason(record):
-    get_viewer(record).events[EVENT_INDEX].update(event="skipped", reason="")
+    replace_play_by_report(record, reason="")
 
 
 @register_mutation("deadline", "split_audience")
@@ -135,19 +155,69 @@ def overstate_ingest_time(record):
 @register_mutation("recovery")
 def skip_after_failure(record):
     for viewer in record.get_runs("watch"):
-        viewer.events = [event for event in viewer.events
-                         if not 6 < event["time"] - record.sender_failures[0].start < 7.2]
+        remove_plays(viewer, lambda event: 6 < event["time"] - record.sender_failures[0].start < 7.2)
 
 
 @register_mutation("continuity")
 def skip_without_fault(record):
-    get_viewer(record).events[EVENT_INDEX].update(event="skipped", reason="incomplete")
+    replace_play_by_report(record, reason="incomplete")
 
 
 @register_mutation("continuity", "standby_takeover")
 def prolong_takeover(record):
     viewer = get_viewer(record)
-    viewer.events = [event for event in viewer.events if not 5 < event["time"] - record.permitted_gaps[0].start < 10.5]
+    remove_plays(viewer, lambda event: 3 < event["time"] - record.takeovers[0].start < 4.2)
+
+
+@register_mutation("stalls", "standby_takeover")
+def delay_output_after_takeover(record):
+    viewer = get_viewer(record)
+    viewer.output_times = [(count, time + 0.3 * (time > record.takeovers[0].end))
+                           for count, time in viewer.output_times]
+
+
+@register_mutation("integrity")
+def publish_segment_with_hole(record):
+    viewer = get_viewer(record)
+    event = viewer.get_events("played")[-1]
+    viewer.output = viewer.output[:-188 * 600] + viewer.output[-188 * 500:]
+    size = event["size_bytes"] - 188 * 100
+    for each in (event, record.get_publications()[event["segment"]]):
+        each.update(size_bytes=size, sha256=hashlib.sha256(viewer.output[-size:]).hexdigest())
+    record.runs = [run for run in record.runs if run.role != "watch" or run is viewer]
+
+
+@register_mutation("gap_reports", "publisher_faults")
+def understate_gap(record):
+    get_viewer(record).get_events("skipped")[0]["duration_s"] -= 0.21
+
+
+@register_mutation("gap_reports", "publisher_faults")
+def report_gaps_twice(record):
+    viewer = get_viewer(record)
+    viewer.events = [event for event in viewer.events for _ in range(1 + (event["event"] == "skipped"))]
+
+
+@register_mutation("gap_reports")
+def report_played_media(record):
+    events = get_viewer(record).events
+    events.insert(EVENT_INDEX, events[EVENT_INDEX] | {"event": "skipped", "segment": 1, "duration_s": 0.001})
+
+
+@register_mutation("frames", "independent_encoders")
+def switch_encoders_between_keyframes(record):
+    get_viewer(record).output += record.source[SOURCE_SIZE + 188 * 9000:SOURCE_SIZE + 188 * 10000]
+
+
+@register_mutation("file_input", "small_caps")
+def discard_input(record):
+    del record.get_runs("publish")[0].events[EVENT_INDEX]
+
+
+@register_mutation("load_count", "publisher_faults")
+def count_one_skip_per_outage(record):
+    count = record.load_report["viewer_count"] * len(record.permitted_gaps)
+    record.load_report = record.load_report | {"skipped_segments": count}
 
 
 @register_mutation("continuity", "publisher_faults")
@@ -230,7 +300,7 @@ def skip_after_exemption(record):
         skipped_segment = next(segment for segment, event in record.get_publications().items()
                                if event["ingest_time"] > max(gap.start + 2, gap.end))
         for viewer in record.get_runs("watch") if gap.is_exempt else []:
-            viewer.events = [event for event in viewer.events if event["segment"] != skipped_segment]
+            remove_plays(viewer, lambda event: event["segment"] == skipped_segment)
 
 
 for scenario_name in ("overload_and_failure", "publisher_return", "late_publisher_return"):

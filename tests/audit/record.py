@@ -8,6 +8,11 @@ import math
 
 TS_PACKET_SIZE = 188
 FEED_DATAGRAM_SIZE = 7 * TS_PACKET_SIZE
+SOURCE_BIT_RATE = 4_200_000
+SOURCE_SIZE = 56_000 * FEED_DATAGRAM_SIZE  # Of one encoder: 140 s.
+# A null packet that the source does not contain.
+FILLER_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_SIZE, b"\xa5")
+EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 # A new epoch starts at least 180,000 above the last, so numbers that are closer than this share an epoch.
 EPOCH_DISTANCE = 10_000
 
@@ -16,6 +21,11 @@ EPOCH_DISTANCE = 10_000
 # `newest_segment` is the one that a Welcome or a lone Status names, and otherwise 0.
 Datagram = collections.namedtuple("Datagram",
                                   "time sender receiver ip_size first_byte segment job_payload newest_segment")
+
+
+def compute_media_time(offset, size=0):
+    """Returns the seconds of its encoder's media that precede the end of `size` bytes at `offset` of the source."""
+    return (offset % SOURCE_SIZE + size) * 8 / SOURCE_BIT_RATE
 
 
 @dataclasses.dataclass
@@ -62,6 +72,7 @@ class Run:
     feed_lag_s: float = 0.0
     live_delay_s: float = 4.0
     has_emulated_link: bool = False
+    expects_whole_source: bool = False  # To publish or to play it.
     token_expiry: float = math.inf  # From then on the viewer may get no media.
     output: bytes = b""
     output_times: list = dataclasses.field(default_factory=list)  # (total byte count, time of the read)
@@ -72,11 +83,12 @@ class Run:
 
 @dataclasses.dataclass
 class Record:
-    source: bytes
+    source: bytes = b""  # With two encoders, SOURCE_SIZE bytes of each.
+    omitted_checks: tuple = ()
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.
     end: float = math.inf
-    is_finite_stream: bool = False
+    has_uniform_loss: bool = False  # Whether every fault affects all viewers alike.
     runs: list = dataclasses.field(default_factory=list)
     datagrams: list = dataclasses.field(default_factory=list)  # Includes those that a partition then discards.
     media_samples: list = dataclasses.field(default_factory=list)
@@ -90,6 +102,9 @@ class Record:
     corruptions: list = dataclasses.field(default_factory=list)  # Any misbehavior of the relay.
     sender_failures: list = dataclasses.field(default_factory=list)
     permitted_gaps: list = dataclasses.field(default_factory=list)
+    takeovers: list = dataclasses.field(default_factory=list)  # The active publisher has failed beside a standby.
+    filler_periods: list = dataclasses.field(default_factory=list)  # A feed consists of FILLER_PACKET.
+    content_offsets: dict = dataclasses.field(default_factory=dict)  # What locate_content found, by SHA-256.
     probes: list = dataclasses.field(default_factory=list)  # (time, segment, {seeder name: SHA-256 of what it sent})
     grants: list = dataclasses.field(default_factory=list)  # (time, seeder name, Mbit/s received, Mbit/s granted)
     unvalidated_replies: list = dataclasses.field(default_factory=list)  # (time, bytes sent, datagrams received)
@@ -108,10 +123,27 @@ class Record:
         return {event["segment"]: event for event in sorted(events, key=lambda event: event["segment"])}
 
     def get_feed_time(self, offset):
-        return self.feed_times[min(offset // FEED_DATAGRAM_SIZE, len(self.feed_times) - 1)]
+        return self.feed_times[min(offset % SOURCE_SIZE // FEED_DATAGRAM_SIZE, len(self.feed_times) - 1)]
+
+    def locate_content(self, content):
+        """Returns the range of source offsets that `content` holds apart from filler, or None."""
+        digest = hashlib.sha256(content).hexdigest()
+        if digest not in self.content_offsets:
+            media = content.replace(FILLER_PACKET, b"")
+            offset = self.source.find(media)
+            self.content_offsets[digest] = range(offset, offset + len(media)) if offset >= 0 else None
+        return self.content_offsets[digest]
+
+    def count_takeovers(self):
+        return sum(any(run.name not in failure.names and failure.start < event["time"] < failure.end
+                       for run in self.get_runs("publish") for event in run.get_events("published"))
+                   for failure in self.takeovers)
 
     def find_source_offset(self, publication, hint_offset):
         """Returns the offset of the source bytes that have the publication's size and hash, or None."""
+        if publication["sha256"] in self.content_offsets:
+            offsets = self.content_offsets[publication["sha256"]]
+            return offsets.start if offsets or not publication["size_bytes"] else None
         nearest_offset = bisect.bisect(self.feed_times, publication["ingest_time"]) * FEED_DATAGRAM_SIZE
         source = memoryview(self.source)
 
@@ -122,6 +154,8 @@ class Record:
         if has_content(hint_offset):
             return hint_offset
         # A segment starts at a packet with payload_unit_start_indicator, or at the first datagram after a start.
-        offsets = [offset for offset in range(0, min(nearest_offset + 2**20, len(source)), TS_PACKET_SIZE)
-                   if source[offset + 1] & 0x40 or offset % FEED_DATAGRAM_SIZE == 0]
-        return next(filter(has_content, sorted(offsets, key=lambda offset: abs(offset - nearest_offset))), None)
+        offsets = [offset for offset in range(0, len(source), TS_PACKET_SIZE)
+                   if abs(offset % SOURCE_SIZE - nearest_offset) < 2**21
+                   and (source[offset + 1] & 0x40 or offset % FEED_DATAGRAM_SIZE == 0)]
+        offsets.sort(key=lambda offset: abs(offset % SOURCE_SIZE - nearest_offset))
+        return next(filter(has_content, offsets), None)

@@ -11,6 +11,7 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
+import fnmatch
 import json
 import os
 import pathlib
@@ -23,29 +24,21 @@ import tempfile
 import time
 
 from checks import CHECKS
-from deployment import CLOCK_LIBRARY_NAME, SOURCE_BIT_RATE, Deployment
+from deployment import CLOCK_LIBRARY_NAME, Deployment
+from encoder import encode_sources
 from faults import FaultInjector
 from mutations import MUTATIONS, list_undetected_mutations
 from scenarios import SCENARIOS
 
-SOURCE_DURATION_S = 100
 FINAL_PERIOD_S = 10  # After the last fault: long enough to resume and to play what follows.
-SCENARIO_TIMEOUT_S = 150
+SCENARIO_TIMEOUT_S = 300
 PRINTED_VIOLATION_COUNT = 4
 NICE_VALUE = -10
 VERDICTS = ["PASS", "FAIL", "INCONCLUSIVE"]  # By exit status.
 # A machine that withholds the CPU for longer than a viewer's play guard can fail these checks by itself.
-TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report"}
+TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls"}
 OVERLOAD_DELAY_S = 0.075
 OVERLOAD_LABEL = "machine overloaded"
-
-
-def encode_source(path):
-    subprocess.run(
-        f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=480x270:rate=25 -f lavfi -i anoisesrc=seed=1 "
-        f"-t {SOURCE_DURATION_S} -vf noise=alls=20:allf=t -c:v libx264 -threads 4 -preset ultrafast -g 25 "
-        f"-sc_threshold 0 -b:v 3600k -maxrate 3600k -bufsize 400k -c:a mp2 -muxrate {SOURCE_BIT_RATE}".split() + [path],
-        check=True)
 
 
 def describe_violation(record, check_name, violation_time, problem):
@@ -66,21 +59,22 @@ def run_scenario(arguments):
     with contextlib.suppress(OSError):
         pathlib.Path("/proc/self/autogroup").write_text(str(NICE_VALUE))
     directory = arguments.output_directory / name
-    deployment = Deployment(arguments.output_directory / "braidcast",
-                            (arguments.output_directory / "source.ts").read_bytes(), directory,
+    deployment = Deployment(arguments.output_directory / "braidcast", directory,
                             random.Random(f"{arguments.seed} {name}"))
     SCENARIOS[name](deployment, FaultInjector(deployment))
     time.sleep(FINAL_PERIOD_S)
     record = deployment.finish_record()
     if arguments.keep_records:
         (directory / "record.pickle").write_bytes(pickle.dumps(record))
-    results = {check_name: list(check(record)) for check_name, check in CHECKS.items()}
+    results = {check_name: list(check(record)) for check_name, check in CHECKS.items()
+               if check_name not in record.omitted_checks}
     viewers, load_report = record.get_runs("watch"), record.load_report or {}
     (directory / "result.json").write_text(json.dumps({
         "start_time_ms": round(record.feed_times[0] * 1000),
         "timeline": [f"{time - record.feed_times[0]:.2f} s: {text}" for time, text in record.timeline],
         "counts": {"played": sum(len(viewer.get_events("played")) for viewer in viewers),
                    "skipped": sum(len(viewer.get_events("skipped")) for viewer in viewers),
+                   "takeovers": record.count_takeovers(),
                    "load_segments": load_report.get("viewer_segments", 0),
                    "load_skipped": load_report.get("skipped_segments", 0)},
         "checked_counts": {check_name: len(items) for check_name, items in results.items()},
@@ -121,6 +115,10 @@ def print_result(name, result):
     return verdict
 
 
+def select_scenarios(patterns):
+    return [name for name in SCENARIOS if any(fnmatch.fnmatch(name, pattern) for pattern in patterns)]
+
+
 def run_audit(arguments):
     if os.geteuid() != 0 or not arguments.executable.is_file():
         print(f"INCONCLUSIVE: the audit needs root and the executable {arguments.executable}")
@@ -131,8 +129,8 @@ def run_audit(arguments):
     shutil.copy(arguments.executable, arguments.output_directory / "braidcast")  # A rebuild cannot affect restarts.
     subprocess.run(["gcc", "-shared", "-fPIC", pathlib.Path(__file__).with_name("wall_clock_offset.c"), "-o",
                     arguments.output_directory / CLOCK_LIBRARY_NAME], check=True)
-    encode_source(arguments.output_directory / "source.ts")
-    names, verdicts = arguments.scenario or list(SCENARIOS), collections.Counter()
+    encode_sources(arguments.output_directory)
+    names, verdicts = select_scenarios(arguments.scenario or ["*"]), collections.Counter()
     checked_counts, violation_counts = collections.Counter(), collections.Counter()
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         for name, result in zip(names, executor.map(lambda name: launch_scenario(arguments, name), names)):
@@ -152,13 +150,18 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--executable", type=pathlib.Path, help="default: $BRAIDCAST, or else build/braidcast",
                         default=os.environ.get("BRAIDCAST", pathlib.Path(__file__).parents[2] / "build/braidcast"))
-    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="repeatable; default: all")
+    parser.add_argument("--scenario", action="append", metavar="PATTERN",
+                        help=f"repeatable; default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1, help="selects the nodes that fail, and when")
     parser.add_argument("--jobs", type=int, default=8, help="scenarios that run at the same time")
     parser.add_argument("--output-directory", type=pathlib.Path, help="default: a new temporary directory")
     parser.add_argument("--keep-records", action="store_true", help="saves each record, about 300 MB, as a pickle")
     parser.add_argument("--inside-namespace", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    for pattern in arguments.scenario or []:
+        if not select_scenarios([pattern]):
+            parser.error(f"--scenario is {pattern}; expected a pattern that matches one of {', '.join(SCENARIOS)}")
+    return arguments
 
 
 if __name__ == "__main__":

@@ -1,6 +1,5 @@
 """The scenarios. The random seed selects the nodes, the order of the faults and their phase within a segment."""
 
-import contextlib
 import dataclasses
 import functools
 import signal
@@ -8,42 +7,16 @@ import socket
 import subprocess
 import time
 
-from deployment import PORT, SOURCE_BIT_RATE, start_thread
-from faults import LIVE_DELAY_S, TAKEOVER_COST_S
-from record import TS_PACKET_SIZE, Interval, PermittedGap
+from deployment import PORT
+from faults import LIVE_DELAY_S, THREE_SEGMENTS_S
+from pool import start_stream
+from publisher_scenarios import PUBLISHER_SCENARIOS
+from record import Interval, PermittedGap
 
-# Emulated home links of viewer0, viewer1, and so on. The others have the bare veth pair.
-HOME_LINKS = ["loss_percent=2,rtt_ms=60", "loss_percent=5,rtt_ms=150", "loss_percent=10,rtt_ms=300"]
-# Wall clock errors of viewer3 and viewer4.
-CLOCK_OFFSETS_S = {3: 3 * 3600, 4: -5 * 3600}
 # A probe takes 1.2 s, and the nearest segment can be 0.5 s older; the window is 30 s.
 OLDEST_PROBED_AGE_S = 28
-# docs/guarantees.md permits a standby's feed to lag by less than 0.5 s.
-FEED_LAG_S = 0.3
 # Half of the longest round trip in HOME_LINKS. The veth pairs need no time for a transfer.
 MIN_FETCH_TIME_S = 0.15
-
-
-def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, viewer_count=6, load_viewer_count=30,
-                 **standby_settings):
-    """Starts all nodes, then the feed, and returns the seeders' names once viewers play. Odd seeders have 2 threads."""
-    deployment.add_publisher("publisher0")
-    if has_standby:
-        deployment.add_publisher("publisher1", "--standby", **standby_settings)
-    seeders = [f"seeder{index}" for index in range(seeder_count)]
-    for index, name in enumerate(seeders):
-        is_relayed = index == 0 and "relay" in deployment.network.names
-        deployment.add_seeder(name, cap_mbps, "--threads", 1 + index % 2,
-                              *(["--advertise", deployment.get_endpoint("relay")] if is_relayed else []))
-    for index in range(viewer_count):
-        link_arguments = ["--emulate-link", HOME_LINKS[index]] if index < len(HOME_LINKS) else []
-        deployment.add_viewer(f"viewer{index}", [seeders[1 + index % (seeder_count - 1)]], *link_arguments,
-                              clock_offset_s=CLOCK_OFFSETS_S.get(index, 0))
-    if load_viewer_count:
-        deployment.add_load(load_viewer_count)
-    time.sleep(4)
-    start_thread(deployment.send_feed)
-    return seeders
 
 
 def run_seeder_faults(deployment, injector):
@@ -88,75 +61,6 @@ def run_rolling_restart(deployment, injector):
     injector.sleep_for(2)
 
 
-def run_publisher_faults(deployment, injector):
-    """The only publisher is killed, paused and cut off."""
-    start_stream(deployment)
-    injector.sleep_for(6)
-    faults = [(injector.kill_nodes, 0), (injector.kill_nodes, 5), (injector.pause_nodes, 5),
-              (injector.isolate_nodes, 5)]
-    for fault, duration_s in injector.generator.sample(faults, len(faults)):
-        with injector.permit_gap(), fault(["publisher0"]):
-            injector.sleep_for(duration_s)
-        injector.sleep_for(8)
-
-
-def run_standby_takeover(deployment, injector):
-    """The active publisher is killed, terminated, paused and cut off. The standby's wall clock is an hour behind."""
-    start_stream(deployment, has_standby=True, clock_offset_s=-3600, feed_lag_s=FEED_LAG_S)
-    injector.sleep_for(6)
-    faults = [injector.kill_nodes, injector.terminate_nodes, injector.pause_nodes, injector.isolate_nodes]
-    for fault in injector.generator.sample(faults, len(faults)):
-        with injector.permit_gap(max_duration_s=TAKEOVER_COST_S), fault([injector.find_active_publisher()]):
-            injector.sleep_for(6)
-        injector.sleep_for(6)
-
-
-def run_split_network(deployment, injector):
-    """Each publisher keeps half of the seeders, and the viewers reach all."""
-    seeders = start_stream(deployment, has_standby=True, cap_mbps=100)
-    injector.sleep_for(6)
-    for _ in range(2):
-        injector.generator.shuffle(seeders)
-        with injector.permit_gap(max_duration_s=TAKEOVER_COST_S), \
-                injector.record_interval(deployment.record.splits, deployment.get_names("watch")), \
-                injector.partition_nodes(["publisher0", *seeders[:4]], ["publisher1", *seeders[4:]]):
-            injector.sleep_for(12)
-        injector.sleep_for(10)
-
-
-def run_split_audience(deployment, injector):
-    """Each publisher keeps half of the seeders and of the viewers, which must not repeat media when the split ends."""
-    seeders = start_stream(deployment, has_standby=True, cap_mbps=100, load_viewer_count=0, feed_lag_s=FEED_LAG_S)
-    injector.sleep_for(6)
-    viewers = deployment.get_names("watch")
-    for _ in range(3):
-        injector.generator.shuffle(seeders)
-        injector.generator.shuffle(viewers)
-        # The start and the end of a split can each cost a takeover.
-        with injector.permit_gap(viewers, 2 * TAKEOVER_COST_S), \
-                injector.record_interval(deployment.record.splits, viewers), \
-                injector.record_interval(deployment.record.separations, viewers), \
-                injector.partition_nodes(["publisher0", *seeders[:4], *viewers[:3]],
-                                         ["publisher1", *seeders[4:], *viewers[3:]]):
-            injector.sleep_for(8)
-        injector.sleep_for(7)
-
-
-def run_paused_standby(deployment, injector):
-    """The active publisher fails while the standby is paused, whose socket then holds media that was played."""
-    start_stream(deployment, has_standby=True)
-    injector.sleep_for(6)
-    for _ in range(3):
-        active_name = injector.find_active_publisher()
-        with injector.permit_gap(), contextlib.ExitStack() as later_restarts:
-            with injector.pause_nodes([name for name in deployment.get_names("publish") if name != active_name]):
-                injector.sleep_for(3)
-                later_restarts.enter_context(injector.kill_nodes([active_name]))
-                injector.sleep_for(1)
-            injector.sleep_for(1)
-        injector.sleep_for(7)
-
-
 def run_few_seeders(deployment, injector):
     """Of four seeders, two fail, so that nothing may be published; later three restart at once."""
     seeders = start_stream(deployment, seeder_count=4, cap_mbps=400)
@@ -198,7 +102,7 @@ def run_viewer_faults(deployment, injector):
             with injector.permit_gap([name]), fault([name]):
                 injector.sleep_for(duration_s)
         for name in viewers[4:]:
-            with injector.permit_gap([name], max_duration_s=TAKEOVER_COST_S):
+            with injector.permit_gap([name], max_duration_s=THREE_SEGMENTS_S):
                 injector.change_address(name)
             injector.sleep_for(3)
         time.sleep(end_time - time.time())
@@ -206,12 +110,9 @@ def run_viewer_faults(deployment, injector):
 
 def run_small_caps(deployment, injector):
     """A finite stream from standard input, on seeders with caps below the stream rate, one of which is killed."""
-    record = deployment.record
-    record.is_finite_stream = True
-    record.source = record.source[:30 * SOURCE_BIT_RATE // 8 // TS_PACKET_SIZE * TS_PACKET_SIZE]
-    seeders = start_stream(deployment, cap_mbps=2, viewer_count=1, load_viewer_count=0)
-    for name in ("publisher0", "viewer0"):
-        deployment.get_process(name).run.expected_status = 0
+    deployment.select_source("keyframes_1s", duration_s=30)
+    seeders = start_stream(deployment, cap_mbps=2, viewer_count=1, load_viewer_count=0, transport="pipe")
+    deployment.expect_completion(["publisher0", "viewer0"])
     injector.sleep_for(10)
     with injector.kill_nodes(injector.generator.sample(seeders, 1)):
         injector.sleep_for(10)
@@ -224,7 +125,7 @@ def run_overload(deployment, injector):
     start_stream(deployment, cap_mbps=20, load_viewer_count=0)
     injector.sleep_for(10)
     injector.log_fault("64 viewers join")
-    deployment.add_load(64)
+    deployment.add_load(64, "--expect-refusals")
     injector.sleep_for(25)
 
 
@@ -332,10 +233,9 @@ def run_mixed_faults(deployment, injector):
     deployment.record.permitted_gaps += [dataclasses.replace(gap, end=time.time() + 1) for gap in gaps]
 
 
-SCENARIOS = {function.__name__.removeprefix("run_"): function for function in [
-    run_viewer_faults, run_seeder_faults, run_mixed_faults, run_publisher_faults, run_standby_takeover,
-    run_split_network, run_few_seeders, run_rolling_restart, run_corruption, run_small_caps, run_overload,
-    run_split_audience, run_paused_standby, run_access_control, run_half_pool_failure, run_overload_and_failure,
+SCENARIOS = PUBLISHER_SCENARIOS | {function.__name__.removeprefix("run_"): function for function in [
+    run_viewer_faults, run_seeder_faults, run_mixed_faults, run_few_seeders, run_rolling_restart, run_corruption,
+    run_small_caps, run_overload, run_access_control, run_half_pool_failure, run_overload_and_failure,
     run_publisher_return, run_tight_restoration]} | {
     "late_publisher_return": functools.partial(run_publisher_return, outages_s=(2.5, 4, 5)),
     **{behavior: functools.partial(run_corruption, behavior=behavior)

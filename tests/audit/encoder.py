@@ -1,0 +1,72 @@
+"""The encoders: constant-rate MPEG-TS files, and the feeds that carry them to the publishers in real time."""
+
+import concurrent.futures
+import contextlib
+import os
+import socket
+import subprocess
+
+from record import FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE
+
+FRAME_RATE = 25
+FEED_PORT = 5000
+SRT_LATENCY_S = 0.12
+# All show the same pictures. The last has other bytes, timestamps and keyframe times.
+ENCODER_OPTIONS = {"keyframes_1s": "-g 25", "keyframes_2s": "-g 50",
+                   "independent_2s": "-g 50 -force_key_frames 0.68 -aq-mode 2 -output_ts_offset 1000"}
+
+
+def encode_sources(directory):
+    def encode_source(name):
+        path = directory / f"{name}.ts"
+        subprocess.run(
+            f"ffmpeg -nostdin -loglevel error -y -f lavfi -i testsrc2=size=480x270:rate={FRAME_RATE} -f lavfi "
+            f"-i anoisesrc=seed=1 -t {SOURCE_SIZE * 8 / SOURCE_BIT_RATE + 1} -vf noise=alls=20:allf=t -c:v libx264 "
+            f"-threads 2 -preset ultrafast {ENCODER_OPTIONS[name]} -sc_threshold 0 -b:v 3600k -maxrate 3600k "
+            f"-bufsize 400k -c:a mp2 -muxrate {SOURCE_BIT_RATE}".split() + [path], check=True)
+        os.truncate(path, SOURCE_SIZE)
+
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        list(executor.map(encode_source, ENCODER_OPTIONS))
+
+
+def list_frame_hashes(stream):
+    command = "ffmpeg -loglevel quiet -f mpegts -i - -map 0:v -fps_mode passthrough -f framemd5 -"
+    output = subprocess.run(command.split(), input=stream, capture_output=True).stdout
+    return [line.split()[-1] for line in output.splitlines() if not line.startswith(b"#")]
+
+
+class Feed:
+    """One publisher's connection to its encoder. `state` is "media", "lost" or "filler"."""
+
+    def __init__(self, transport, address, lag_s, encoder_index):
+        self.transport, self.lag_s, self.encoder_index = transport, lag_s, encoder_index
+        self.destination = (address, FEED_PORT)
+        self.state = "media"
+        self.pipe, self.queue = None, bytearray()
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
+                               "pipe": "-"}[transport]
+        self.delay_s = lag_s + (SRT_LATENCY_S if transport == "srt" else 0)
+        if transport == "srt":
+            self.destination = (f"127.0.{address.split('.')[2]}.1", FEED_PORT)
+            subprocess.Popen(["srt-live-transmit", "-q", "-loglevel:fatal", "udp://%s:%d" % self.destination,
+                              f"srt://{address}:{FEED_PORT}?peeridletimeo=2000&conntimeo=500"])
+
+    def attach_process(self, popen):
+        os.set_blocking(popen.stdin.fileno(), False)
+        self.pipe, self.queue = popen.stdin, bytearray()
+
+    def send_payload(self, payload):
+        if self.state == "lost":
+            return
+        if self.state == "filler":
+            payload = FILLER_PACKET * (len(payload) // TS_PACKET_SIZE)
+        if self.transport != "pipe":
+            self.socket.sendto(payload, self.destination)
+            return
+        # An encoder queues what its pipe does not accept.
+        queue = self.queue
+        queue += payload
+        with contextlib.suppress(BlockingIOError, BrokenPipeError):
+            del queue[:os.write(self.pipe.fileno(), queue)]

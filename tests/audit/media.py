@@ -1,0 +1,59 @@
+"""Maps what was published, played and reported to the encoder's media. Times that end in _s count from its start."""
+
+import collections
+import itertools
+
+from record import SOURCE_SIZE, compute_media_time
+
+GAP_TOLERANCE_S = 0.1
+
+# `output_end` is its end offset in the player's input. `reports` are the skip reports up to the next played segment.
+PlayedSegment = collections.namedtuple("PlayedSegment", "event encoder_index start_s end_s output_end reports")
+# What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
+Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports")
+
+
+def locate_publications(record):
+    """Returns the publications, each with the `offset` of its bytes in the source."""
+    for viewer in record.get_runs("watch"):
+        list_played_segments(record, viewer)  # Bytes are found much faster than a hash.
+    publications, next_offset = record.get_publications(), 0
+    for publication in publications.values():
+        if "offset" not in publication:
+            publication["offset"] = record.find_source_offset(publication, next_offset)
+        next_offset = (publication["offset"] or 0) + publication["size_bytes"]
+    return publications
+
+
+def list_played_segments(record, viewer):
+    """Returns those that hold consecutive bytes of the source."""
+    segments, output_end = [], 0
+    for event in viewer.events:
+        if event["event"] == "skipped" and segments:
+            segments[-1].reports.append(event)
+        elif event["event"] == "played":
+            output_end += event["size_bytes"]
+            if offsets := record.locate_content(viewer.output[output_end - event["size_bytes"]:output_end]):
+                encoder_index, start_offset = divmod(offsets.start, SOURCE_SIZE)
+                segments.append(PlayedSegment(event, encoder_index, compute_media_time(start_offset),
+                                              compute_media_time(start_offset, len(offsets)), output_end, []))
+    return segments
+
+
+def list_gaps(record, viewer):
+    return [Gap(record.feed_times[0] + first.end_s, second.start_s - first.end_s,
+                first.encoder_index != second.encoder_index, first.reports)
+            for first, second in itertools.pairwise(list_played_segments(record, viewer))]
+
+
+def find_event(played_segments, time_s):
+    """Returns the event that played the media at `time_s` or reported it as skipped, or None."""
+    played = next((segment for segment in reversed(played_segments) if segment.start_s <= time_s), None)
+    if played is None or time_s < played.end_s:
+        return played and played.event
+    end_s = played.end_s + GAP_TOLERANCE_S
+    for report in played.reports:
+        end_s += report["duration_s"]
+        if time_s < end_s:
+            return report
+    return None

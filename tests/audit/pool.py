@@ -1,0 +1,32 @@
+"""The nodes with which a scenario begins."""
+
+import time
+
+from deployment import start_thread
+
+# Emulated home links of viewer0, viewer1, and so on. The others have the bare veth pair.
+HOME_LINKS = ["loss_percent=2,rtt_ms=60", "loss_percent=5,rtt_ms=150", "loss_percent=10,rtt_ms=300"]
+# Wall clock errors of viewer3 and viewer4.
+CLOCK_OFFSETS_S = {3: 3 * 3600, 4: -5 * 3600}
+
+
+def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, viewer_count=6, load_viewer_count=30,
+                 transport="udp", load_arguments=(), **standby_settings):
+    """Starts all nodes, then the feed, and returns the seeders' names once viewers play. Odd seeders have 2 threads."""
+    deployment.add_publisher("publisher0", transport=transport)
+    if has_standby:
+        deployment.add_publisher("publisher1", "--standby", transport=transport, **standby_settings)
+    seeders = [f"seeder{index}" for index in range(seeder_count)]
+    for index, name in enumerate(seeders):
+        is_relayed = index == 0 and "relay" in deployment.network.names
+        deployment.add_seeder(name, cap_mbps, "--threads", 1 + index % 2,
+                              *(["--advertise", deployment.get_endpoint("relay")] if is_relayed else []))
+    for index in range(viewer_count):
+        link_arguments = ["--emulate-link", HOME_LINKS[index]] if index < len(HOME_LINKS) else []
+        deployment.add_viewer(f"viewer{index}", [seeders[1 + index % (seeder_count - 1)]], *link_arguments,
+                              clock_offset_s=CLOCK_OFFSETS_S.get(index, 0))
+    if load_viewer_count:
+        deployment.add_load(load_viewer_count, *load_arguments)
+    time.sleep(4)
+    start_thread(deployment.send_feed)
+    return seeders
