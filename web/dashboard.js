@@ -2,6 +2,7 @@
 
 const PALETTE = ['#4da3ff', '#3ecf9a', '#ffb44d', '#b48cff', '#4dd7e8', '#ff8fc7', '#c3dd55', '#e8845a',
                  '#7485f5', '#2f9e78', '#f0e0a0', '#a7b6cc'];
+const IDLE_STREAM_STATES = ['not_started', 'source_stopped', 'ended'];
 const colors = new Map(); // By address, least recently shown first.
 
 function getColor(address) {
@@ -41,22 +42,24 @@ function createSenderRow({ demoIndex }) {
   return row;
 }
 
-function getSenderState({ sender, isKilled }) {
+function getSenderState({ sender, isKilled }, streamState) {
   if (isKilled) return 'killed';
   if (!sender) return 'idle';
-  return sender.is_suspected ? 'silent' : 'active';
+  if (sender.is_suspected || streamState === 'no_seeder') return 'silent';
+  return IDLE_STREAM_STATES.includes(streamState) ? 'idle' : 'active';
 }
 
-function renderSenders({ senders, demo_seeders: demoSeeders }) {
+function renderSenders({ state: streamState, senders = [], demo_seeders: demoSeeders = [] }) {
   const rows = new Map(
     demoSeeders.map((seeder, demoIndex) => [seeder.address, { demoIndex, isKilled: !seeder.is_running }]));
   for (const sender of senders) rows.set(sender.address, { ...rows.get(sender.address), sender });
-  const totalRate = senders.reduce((sum, sender) => sum + sender.receive_rate_kbps, 0);
+  const activeSenders = senders.filter((sender) => getSenderState(rows.get(sender.address), streamState) === 'active');
+  const totalRate = activeSenders.reduce((sum, sender) => sum + sender.receive_rate_kbps, 0);
   const fullScaleRate = Math.max(1, totalRate / 2, ...senders.map((sender) => sender.receive_rate_kbps));
 
   reconcileChildren(document.querySelector('#senders'), rows, createSenderRow, (row, item, address) => {
     const { sender } = item;
-    const state = getSenderState(item);
+    const state = getSenderState(item, streamState);
     const rate = state === 'active' ? sender.receive_rate_kbps : 0;
     row.dataset.state = state;
     row.style.setProperty('--color', getColor(address));
@@ -70,7 +73,7 @@ function renderSenders({ senders, demo_seeders: demoSeeders }) {
   });
   document.querySelector('#demo-hint').hidden = demoSeeders.length === 0;
   setText('#rate', (totalRate / 1000).toFixed(1));
-  setText('#sender-count', `Mbit/s, ${senders.length} senders`);
+  setText('#sender-count', `Mbit/s from ${activeSenders.length} sender${activeSenders.length === 1 ? '' : 's'}`);
 }
 
 function renderSegment(bar, segment) {
@@ -87,16 +90,16 @@ function renderSegment(bar, segment) {
   });
 }
 
-// `bufferDelay` is the player's own delay in seconds.
-export function renderStatistics(statistics, bufferDelay) {
+// `statistics` has only a state while the viewer does not answer. `player` is a LivePlayer.
+export function renderStatistics(statistics, player) {
   renderSenders(statistics);
-  const { segments } = statistics;
+  const { segments = [] } = statistics;
   reconcileChildren(document.querySelector('#segments'), segments.map((segment) => [`${segment.segment}`, segment]),
                     () => document.createElement('li'), renderSegment);
-  const delay = statistics.playout_delay_ms / 1000 + bufferDelay;
-  setText('#delay', statistics.played_count ? `${delay.toFixed(1)} s` : '–');
-  setText('#played', `${statistics.played_count}`);
-  setText('#skipped', `${statistics.skipped_count}`);
+  const delay = statistics.playout_delay_ms / 1000 + player.margin;
+  setText('#delay', statistics.played_count && player.isPlaying ? `${delay.toFixed(1)} s` : '–');
+  setText('#played', `${statistics.played_count ?? '–'}`);
+  setText('#skipped', `${statistics.skipped_count ?? '–'}`);
   document.querySelector('#skipped').classList.toggle('has-skips', statistics.skipped_count > 0);
   const lastSkip = segments.findLast((segment) => segment.state === 'skipped');
   if (lastSkip) setText('#skip-reason', `last: ${lastSkip.skip_reason.replaceAll('_', ' ')}`);

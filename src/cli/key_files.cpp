@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
+#include "media/cdn_origin.h"
 
 namespace braidcast {
 namespace {
@@ -46,6 +47,10 @@ SeederKey read_seeder_key(const std::string& path) { return parse_secret_file("-
 
 StreamLink read_token_file(const std::string& path) {
   return parse_secret_file("--token-file", path, parse_stream_link);
+}
+
+std::vector<std::string> read_cdn_secrets(const std::string& path) {
+  return parse_secret_file("--cdn-secret-file", path, parse_cdn_secrets);
 }
 
 void create_secret_file(const std::filesystem::path& path, const std::string& text) {

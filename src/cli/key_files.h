@@ -11,6 +11,7 @@ namespace braidcast {
 PublisherKey read_publisher_key(const std::string& path);
 SeederKey read_seeder_key(const std::string& path);
 StreamLink read_token_file(const std::string& path);
+std::vector<std::string> read_cdn_secrets(const std::string& path);
 
 // Creates `path` with mode 0600 and one line of `text`. Throws UserError if it exists or cannot be written.
 void create_secret_file(const std::filesystem::path& path, const std::string& text);

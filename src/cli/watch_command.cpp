@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/watch_session.h"
 
@@ -11,20 +12,34 @@ struct WatchOptions {
   ViewerOptions viewer;
   std::string output_path;
   std::string http_address;
+  std::vector<std::string> public_urls;
+  std::string cdn_origin_address;
+  std::string cdn_secret_path;
 };
+
+// Without a host, it is on loopback.
+HostAndPort parse_http_address(std::string_view option_name, const std::string& text) {
+  return parse_host_and_port(option_name, (text.starts_with(':') ? "127.0.0.1" : "") + text);
+}
 
 int run_watch_command(const WatchOptions& options) {
   WatchConfig config{options.role, make_viewer_config(options.viewer), options.output_path};
-  const bool is_terminal = isatty(STDOUT_FILENO) == 1;
   if (!options.http_address.empty()) {
-    const bool has_host = !options.http_address.starts_with(':');
-    const HostAndPort address = parse_host_and_port("--http", (has_host ? "" : "127.0.0.1") + options.http_address);
-    config.http = {address.host, address.port};
-  } else if (config.output_path.empty() && is_terminal) {
-    config.http.emplace();
-  } else if (config.output_path.empty()) {
-    config.output_path = "-";
+    const HostAndPort address = parse_http_address("--http", options.http_address);
+    config.http = {.host = address.host, .port = address.port, .public_urls = options.public_urls};
   }
+  if (!options.cdn_origin_address.empty()) {
+    const HostAndPort address = parse_http_address("--cdn-origin", options.cdn_origin_address);
+    config.cdn_origin = {address.host, address.port, read_cdn_secrets(options.cdn_secret_path)};
+  }
+  if (!config.http && !config.cdn_origin && config.output_path.empty()) {
+    if (isatty(STDOUT_FILENO) == 1) {
+      config.http.emplace();
+    } else {
+      config.output_path = "-";
+    }
+  }
+  config.outlives_stream = config.output_path.empty();
   return WatchSession(config).run_until_finished() ? kExitSuccess : kExitFailure;
 }
 
@@ -35,11 +50,23 @@ CommandRunner configure_watch_command(CLI::App& parser) {
   add_viewer_options(parser, options->viewer);
   parser.add_option("--output", options->output_path, "Write MPEG-TS to this file, or to standard output with -")
       ->type_name("FILE");
-  parser.add_option("--http", options->http_address, "Serve a player page, MPEG-TS and HLS; :PORT listens on loopback")
-      ->type_name("HOST:PORT");
+  CLI::Option* http = parser
+                          .add_option("--http", options->http_address,
+                                      "Serve a player page, MPEG-TS and HLS; :PORT listens on loopback")
+                          ->type_name("HOST:PORT");
+  add_address_list_option(parser, "--http-public-url", options->public_urls, "The page's address behind a proxy")
+      ->needs(http)
+      ->type_name("URL,");
+  CLI::Option* origin = parser.add_option("--cdn-origin", options->cdn_origin_address, "Serve cacheable HLS to a CDN")
+                            ->type_name("HOST:PORT");
+  origin->needs(parser
+                    .add_option("--cdn-secret-file", options->cdn_secret_path,
+                                "File with the secret that the CDN sends as X-Origin-Secret")
+                    ->needs(origin)
+                    ->type_name("FILE"));
   add_role_options(parser, options->role);
   parser.footer(
-      "Without --output and --http, it writes to standard output, or serves the page on a free loopback port if\n"
+      "Without an output option, it writes to standard output, or serves the page on a free loopback port if\n"
       "standard output is a terminal.\n\nExample:\n"
       "  braidcast watch --token-file keys/viewer.token --seeders seeder1:7100 --output - | mpv --profile=low-latency "
       "-");

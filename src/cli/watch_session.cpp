@@ -6,46 +6,70 @@
 namespace braidcast {
 namespace {
 
-constexpr Duration kPageUpdateInterval = 100ms;
+constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kDelayWarningInterval = 30s;
+// From the end of a stream until a new viewer waits for the next one.
+constexpr Duration kRestartDelay = 500ms;
 // How long a stalled player can delay the exit after a signal.
 constexpr Duration kShutdownTimeout = 3s;
 // Several segment durations, so that one long segment is no problem.
 constexpr Duration kMaxHealthyPlayAge = 5s;
 
-ViewerConfig add_entropy(ViewerConfig config) {
-  config.entropy = generate_secret();
-  return config;
-}
-
 }  // namespace
 
 WatchSession::WatchSession(const WatchConfig& config)
-    : content_secret_(config.viewer.token.content_secret),
+    : viewer_config_(config.viewer),
+      outlives_stream_(config.outlives_stream),
       process_(config.role),
-      page_timer_(get_loop(), [this] { update_page(); }),
-      shutdown_timer_(get_loop(), [this] { process_.finish_run("the player did not read the rest of the output"); }),
-      viewer_(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
-              add_entropy(config.viewer)) {
+      status_timer_(get_loop(), [this] { update_status(); }),
+      restart_timer_(get_loop(), [this] { start_viewer(); }),
+      shutdown_timer_(get_loop(), [this] { finish_output("the player did not read the rest of the output"); }),
+      reporter_(process_.get_event_log()),
+      status_tracker_(read_clock(), config.viewer.live_delay) {
+  start_viewer();
   if (config.http) {
     http_output_.emplace(*config.http);
     log_info("serving the stream at {}", get_url());
-    update_page();
   }
-  // Last, so that no other usage error truncates the file.
-  if (!config.output_path.empty()) {
-    file_output_.emplace(config.output_path, [this](std::string error) {
-      get_loop().post_task([this, error = std::move(error)] {
-        process_.finish_run(error);
-        viewer_.begin_shutdown();
-      });
+  if (config.cdn_origin) {
+    cdn_origin_.emplace(*config.cdn_origin);
+    log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
+  }
+  // Last, so that no other usage error creates the file.
+  if (!config.output_path.empty()) open_file_output(config.output_path);
+  update_status();
+}
+
+void WatchSession::open_file_output(const std::string& path) {
+  const auto handle_write = [this](SegmentNumber segment) {
+    get_loop().post_task([this, segment] { reporter_.confirm_writes(segment); });
+  };
+  const auto handle_completion = [this](std::string error) {
+    get_loop().post_task([this, error = std::move(error)] {
+      finish_output(error);
+      viewer_->begin_shutdown();
     });
-  }
+  };
+  file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion});
+}
+
+void WatchSession::start_viewer() {
+  viewer_config_.entropy = generate_secret();
+  viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
+                  viewer_config_);
+}
+
+ViewerStatistics WatchSession::get_statistics() {
+  ViewerStatistics statistics = viewer_->get_node().get_statistics();
+  statistics.played_count = reporter_.get_played_count();
+  statistics.skipped_count = reporter_.get_skipped_count();
+  return statistics;
 }
 
 bool WatchSession::run_until_finished() {
   const bool is_successful =
       process_.run_until_finished([this] { begin_shutdown(); }, [this] { return take_snapshot(); });
-  log_info("played {} segments and skipped {}", played_count_, skipped_count_);
+  log_info("played {} segments and skipped {}", reporter_.get_played_count(), reporter_.get_skipped_count());
   return is_successful;
 }
 
@@ -55,57 +79,88 @@ void WatchSession::handle_event(const Event& event) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
     report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration);
-  } else if (finished && finished->error.empty() && file_output_) {
-    file_output_->close_stream();  // Its completion ends the run.
+  } else if (finished && finished->error.empty()) {
+    end_stream();
   } else {
     process_.handle_common_event(event);
   }
 }
 
+void WatchSession::end_stream() {
+  // A viewer that is only stopped must not tell HLS players that nothing follows.
+  if (http_output_ && !is_shutting_down_) http_output_->end_stream();
+  if (cdn_origin_ && !is_shutting_down_) cdn_origin_->end_stream();
+  if (file_output_) return file_output_->close_stream();  // Its completion ends the run.
+  if (!outlives_stream_ || is_shutting_down_) return process_.finish_run();
+  if (std::exchange(ended_stream_segment_, last_segment_) != last_segment_) {
+    log_info("the stream has ended; waiting for the next one");
+  }
+  status_tracker_.record_end();
+  restart_timer_.set_deadline(read_clock() + kRestartDelay);
+}
+
+void WatchSession::finish_output(const std::string& error) {
+  reporter_.fail_writes();
+  process_.finish_run(error);
+}
+
 void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
-  decrypt_segment(event.segment, content_secret_, *media);
+  decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
     return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
-  const PlayerSegment segment{commit.descriptor.segment, media, commit.flags,
-                              event.follows_gap || release_gate_.follows_skip()};
-  const bool is_served = http_output_ && http_output_->write_segment(segment);
+  const bool starts_next_stream = last_segment_ != 0 && last_segment_ == ended_stream_segment_;
+  last_segment_ = commit.descriptor.segment;
+  const PlayerSegment segment{last_segment_,   media,
+                              commit.flags,    event.follows_gap || release_gate_.follows_skip() || starts_next_stream,
+                              commit.duration, commit.descriptor.ingest_time};
+  status_tracker_.record_play(read_clock());
+  if (cdn_origin_) cdn_origin_->write_segment(segment, commit.group);
+  const bool is_served = (http_output_ && http_output_->write_segment(segment)) || cdn_origin_;
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
     return report_skip(segment.number, "player_stalled", commit.duration);
   }
-  if (EventLog* events = process_.get_event_log()) events->write_played(segment.number, *media);
-  if (played_count_ == 0 || is_skipping_) log_info("playing from segment {}", segment.number);
-  is_skipping_ = false;
-  ++played_count_;
+  reporter_.add_queued_segment(segment);
+  if (!file_output_) reporter_.confirm_writes(segment.number);
   last_play_time_ = read_clock();
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
-  if (!std::exchange(is_skipping_, true)) log_warning("skipping from segment {}: {}", segment, reason);
-  ++skipped_count_;
+  reporter_.report_skip(segment, reason, duration);
   if (http_output_) http_output_->report_skip(segment, reason);
-  if (EventLog* events = process_.get_event_log()) events->write_skipped(segment, reason, duration);
 }
 
 void WatchSession::begin_shutdown() {
+  is_shutting_down_ = true;
   shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
-  viewer_.begin_shutdown();
+  viewer_->begin_shutdown();
+  if (outlives_stream_) process_.finish_run();  // Between two streams, the viewer has finished already.
 }
 
-void WatchSession::update_page() {
-  http_output_->update_statistics(get_statistics());
-  page_timer_.set_deadline(read_clock() + kPageUpdateInterval);
+void WatchSession::update_status() {
+  const TimePoint now = read_clock();
+  status_timer_.set_deadline(now + kStatusInterval);
+  const ViewerStatistics statistics = get_statistics();
+  const StreamStatus status = status_tracker_.update_status(now, statistics);
+  if (http_output_) http_output_->update_statistics(statistics, status);
+  if (status.state != StreamState::kDelayTooShort || now - delay_warning_time_ < kDelayWarningInterval) return;
+  delay_warning_time_ = now;
+  log_warning(
+      "--live-delay-ms {} is too short: a segment is published {} ms after its first byte, and the round trip to the "
+      "seeders is {} ms; use --live-delay-ms {} or more",
+      viewer_config_.live_delay / 1ms, status.publication_delay / 1ms, status.rtt / 1ms,
+      status.suggested_live_delay / 1ms);
 }
 
 MonitorSnapshot WatchSession::take_snapshot() {
   const ViewerStatistics statistics = get_statistics();
   MonitorSnapshot snapshot;
   if (read_clock() - last_play_time_ > kMaxHealthyPlayAge) snapshot.health_problem = "not playing";
-  snapshot.add_metric("viewer_played_segments_total", played_count_, "Segments handed to the player");
-  snapshot.add_metric("viewer_skipped_segments_total", skipped_count_, "Segments reported as skipped");
+  snapshot.add_metric("viewer_played_segments_total", reporter_.get_played_count(), "Segments handed to the player");
+  snapshot.add_metric("viewer_skipped_segments_total", reporter_.get_skipped_count(), "Segments reported as skipped");
   snapshot.add_metric("viewer_delay_seconds", to_seconds(statistics.playout_delay),
                       "From the ingest of the last played segment until its release");
   snapshot.add_metric("viewer_senders", statistics.senders.size(), "Active senders");
@@ -115,7 +170,7 @@ MonitorSnapshot WatchSession::take_snapshot() {
                       "Media packets received again");
   snapshot.add_metric("viewer_corrupt_packets_total", statistics.corrupt_packet_count,
                       "Media packets that failed verification");
-  add_socket_metrics(viewer_.get_socket_statistics(), snapshot);
+  add_socket_metrics(viewer_->get_socket_statistics(), snapshot);
   return snapshot;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "cli/playback_reporter.h"
+#include "media/cdn_origin.h"
 #include "media/file_output.h"
 #include "media/http_output.h"
 #include "runtime/hosted_viewer.h"
@@ -13,6 +15,8 @@ struct WatchConfig {
   ViewerConfig viewer;      // The session sets `entropy`.
   std::string output_path;  // "-" for standard output, or empty for none.
   std::optional<HttpOutputConfig> http;
+  std::optional<CdnOriginConfig> cdn_origin;
+  bool outlives_stream = false;  // At the end of a stream, it waits for the next one.
 };
 
 // Joins a viewer and its player outputs.
@@ -25,30 +29,41 @@ class WatchSession {
   bool run_until_finished();
 
   [[nodiscard]] EventLoop& get_loop() { return process_.get_loop(); }
-  [[nodiscard]] ViewerStatistics get_statistics() { return viewer_.get_node().get_statistics(); }
+  // The counts of played and skipped segments are those of the events.
+  [[nodiscard]] ViewerStatistics get_statistics();
   // Requires `config.http`.
   [[nodiscard]] std::string get_url() const { return http_output_->get_url(); }
 
  private:
+  void open_file_output(const std::string& path);
+  void start_viewer();
   void handle_event(const Event& event);
+  void end_stream();
+  void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
   void begin_shutdown();
-  void update_page();
+  void update_status();
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
-  Secret content_secret_;
+  ViewerConfig viewer_config_;
+  bool outlives_stream_;
+  bool is_shutting_down_ = false;
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
+  std::optional<CdnOrigin> cdn_origin_;
   std::optional<FileOutput> file_output_;
-  Timer page_timer_;
+  Timer status_timer_;
+  Timer restart_timer_;
   Timer shutdown_timer_;
-  std::uint64_t played_count_ = 0;
-  std::uint64_t skipped_count_ = 0;
+  PlaybackReporter reporter_;
+  StreamStatusTracker status_tracker_;
+  TimePoint delay_warning_time_ = kDistantPast;
+  SegmentNumber last_segment_ = 0;          // The last one that the viewer released.
+  SegmentNumber ended_stream_segment_ = 0;  // Its value when a stream last ended.
   TimePoint last_play_time_ = kDistantPast;
   ReleaseGate release_gate_;
-  bool is_skipping_ = false;
-  HostedViewer viewer_;
+  std::optional<HostedViewer> viewer_;
 };
 
 }  // namespace braidcast

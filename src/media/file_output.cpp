@@ -11,29 +11,29 @@
 #include "common/file_descriptor.h"
 #include "media/descriptor_wait.h"
 #include "media/outputs/player_queue.h"
+#include "media/outputs/recording_file.h"
 
 namespace braidcast {
 namespace {
 
 // At destruction, a reader that takes nothing for this long is abandoned.
 constexpr Duration kStallTimeout = 500ms;
-constexpr mode_t kFileMode = 0666;
 
 }  // namespace
 
 class FileOutput::Writer {
  public:
-  Writer(const std::string& path, std::function<void(std::string)> handle_completion)
+  Writer(const std::string& path, Handlers handlers)
       : name_(path == "-" ? "standard output" : "output \"" + path + '"'),
-        handle_completion_(std::move(handle_completion)),
-        file_(path == "-" ? fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0)
-                          : open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, kFileMode)) {
+        handlers_(std::move(handlers)),
+        file_(path == "-" ? FileDescriptor(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 0)) : open_recording(path, name_)) {
     struct stat status {};
     if (!file_.is_open() || fstat(file_.get(), &status) != 0) {
       throw UserError("cannot open {}: {}", name_, format_errno());
     }
     if (isatty(file_.get()) != 0) throw UserError("{} is a terminal; expected a file or a pipe to a player", name_);
     is_regular_file_ = S_ISREG(status.st_mode);
+    is_resumed_recording_ = is_regular_file_ && path != "-" && status.st_size > 0;
     thread_ = std::jthread([this](const std::stop_token& stop) { run_thread(stop); });
   }
 
@@ -56,14 +56,16 @@ class FileOutput::Writer {
     int error = 0;
     while (error == 0 && !queue_.is_finished()) {
       if (const std::optional<PlayerSegment> segment = queue_.wait_for_segment(kStallTimeout)) {
-        error = write_media(*segment->media, stop);
+        if (std::exchange(is_resumed_recording_, false)) error = pad_partial_packet(file_.get());
+        if (error == 0) error = write_media(*segment->media, stop);
+        if (error == 0) handlers_.handle_write(segment->number);
         queue_.pop_segment();
       }
     }
     queue_.close_queue();
     if (stop.stop_requested()) return;
     const std::string cause = error == EPIPE ? "the player closed the pipe" : format_errno(error);
-    handle_completion_(error == 0 ? "" : fmt::format("cannot write to {}: {}", name_, cause));
+    handlers_.handle_completion(error == 0 ? "" : fmt::format("cannot write to {}: {}", name_, cause));
   }
 
   // Returns 0 or an errno value.
@@ -91,15 +93,16 @@ class FileOutput::Writer {
   }
 
   std::string name_;
-  std::function<void(std::string)> handle_completion_;
+  Handlers handlers_;
   FileDescriptor file_;
   bool is_regular_file_ = false;
+  bool is_resumed_recording_ = false;  // And nothing has been appended to it yet.
   PlayerQueue queue_;
   std::jthread thread_;
 };
 
-FileOutput::FileOutput(const std::string& path, std::function<void(std::string)> handle_completion)
-    : writer_(std::make_unique<Writer>(path, std::move(handle_completion))) {}
+FileOutput::FileOutput(const std::string& path, Handlers handlers)
+    : writer_(std::make_unique<Writer>(path, std::move(handlers))) {}
 
 FileOutput::~FileOutput() = default;
 

@@ -11,10 +11,17 @@ namespace braidcast {
 // Writes segments to a file or pipe on its own thread. Call the methods from one thread; none blocks.
 class FileOutput {
  public:
-  // `path` is "-" for standard output. Throws UserError if it cannot be opened. `handle_completion` is called at most
-  // once, on the output's thread: with an empty string when everything is written after close_stream, or with the
-  // message of a write error, such as a full disk or a closed pipe.
-  FileOutput(const std::string& path, std::function<void(std::string error)> handle_completion);
+  // Both are called on the output's thread.
+  struct Handlers {
+    // A segment that is not empty has been written in full.
+    std::function<void(SegmentNumber)> handle_write;
+    // Called at most once: with an empty string when everything is written after close_stream, or with the message of
+    // a write error, such as a full disk or a closed pipe.
+    std::function<void(std::string error)> handle_completion;
+  };
+
+  // `path` is "-" for standard output. It appends to an existing recording. Throws UserError as open_recording does.
+  FileOutput(const std::string& path, Handlers handlers);
   // Writes what is queued unless the reader has stalled, and joins the thread.
   ~FileOutput();
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "media/player_segment.h"
-#include "viewer/viewer.h"
+#include "viewer/stream_status.h"
 
 namespace braidcast {
 
@@ -22,9 +22,10 @@ struct DemoControls {
 };
 
 struct HttpOutputConfig {
-  std::string host = "127.0.0.1";  // A name or an address, without brackets. Empty means loopback.
-  std::uint16_t port = 0;          // 0 selects a free port.
-  DemoControls demo_controls;      // Empty except in the demo.
+  std::string host = "127.0.0.1";        // A name or an address, without brackets. Empty means loopback.
+  std::uint16_t port = 0;                // 0 selects a free port.
+  DemoControls demo_controls;            // Empty except in the demo.
+  std::vector<std::string> public_urls;  // Of the page, behind proxies.
 };
 
 // Serves the player page (/), continuous MPEG-TS (/stream.ts), HLS (/stream.m3u8) and /statistics.json on its own
@@ -42,10 +43,12 @@ class HttpOutput {
   // Each player has its own queue, which drops as FileOutput does. Returns false if players are connected and all of
   // them dropped the segment; report it as skipped unless another output took it.
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
+  // Ends the responses of continuous players, and the playlist. Another stream may follow.
+  void end_stream();
 
   // Both feed the page. Update the statistics about every 100 ms.
   void report_skip(SegmentNumber segment, const std::string& reason);
-  void update_statistics(ViewerStatistics statistics);
+  void update_statistics(ViewerStatistics statistics, const StreamStatus& status);
 
  private:
   class Server;

@@ -6,12 +6,16 @@
 
 namespace braidcast {
 
+using SharedBytes = std::shared_ptr<const Bytes>;
+
 // A decrypted segment. All outputs share one copy of the bytes.
 struct PlayerSegment {
   SegmentNumber number = 0;
-  std::shared_ptr<const Bytes> media;
+  SharedBytes media;
   SegmentFlags flags;
   bool follows_gap = false;  // As in PlayedEvent.
+  Duration duration{};       // In media time.
+  StreamTime ingest_time{};
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

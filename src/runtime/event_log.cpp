@@ -37,8 +37,7 @@ void EventLog::write_published(const PublishedEvent& event) {
                           to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration)));
 }
 
-void EventLog::write_played(SegmentNumber segment, ByteView media) {
-  const Duration unix_time = read_unix_time();  // Before the hash, which the player does not wait for.
+void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time) {
   write_event("played", segment,
               fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media))),
               unix_time);

@@ -15,7 +15,8 @@ class EventLog {
   void write_published(const PublishedEvent& event);
   void write_stored(SegmentNumber segment) { write_event("stored", segment, {}); }
   void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
-  void write_played(SegmentNumber segment, ByteView media);
+  // `unix_time` is when the player got the segment.
+  void write_played(SegmentNumber segment, ByteView media, Duration unix_time = read_unix_time());
   void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration);
 
   // Returns whether every event so far is in the file. A failure has been logged.

@@ -100,7 +100,10 @@ void Viewer::check_contact(TimePoint now) {
 
 void Viewer::handle_part(TimePoint now, const PartPointer& part) { playout_.add_part(now, part); }
 
-void Viewer::handle_commit(TimePoint now, const Commit& commit) { playout_.add_commit(now, commit); }
+void Viewer::handle_commit(TimePoint now, const Commit& commit) {
+  if (commit.descriptor.segment > newest_commit_.descriptor.segment) newest_commit_ = commit;
+  playout_.add_commit(now, commit);
+}
 
 void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
   playout_.add_descriptor(now, manifest.descriptor);
@@ -128,7 +131,9 @@ ViewerStatistics Viewer::get_statistics() const {
                               .received_packet_count = counts.received,
                               .duplicate_packet_count = counts.duplicate,
                               .corrupt_packet_count = counts.corrupt,
-                              .playout_delay = playout_.get_playout_delay()};
+                              .playout_delay = playout_.get_playout_delay(),
+                              .contact_time = selector_.get_contact_time(),
+                              .newest_commit = newest_commit_};
   for (const auto& path : state.paths) {
     statistics.senders.push_back({.endpoint = path->get_endpoint(),
                                   .receive_rate = path->get_estimates().get_receive_rate(last_call_time_),

@@ -42,7 +42,9 @@ struct ViewerStatistics {
   std::uint64_t received_packet_count = 0;
   std::uint64_t duplicate_packet_count = 0;
   std::uint64_t corrupt_packet_count = 0;
-  Duration playout_delay{};  // Of the last played segment, from the ingest of its first byte.
+  Duration playout_delay{};               // Of the last played segment, from the ingest of its first byte.
+  TimePoint contact_time = kDistantPast;  // When a seeder last answered.
+  Commit newest_commit;
 };
 
 // Fetches the stream from several seeders, and plays its segments in order and reports those that it skips.
@@ -81,6 +83,7 @@ class Viewer : public Node, private FetchObserver {
   Fetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
+  Commit newest_commit_;
   std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;
   TimePoint refusal_time_ = kNever;  // Of the first refusal since the last Welcome.

@@ -3,6 +3,7 @@ import pytest
 pytest.register_assert_rewrite("deployment", "processes", "streams")
 
 from deployment import Deployment  # noqa: E402
+from players import Browser  # noqa: E402
 from streams import encode_sample  # noqa: E402
 
 
@@ -10,6 +11,12 @@ from streams import encode_sample  # noqa: E402
 def deployment(tmp_path):
     """Fresh keys and no process. Processes that a test starts through it end with the test."""
     with Deployment(tmp_path) as instance:
+        yield instance
+
+
+@pytest.fixture
+def browser():
+    with Browser() as instance:
         yield instance
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from processes import REPOSITORY, allocate_address
+from processes import REPOSITORY, allocate_address, fetch_url, wait_until
 from streams import FFMPEG
 
 # With these, a player logs each frame's checksum, and shows it nowhere.
@@ -27,6 +27,8 @@ RECORD_FRAMES_SCRIPT = """
       video.requestVideoFrameCallback(recordFrame);
       if (video.readyState < HTMLMediaElement.HAVE_CURRENT_DATA) return;
       const frame = new VideoFrame(video);
+      const entry = [performance.timeOrigin + metadata.expectedDisplayTime];
+      presentedFrames.push(entry);  // Now, because copies can finish out of order.
       const pixels = new Uint8Array(frame.allocationSize());
       await frame.copyTo(pixels);
       frame.close();
@@ -35,7 +37,7 @@ RECORD_FRAMES_SCRIPT = """
         low = (low + value) % 65521;
         high = (high + low) % 65521;
       }
-      presentedFrames.push([performance.timeOrigin + metadata.expectedDisplayTime, high * 65536 + low]);
+      entry.push(high * 65536 + low);
     };
     video.requestVideoFrameCallback(recordFrame);
 """
@@ -70,6 +72,25 @@ def start_http_viewer(deployment, *arguments):
     return viewer
 
 
+def start_server_viewer(deployment, *arguments):
+    """Starts a viewer without --output."""
+    defaults = {"--token-file": deployment.token_path, "--seeders": deployment.get_seeder_addresses()}
+    viewer = deployment.start_role("watch", defaults, arguments)
+    viewer.wait_for_log("serving")
+    return viewer
+
+
+def start_nginx(deployment, http_configuration, url):
+    """Returns once `url` answers."""
+    path = deployment.directory / "nginx.conf"
+    temporary_paths = " ".join(f"{name}_temp_path {name};" for name in ("client_body", "proxy", "fastcgi", "uwsgi",
+                                                                        "scgi"))
+    path.write_text("daemon off; master_process off; pid nginx.pid; error_log stderr; events {}\n"
+                    f"http {{ access_log off; {temporary_paths}\n{http_configuration} }}")
+    deployment.start_process("nginx", ["/usr/sbin/nginx", "-e", "stderr", "-p", deployment.directory, "-c", path])
+    wait_until(lambda: fetch_url(url)[0], "an answer from nginx")
+
+
 def start_player(deployment, command):
     """Runs an ffmpeg or mpv command. Returns a function that lists the checksums of its frames so far."""
     name = command[0]
@@ -85,7 +106,8 @@ class Browser(webdriver.Chrome):
         options = webdriver.ChromeOptions()
         options.binary_location = shutil.which("chromium")
         for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-background-networking",
-                     "disable-component-update", "disable-sync", "no-proxy-server", "window-size=1440,960"):
+                     "disable-component-update", "disable-sync", "no-proxy-server", "window-size=1440,960",
+                     "host-resolver-rules=MAP tv.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"):
             options.add_argument(f"--{flag}")
         if os.geteuid() == 0:
             options.add_argument("--no-sandbox")
@@ -97,8 +119,14 @@ class Browser(webdriver.Chrome):
 
     def read_frames(self):
         """Returns the presentation time and the checksum of each frame so far."""
-        return self.execute_script("return presentedFrames")
+        return self.execute_script("return presentedFrames.filter((entry) => entry.length == 2)")
 
     def read_texts(self, selector):
         script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.innerText)"
         return self.execute_script(script, selector)
+
+    def read_video_property(self, expression):
+        return self.execute_script(f"return document.querySelector('video').{expression}")
+
+    def wait_for_state(self, label):
+        wait_until(lambda: self.read_texts("#state") == [label], f"the state {label!r} on {self.current_url}")

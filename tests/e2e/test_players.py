@@ -3,19 +3,10 @@ import re
 import signal
 import time
 
-import pytest
-
-from players import (Browser, compute_frame_checksums, get_sample_directory, start_encoder, start_http_viewer,
-                     start_player)
+from players import compute_frame_checksums, get_sample_directory, start_encoder, start_http_viewer, start_player
 from processes import allocate_address, fetch_url, wait_until
 
 FRAME_RATE = 25
-
-
-@pytest.fixture
-def browser():
-    with Browser() as instance:
-        yield instance
 
 
 def test_players_join_mid_stream_and_continue_after_a_skip_and_an_encoder_restart(

@@ -7,99 +7,107 @@
 namespace braidcast {
 namespace {
 
-// RFC 8216, Section 6.2.2 requires three target durations; one more keeps a player's starting segment listed.
-constexpr int kListedTargetDurationCount = 4;
-// A stream without keyframes is cut anyway.
-constexpr std::size_t kMaxGroupSize = HlsPlaylist::kMaxSize / 4;
-constexpr Duration kMaxGroupDuration = 30s;
+// Section 6.2.2 requires three target durations, where players start. The rest keeps their first segment listed.
+constexpr Duration kMinListedDuration = 3 * HlsPlaylist::kTargetDuration + 500ms;
+// The list starts with a keyframe unless that makes it longer than this.
+constexpr Duration kMaxListedDuration = 20s;
+// Section 6.2.2: a media segment stays available for the playlist's duration plus its own after it is unlisted.
+constexpr Duration kRetainedDuration = 2 * (kMaxListedDuration + 2 * HlsPlaylist::kTargetDuration);
 constexpr std::size_t kMaxGroupCount = 256;
+// Section 4.3.3.1: each duration rounds to at most the target. Only a picture that stands for seconds is longer.
+constexpr Duration kMaxGroupDuration = HlsPlaylist::kTargetDuration + 499ms;
+
+std::string format_uri(const GroupPosition& position) { return fmt::format("hls/{}.ts", position.number); }
 
 }  // namespace
 
-void HlsPlaylist::append_segment(const PlayerSegment& segment, const SharedBytes& tables) {
-  if (!segment.media->empty()) {
-    const bool is_discontinuity = segment.follows_break();
-    if (segment.flags.starts_with_keyframe || is_discontinuity || open_group_.size >= kMaxGroupSize ||
-        open_group_.duration >= kMaxGroupDuration) {
-      close_group();
-    }
-    if (open_group_.pieces.empty()) {
-      open_group_.is_discontinuity = is_discontinuity && !groups_.empty();
-      if (open_group_.is_discontinuity) ++open_group_.discontinuity_count;
-      if (tables) append_piece(tables);  // Section 3.2.
-    }
-    append_piece(segment.media);
+void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPosition& position,
+                                 const SharedBytes& tables) {
+  if (segment.media->empty()) return;
+  if (has_ended_ ||
+      position != advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break)) {
+    open_group_.reset();
+    consecutive_count_ = 0;
   }
-  has_ended_ = segment.flags.is_end_of_stream;
-  if (has_ended_) close_group();
+  has_ended_ = false;
+  last_position_ = position;
+  // Caches keep a media segment, so its number is never used again.
+  if (position.starts_group) close_group();
+  if (position.starts_group && (groups_.empty() || position.number > groups_.back().position.number)) {
+    open_group_ = {position, segment.flags.starts_with_keyframe};
+    if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
+  }
+  if (!open_group_) return;
+  open_group_->pieces.push_back(segment.media);
+  open_group_->size += segment.media->size();
+  open_group_->duration = std::clamp<Duration>(open_group_->duration + segment.duration, 1ms, kMaxGroupDuration);
+  if (!position.starts_group) close_group();
+}
+
+void HlsPlaylist::end_stream() {
+  close_group();
+  has_ended_ = true;
 }
 
 std::optional<std::string> HlsPlaylist::format_playlist() const {
-  if (groups_.empty()) return std::nullopt;
-  auto group = std::ranges::lower_bound(groups_, first_listed_number_, {}, &Group::sequence_number);
+  const auto first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups());
+  if (first == groups_.end()) return std::nullopt;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
       "#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-      target_duration_.count(), group->sequence_number, group->discontinuity_count - (group->is_discontinuity ? 1 : 0));
-  for (; group != groups_.end(); ++group) {
-    if (group->is_discontinuity) text += "#EXT-X-DISCONTINUITY\n";
-    text += fmt::format("#EXTINF:{:.3f},\nhls/{}.ts\n", to_seconds(group->duration), group->sequence_number);
+      kTargetDuration.count(), first->position.number,
+      first->position.discontinuity_count - (first->position.follows_break ? 1 : 0));
+  // A player would otherwise choose a media segment at which it cannot start.
+  if (!std::all_of(first, groups_.end(), [](const Group& group) { return group.starts_with_keyframe; })) {
+    text += "#EXT-X-START:TIME-OFFSET=0\n";
+  }
+  for (auto group = first; group != groups_.end(); ++group) {
+    if (group->position.follows_break) text += "#EXT-X-DISCONTINUITY\n";
+    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(group->duration), format_uri(group->position));
   }
   if (has_ended_) text += "#EXT-X-ENDLIST\n";
   return text;
 }
 
-std::vector<SharedBytes> HlsPlaylist::find_media_segment(std::uint64_t sequence_number) const {
-  const auto group = std::ranges::find(groups_, sequence_number, &Group::sequence_number);
+std::vector<SharedBytes> HlsPlaylist::find_media_segment(std::string_view path) const {
+  const auto group =
+      std::ranges::find_if(groups_, [&](const Group& entry) { return path == '/' + format_uri(entry.position); });
   return group == groups_.end() ? std::vector<SharedBytes>{} : group->pieces;
 }
 
-void HlsPlaylist::append_piece(const SharedBytes& piece) {
-  open_group_.pieces.push_back(piece);
-  open_group_.size += piece->size();
-  visit_packets(*piece, [&](TsPacket packet) {
-    if (const std::optional<Frame> frame = parser_.read_packet(packet).frame) {
-      if (!open_group_.start_position) open_group_.start_position = frame->position;
-      open_group_.duration = frame->position + frame->interval - *open_group_.start_position;
-    }
-  });
-}
-
 void HlsPlaylist::close_group() {
-  if (open_group_.pieces.empty()) return;
-  // Section 4.3.3.1 bounds each rounded duration by the target. Section 6.2.1 also forbids changing the target, but an
-  // encoder that lengthens its keyframe interval leaves no other way to keep groups whole.
-  target_duration_ = std::max(target_duration_, std::chrono::floor<std::chrono::seconds>(open_group_.duration + 500ms));
-  Group next_group{open_group_.sequence_number + 1, open_group_.discontinuity_count};
-  groups_.push_back(std::exchange(open_group_, std::move(next_group)));
-  advance_playlist();
+  if (!open_group_) return;
+  groups_.push_back(*std::exchange(open_group_, std::nullopt));
+  ++consecutive_count_;
   remove_expired_groups();
 }
 
-// Section 6.2.2: the media sequence number never decreases, also when a longer target duration widens the playlist.
-void HlsPlaylist::advance_playlist() {
-  auto group = groups_.end();
-  for (Duration duration{}; group != groups_.begin() && duration < get_listed_duration();) {
-    duration += (--group)->duration;
-  }
-  first_listed_number_ = std::max(first_listed_number_, group->sequence_number);
-}
-
-// Section 6.2.2: a media segment stays available for the playlist's duration plus its own after it is unlisted.
 void HlsPlaylist::remove_expired_groups() {
   Duration duration{};
   std::size_t size = 0;
-  auto group = groups_.rbegin();
-  for (; group != groups_.rend() && duration < 2 * (get_listed_duration() + target_duration_) &&
-         size + group->size <= kMaxSize;
-       ++group) {
+  std::size_t count = 0;
+  for (auto group = groups_.rbegin();
+       group != groups_.rend() && duration < kRetainedDuration && size < kMaxSize && count < kMaxGroupCount;
+       ++group, ++count) {
     duration += group->duration;
     size += group->size;
   }
-  groups_.erase(groups_.begin(), group.base());
-  if (groups_.size() > kMaxGroupCount) groups_.pop_front();
+  groups_.erase(groups_.begin(), groups_.end() - static_cast<std::ptrdiff_t>(count));
+  consecutive_count_ = std::min(consecutive_count_, count);
 }
 
-Duration HlsPlaylist::get_listed_duration() const { return kListedTargetDurationCount * target_duration_; }
+std::size_t HlsPlaylist::count_listed_groups() const {
+  Duration duration{};
+  std::size_t size = 0;
+  for (std::size_t count = 1; count <= consecutive_count_; ++count) {
+    const Group& group = groups_[groups_.size() - count];
+    duration += group.duration;
+    size += group.size;
+    if (duration >= (group.starts_with_keyframe ? kMinListedDuration : kMaxListedDuration) || size >= kMaxSize) {
+      return count;
+    }
+  }
+  return has_ended_ ? consecutive_count_ : 0;
+}
 
 }  // namespace braidcast

@@ -1,51 +1,53 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <string>
 
 #include "media/player_segment.h"
-#include "media/ts/stream_parser.h"
+#include "protocol/group_position.h"
 
 namespace braidcast {
 
-using SharedBytes = std::shared_ptr<const Bytes>;
-
-// A live media playlist (RFC 8216) whose media segments are whole groups of pictures.
+// A live media playlist (RFC 8216) with one media segment for each group. Its text and its media segments depend only
+// on the latest few groups, not on when it was constructed.
 class HlsPlaylist {
  public:
-  // Bounds memory with long keyframe intervals and high bitrates, at the cost of a shorter playlist.
+  // Section 6.2.1 forbids changing it, so it cannot follow the keyframe interval.
+  static constexpr std::chrono::seconds kTargetDuration{2};
+  // Bounds the memory of media segments that are no longer listed.
   static constexpr std::size_t kMaxSize = 96 << 20;
 
-  // `tables` is what must precede `segment` for a player that starts there, or null.
-  void append_segment(const PlayerSegment& segment, const SharedBytes& tables);
+  // `tables` is what must precede `segment` for a player that starts there, or null. If `position` does not follow the
+  // previous one, the list starts again, since its entries are numbered consecutively.
+  void append_segment(const PlayerSegment& segment, const GroupPosition& position, const SharedBytes& tables);
+  // The next segment starts a new list.
+  void end_stream();
 
-  // Returns std::nullopt until a group of pictures is complete. The media segment with number N is "hls/N.ts".
+  // Returns std::nullopt until the list has its full length. The media segment of group N is "hls/N.ts".
   [[nodiscard]] std::optional<std::string> format_playlist() const;
-  // Returns the pieces of a media segment, or none if it is not available.
-  [[nodiscard]] std::vector<SharedBytes> find_media_segment(std::uint64_t sequence_number) const;
+  // Returns the pieces of the media segment at a path such as "/hls/7.ts", or none if it is not available.
+  [[nodiscard]] std::vector<SharedBytes> find_media_segment(std::string_view path) const;
+  [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:
   struct Group {
-    std::uint64_t sequence_number = 0;
-    std::uint64_t discontinuity_count = 0;  // Of the stream so far, with the one before this group.
-    bool is_discontinuity = false;
-    std::optional<Duration> start_position;
+    GroupPosition position;
+    bool starts_with_keyframe = false;
     Duration duration{};
     std::size_t size = 0;
     std::vector<SharedBytes> pieces;
   };
 
-  void append_piece(const SharedBytes& piece);
   void close_group();
-  void advance_playlist();
   void remove_expired_groups();
-  [[nodiscard]] Duration get_listed_duration() const;
+  // Returns 0 if there are too few groups.
+  [[nodiscard]] std::size_t count_listed_groups() const;
 
-  StreamParser parser_;
   std::deque<Group> groups_;
-  Group open_group_;
-  std::uint64_t first_listed_number_ = 0;
-  std::chrono::seconds target_duration_{1};
+  std::size_t consecutive_count_ = 0;  // Of the last groups, which may be listed.
+  std::optional<Group> open_group_;
+  GroupPosition last_position_;
   bool has_ended_ = false;
 };
 

@@ -1,9 +1,19 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
 namespace braidcast {
+
+struct HttpUrl {
+  std::string scheme;     // In lower case, like `authority`.
+  std::string authority;  // The host, and the port unless it is the scheme's default.
+  std::string path;       // Not empty.
+};
+
+// Returns std::nullopt unless `text` is an absolute http or https URL.
+std::optional<HttpUrl> parse_http_url(std::string_view text);
 
 // The request headers that show where a browser's request comes from. Absent ones are empty.
 struct RequestOrigin {
@@ -13,8 +23,21 @@ struct RequestOrigin {
   bool is_page_navigation = false;  // A top-level GET of the player page, which any link may open.
 };
 
-// Returns why a request is refused, or an empty string. The Host must be an IP address or one of `host_names`, because
-// any other name may be an attacker's that resolves to this machine (DNS rebinding).
-std::string check_request_origin(const RequestOrigin& request, const std::vector<std::string>& host_names);
+// Keeps the pages of other sites from reading the stream.
+class OriginCheck {
+ public:
+  // `public_urls` are the page's addresses behind a proxy. Throws UserError if one is not a URL.
+  OriginCheck(const std::string& listening_host, const std::vector<std::string>& public_urls);
+
+  // Returns why a request is refused, or an empty string. The Host must be an IP address or a known name, because any
+  // other name may be an attacker's that resolves to this machine (DNS rebinding).
+  [[nodiscard]] std::string check_request(const RequestOrigin& request) const;
+
+ private:
+  [[nodiscard]] bool is_trusted_host(const std::string& header) const;
+
+  std::vector<std::string> host_names_;
+  std::vector<std::string> public_origins_;
+};
 
 }  // namespace braidcast

@@ -11,9 +11,10 @@ constexpr std::size_t kMaxRecordCount = 40;  // The width of the page's chart.
 
 }  // namespace
 
-void PageStatistics::update_statistics(ViewerStatistics statistics) {
+void PageStatistics::update_statistics(ViewerStatistics statistics, const StreamStatus& status) {
   const std::lock_guard lock(mutex_);
   statistics_ = std::move(statistics);
+  status_ = status;
   for (const SegmentProgress& progress : statistics_.segments) find_or_add_record(progress.segment).progress = progress;
 }
 
@@ -25,15 +26,21 @@ void PageStatistics::record_outcome(SegmentNumber segment, const std::string& sk
   if (skip_reason.empty()) play_time_ = std::chrono::steady_clock::now();
 }
 
+Duration PageStatistics::get_segment_age() const {
+  return std::chrono::round<Duration>(std::chrono::steady_clock::now() - play_time_.load());
+}
+
 std::string PageStatistics::format_json(const Program& program, const std::vector<DemoSeeder>& demo_seeders) const {
   const std::lock_guard lock(mutex_);
-  Json root{{"played_count", statistics_.played_count},
+  Json root{{"state", format_stream_state(status_.state)},
+            {"suggested_live_delay_ms", status_.suggested_live_delay / 1ms},
+            {"played_count", statistics_.played_count},
             {"skipped_count", statistics_.skipped_count},
             {"candidate_count", statistics_.candidate_count},
             {"received_packet_count", statistics_.received_packet_count},
             {"duplicate_packet_count", statistics_.duplicate_packet_count},
             {"corrupt_packet_count", statistics_.corrupt_packet_count},
-            {"segment_age_ms", (std::chrono::steady_clock::now() - play_time_) / 1ms},
+            {"segment_age_ms", get_segment_age() / 1ms},
             {"playout_delay_ms", to_milliseconds(statistics_.playout_delay)}};
   for (const char* name : {"senders", "segments", "tracks", "demo_seeders"}) root[name] = Json::array();
   for (const SenderStatistics& sender : statistics_.senders) {

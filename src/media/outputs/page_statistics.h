@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "media/http_output.h"
@@ -10,10 +11,12 @@ namespace braidcast {
 // Collects what the player page shows. Thread-safe.
 class PageStatistics {
  public:
-  void update_statistics(ViewerStatistics statistics);
+  void update_statistics(ViewerStatistics statistics, const StreamStatus& status);
   // `skip_reason` is empty for a played segment.
   void record_outcome(SegmentNumber segment, const std::string& skip_reason);
 
+  // The time since a segment was last played.
+  [[nodiscard]] Duration get_segment_age() const;
   [[nodiscard]] std::string format_json(const Program& program, const std::vector<DemoSeeder>& demo_seeders) const;
 
  private:
@@ -27,7 +30,8 @@ class PageStatistics {
 
   mutable std::mutex mutex_;
   ViewerStatistics statistics_;
-  std::chrono::steady_clock::time_point play_time_;
+  StreamStatus status_;
+  std::atomic<std::chrono::steady_clock::time_point> play_time_;
   std::map<SegmentNumber, SegmentRecord> records_;  // The newest few.
 };
 

@@ -1,7 +1,5 @@
 #include "media/outputs/stream_hub.h"
 
-#include <bitset>
-
 namespace braidcast {
 namespace {
 
@@ -10,13 +8,24 @@ constexpr Duration kLateJoinAllowance = 100ms;
 constexpr Duration kReconnectAllowance = 1s;
 constexpr std::size_t kMaxRecentSegmentCount = 16;
 
+// Returns `segment` as the first one of a player.
+PlayerSegment make_first_segment(PlayerSegment segment, const SharedBytes& tables) {
+  segment.follows_gap = segment.flags.is_discontinuity = false;
+  if (tables) {
+    Bytes media = *tables;
+    append_bytes(media, *segment.media);
+    segment.media = std::make_shared<const Bytes>(std::move(media));
+  }
+  return segment;
+}
+
 }  // namespace
 
 bool StreamHub::write_segment(const PlayerSegment& segment) {
   const SteadyTime now = read_clock_();
   const std::lock_guard lock(mutex_);
-  find_tables(*segment.media);
-  playlist_.append_segment(segment, missing_tables_);
+  const SharedBytes tables = table_cache_.find_missing_tables(*segment.media);
+  append_to_playlist(segment, tables);
 
   if (segment.flags.starts_with_keyframe || segment.follows_break() ||
       recent_segments_.size() >= kMaxRecentSegmentCount) {
@@ -25,8 +34,7 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
   if (segment.flags.starts_with_keyframe) {
     keyframe_time_ = now;
     is_keyframe_after_break_ = segment.follows_break();
-    if (missing_tables_) recent_segments_.push_back({.number = segment.number, .media = missing_tables_});
-    recent_segments_.push_back({segment.number, segment.media, {.starts_with_keyframe = true}});
+    recent_segments_.push_back(make_first_segment(segment, tables));
   } else if (!recent_segments_.empty()) {
     recent_segments_.push_back(segment);
   }
@@ -47,12 +55,24 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
   return has_delivery || !has_drop;
 }
 
+void StreamHub::end_stream() {
+  const std::lock_guard lock(mutex_);
+  playlist_.end_stream();
+  recent_segments_.clear();
+  close_queues();
+}
+
 void StreamHub::close_hub() {
   const std::lock_guard lock(mutex_);
   is_closed_ = true;
+  close_queues();
+}
+
+void StreamHub::close_queues() {
   for (const Player& player : players_) {
     if (const std::shared_ptr<PlayerQueue> queue = player.queue.lock()) queue->close_queue();
   }
+  players_.clear();
   changed_.notify_all();
 }
 
@@ -79,14 +99,14 @@ std::optional<std::string> StreamHub::wait_for_playlist(Duration timeout) {
   return text;
 }
 
-std::vector<SharedBytes> StreamHub::find_media_segment(std::uint64_t sequence_number) {
+std::vector<SharedBytes> StreamHub::find_media_segment(std::string_view path) {
   const std::lock_guard lock(mutex_);
-  return playlist_.find_media_segment(sequence_number);
+  return playlist_.find_media_segment(path);
 }
 
 Program StreamHub::get_program() const {
   const std::lock_guard lock(mutex_);
-  return program_;
+  return table_cache_.get_program();
 }
 
 bool StreamHub::is_closed() const {
@@ -94,21 +114,13 @@ bool StreamHub::is_closed() const {
   return is_closed_;
 }
 
-// Many hardware encoders send the tables on a timer, not before each keyframe. A copy of the segment's first tables is
-// a legal duplicate (ITU-T H.222.0, Section 2.4.3.3), so a player sees no continuity error.
-void StreamHub::find_tables(ByteView media) {
-  ProgramTracker tracker;
-  std::bitset<kPidCount> earlier_pids;
-  missing_tables_ = tables_;
-  for (; media.size() >= kTsPacketSize; media = media.subspan(kTsPacketSize)) {
-    const TsPacket packet(media.data());
-    if (packet.starts_unit()) earlier_pids.set(packet.get_pid());
-    if (!tracker.read_packet(packet)) continue;
-    program_ = tracker.get_program();
-    tables_ = std::make_shared<const Bytes>(tracker.get_table_packets());
-    missing_tables_ = earlier_pids[program_.boundary_stream.pid] ? tables_ : nullptr;
-    if (program_.boundary_stream.is_video()) return;
-  }
+// The viewer numbers the groups itself, so that its skips leave no hole in the playlist.
+void StreamHub::append_to_playlist(const PlayerSegment& segment, const SharedBytes& tables) {
+  if (segment.media->empty()) return;
+  group_position_ = group_position_
+                        ? advance_group(*group_position_, segment.flags.starts_with_keyframe, segment.follows_break())
+                        : make_first_group(segment.number, segment.ingest_time);
+  playlist_.append_segment(segment, *group_position_, tables);
 }
 
 void StreamHub::start_player(Player& player, SteadyTime now) {

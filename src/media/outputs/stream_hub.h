@@ -5,6 +5,7 @@
 
 #include "media/outputs/hls_playlist.h"
 #include "media/outputs/player_queue.h"
+#include "media/outputs/table_cache.h"
 
 namespace braidcast {
 
@@ -24,14 +25,16 @@ class StreamHub {
 
   // Returns false if there are players and all of them dropped the segment.
   bool write_segment(const PlayerSegment& segment);
+  // Closes the queues of the connected players, and ends the playlist.
+  void end_stream();
   void close_hub();
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.
   std::shared_ptr<PlayerQueue> add_player(StartPoint start_point);
 
-  // Waits up to `timeout` for the first media segment, because players fail on an empty playlist.
+  // Waits up to `timeout` for the first playlist, because players fail on an error.
   std::optional<std::string> wait_for_playlist(Duration timeout);
-  std::vector<SharedBytes> find_media_segment(std::uint64_t sequence_number);
+  std::vector<SharedBytes> find_media_segment(std::string_view path);
 
   [[nodiscard]] Program get_program() const;
   [[nodiscard]] bool is_closed() const;
@@ -42,7 +45,8 @@ class StreamHub {
     bool has_started = false;
   };
 
-  void find_tables(ByteView media);
+  void append_to_playlist(const PlayerSegment& segment, const SharedBytes& tables);
+  void close_queues();
   void start_player(Player& player, SteadyTime now);
 
   std::function<SteadyTime()> read_clock_;
@@ -50,9 +54,8 @@ class StreamHub {
   std::condition_variable changed_;
   std::list<Player> players_;
   HlsPlaylist playlist_;
-  Program program_;
-  SharedBytes tables_;          // The latest PAT and PMT.
-  SharedBytes missing_tables_;  // tables_, unless the latest segment has its own before its first frame.
+  std::optional<GroupPosition> group_position_;  // Of the latest segment.
+  TableCache table_cache_;
   std::vector<PlayerSegment> recent_segments_;  // Since the latest keyframe, after any tables that they lack.
   SteadyTime keyframe_time_;
   bool is_keyframe_after_break_ = false;

@@ -36,7 +36,8 @@ TEST(PlayerQueueTest, DropsFromALagUntilTheQueueIsEmptyAtAKeyframe) {
 class FileOutputTest : public testing::Test {
  protected:
   void open_output(const std::string& path) {
-    output.emplace(path, [this](std::string error) { completion.set_value(std::move(error)); });
+    output.emplace(path, FileOutput::Handlers{[this](SegmentNumber) { ++written_count; },
+                                              [this](std::string error) { completion.set_value(std::move(error)); }});
   }
 
   void open_pipe() {
@@ -53,6 +54,7 @@ class FileOutputTest : public testing::Test {
   }
 
   std::promise<std::string> completion;
+  std::atomic<int> written_count = 0;
   FileDescriptor reader;
   std::optional<FileOutput> output;
 };
@@ -105,6 +107,35 @@ TEST_F(FileOutputTest, LeavesOnlyWholeSegmentsInAFileThatCannotGrow) {
   setrlimit(RLIMIT_FSIZE, &original);
   EXPECT_THAT(error, HasSubstr("File too large"));
   EXPECT_EQ(read_file_bytes(file.path), Bytes(2000, 7));
+  EXPECT_EQ(written_count, 2);
+}
+
+TEST_F(FileOutputTest, AppendsToARecordingAndAlignsItAfterACrash) {
+  const TemporaryPath file;
+  std::ofstream(file.path) << std::string(200, 'G');
+  open_output(file.path);
+  EXPECT_EQ(read_file_bytes(file.path), Bytes(200, 'G'));
+  EXPECT_TRUE(output->write_segment(make_segment(Bytes(188, 7))));
+  EXPECT_EQ(finish_output(), "");
+  Bytes expected(200, 'G');
+  expected.resize(376, 0xFF);
+  expected.resize(564, 7);
+  EXPECT_EQ(read_file_bytes(file.path), expected);
+}
+
+TEST_F(FileOutputTest, RefusesAFileThatIsNotARecording) {
+  const TemporaryPath file;
+  for (const std::string& content : {std::string("Goals"), "GIF89a" + std::string(1000, ' ')}) {
+    std::ofstream(file.path) << content;
+    EXPECT_THAT([&] { open_output(file.path); }, testing::ThrowsMessage<UserError>(HasSubstr("not MPEG-TS")));
+    EXPECT_EQ(read_file_bytes(file.path), Bytes(content.begin(), content.end()));
+  }
+}
+
+TEST_F(FileOutputTest, RefusesARecordingThatAnotherViewerWrites) {
+  const TemporaryPath file;
+  open_output(file.path);
+  EXPECT_THAT([&] { FileOutput(file.path, {}); }, testing::ThrowsMessage<UserError>(HasSubstr("another process")));
 }
 
 TEST_F(FileOutputTest, NamesAPathThatCannotBeOpened) {

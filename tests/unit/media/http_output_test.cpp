@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/error.h"
+#include "common/file_descriptor.h"
 #include "player_segments.h"
 #include "stream_builder.h"
 
@@ -14,6 +15,8 @@ namespace braidcast {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
+using testing::StartsWith;
 
 class HttpOutputTest : public testing::Test {
  protected:
@@ -22,6 +25,25 @@ class HttpOutputTest : public testing::Test {
   [[nodiscard]] httplib::Response fetch_path(const std::string& path, const httplib::Headers& headers = {}) const {
     const httplib::Result result = httplib::Client(get_origin()).Get(path, headers);
     return result ? *result : httplib::Response{};
+  }
+
+  [[nodiscard]] std::uint16_t get_port() const { return std::stoi(get_origin().substr(get_origin().rfind(':') + 1)); }
+
+  // Returns all that the server sends until it closes the connection. Calls `handle_start` after the first bytes.
+  std::string send_request(
+      const std::string& request, const std::function<void()>& handle_start = [] {}) const {
+    const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in address{AF_INET, htons(get_port()), {htonl(INADDR_LOOPBACK)}};
+    check_system_call(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),
+                      "connect");
+    check_system_call(write(connection.get(), request.data(), request.size()), "write");
+    std::string response;
+    std::array<char, 4096> buffer{};
+    for (ssize_t size = 0; (size = read(connection.get(), buffer.data(), buffer.size())) > 0;) {
+      if (response.empty()) handle_start();
+      response.append(buffer.data(), size);
+    }
+    return response;
   }
 
   // Returns once the player is connected. It reads nothing until `resumption` is set.
@@ -104,18 +126,54 @@ TEST_F(HttpOutputTest, RefusesOtherOriginsAndReboundNames) {
   EXPECT_FALSE(page.has_header("Access-Control-Allow-Origin"));
 }
 
+TEST_F(HttpOutputTest, AcceptsOnlyTheConfiguredAddressOfAProxy) {
+  const httplib::Headers headers{{"Origin", "https://tv.example"}};
+  EXPECT_THAT(fetch_path("/main.js", headers).body, HasSubstr("--http-public-url"));
+  output.emplace(HttpOutputConfig{.public_urls = {"HTTPS://TV.example:443/live/"}});
+  EXPECT_EQ(fetch_path("/main.js", headers).status, 200);
+  EXPECT_EQ(fetch_path("/main.js", {{"Host", "tv.example"}}).status, 200);
+  EXPECT_EQ(fetch_path("/main.js", {{"Origin", "https://tv.example:8443"}}).status, 403);
+  EXPECT_THROW(HttpOutput({.public_urls = {"tv.example"}}), UserError);
+}
+
+TEST_F(HttpOutputTest, EndsAnHttp10BodyByClosingTheConnection) {
+  const Bytes media = builder.build_second(0s, true);
+  const std::string response = send_request("GET /stream.ts HTTP/1.0\r\nConnection: Keep-Alive\r\n\r\n", [&] {
+    EXPECT_TRUE(output->write_segment(make_segment(media)));
+    output->end_stream();
+  });
+  EXPECT_THAT(response, AllOf(HasSubstr("Connection: close\r\n"), Not(HasSubstr("Transfer-Encoding")),
+                              testing::EndsWith("\r\n\r\n" + std::string(media.begin(), media.end()))));
+}
+
+TEST_F(HttpOutputTest, FollowsTheRulesOfHttp11) {
+  const std::string headers = "Host: localhost\r\nConnection: Close\r\n\r\n";
+  EXPECT_THAT(send_request("HEAD /stream.ts HTTP/1.1\r\n" + headers),
+              AllOf(StartsWith("HTTP/1.1 200"), HasSubstr(" GMT\r\n"), HasSubstr("Accept-Ranges: none"),
+                    testing::EndsWith("\r\n\r\n")));
+  EXPECT_THAT(send_request("GET / HTTP/1.1\r\nConnection: close\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_request("GET / HTTP/1.1\r\nHost: localhost\r\n" + headers), StartsWith("HTTP/1.1 400"));
+  EXPECT_THAT(send_request("GET http://localhost/ HTTP/1.1\r\n" + headers), HasSubstr("<video"));
+  EXPECT_THAT(send_request("GET http://other.example/ HTTP/1.1\r\n" + headers), StartsWith("HTTP/1.1 403"));
+  EXPECT_THAT(send_request("GET / HTTP/1.1\r\nRange: lines=1-2\r\n" + headers), HasSubstr("<video"));
+  EXPECT_THAT(send_request("PUT / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 18\r\n\r\nGET / HTTP/1.0\r\n\r\n"),
+              AllOf(StartsWith("HTTP/1.1 405"), HasSubstr("Allow: GET, HEAD"), Not(HasSubstr("<video"))));
+}
+
 TEST_F(HttpOutputTest, NamesAPortInUse) {
-  const auto port = static_cast<std::uint16_t>(std::stoi(get_origin().substr(get_origin().rfind(':') + 1)));
-  EXPECT_THAT([&] { HttpOutput({.port = port}); }, testing::ThrowsMessage<UserError>(HasSubstr("already in use")));
+  EXPECT_THAT([&] { HttpOutput({.port = get_port()}); },
+              testing::ThrowsMessage<UserError>(HasSubstr("already in use")));
 }
 
 TEST_F(HttpOutputTest, ReportsSendersSegmentsAndTracks) {
   const Endpoint sender = Endpoint::from_ipv4(0x7F000001, 7000);
   output->update_statistics({.senders = {{.endpoint = sender, .receive_rate = DataRate::from_kbps(800), .rtt = 60ms}},
-                             .segments = {{0, 400, {{sender, 400}}}, {1, 400, {{sender, 90}}}, {2, 400}}});
+                             .segments = {{0, 400, {{sender, 400}}}, {1, 400, {{sender, 90}}}, {2, 400}}},
+                            {StreamState::kNoSeeder});
   EXPECT_TRUE(output->write_segment(make_segment(builder.build_second(0s, true))));
   output->report_skip(1, "incomplete");
   const auto statistics = nlohmann::json::parse(fetch_path("/statistics.json").body);
+  EXPECT_EQ(statistics["state"], "no_seeder");
   EXPECT_EQ(statistics["senders"][0]["receive_rate_kbps"], 800);
   EXPECT_EQ(statistics["segments"][0]["state"], "played");
   EXPECT_EQ(statistics["segments"][1]["skip_reason"], "incomplete");

@@ -5,7 +5,7 @@
 namespace braidcast {
 
 inline PlayerSegment make_segment(Bytes media, SegmentFlags flags = {.starts_with_keyframe = true}) {
-  return {.media = std::make_shared<const Bytes>(std::move(media)), .flags = flags};
+  return {.media = std::make_shared<const Bytes>(std::move(media)), .flags = flags, .duration = 1s};
 }
 
 }  // namespace braidcast

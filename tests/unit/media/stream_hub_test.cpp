@@ -1,5 +1,6 @@
 #include "media/outputs/stream_hub.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "player_segments.h"
@@ -8,7 +9,6 @@
 namespace braidcast {
 namespace {
 
-using testing::EndsWith;
 using testing::HasSubstr;
 
 class StreamHubTest : public testing::Test {
@@ -26,7 +26,8 @@ class StreamHubTest : public testing::Test {
 
   Bytes get_media_segment(std::uint64_t sequence_number) {
     Bytes media;
-    for (const SharedBytes& piece : hub.find_media_segment(sequence_number)) append_bytes(media, *piece);
+    for (const SharedBytes& piece : hub.find_media_segment(fmt::format("/hls/{}.ts", sequence_number)))
+      append_bytes(media, *piece);
     return media;
   }
 
@@ -47,7 +48,7 @@ TEST_F(StreamHubTest, ListsWholeGroupsOfPicturesWithDiscontinuities) {
   write_seconds("K-");
   EXPECT_EQ(hub.wait_for_playlist({}), std::nullopt);
   write_seconds("KG-");
-  EXPECT_TRUE(hub.write_segment(make_segment({}, {.is_end_of_stream = true})));
+  hub.end_stream();
   EXPECT_EQ(hub.wait_for_playlist({}),
             "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n"
             "#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXTINF:2.000,\nhls/0.ts\n#EXTINF:1.000,\nhls/1.ts\n"
@@ -55,25 +56,24 @@ TEST_F(StreamHubTest, ListsWholeGroupsOfPicturesWithDiscontinuities) {
   EXPECT_EQ(get_media_segment(0), join_bytes({written_media[0], written_media[1]}));
 }
 
-TEST_F(StreamHubTest, CountsUnlistedDiscontinuitiesAndExpiresMediaSegments) {
-  write_seconds("KGKKKK");
-  EXPECT_THAT(hub.wait_for_playlist({}).value(),
-              HasSubstr("MEDIA-SEQUENCE:1\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-DISCONTINUITY\n"));
-  write_seconds("K");
-  EXPECT_THAT(hub.wait_for_playlist({}).value(),
-              HasSubstr("MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF"));
-  write_seconds("KKKKK");
-  EXPECT_EQ(get_media_segment(1), written_media[1]);
-  write_seconds("K");
-  EXPECT_TRUE(get_media_segment(1).empty());
-  EXPECT_THAT(hub.wait_for_playlist({}).value(), EndsWith("hls/11.ts\n"));
+TEST_F(StreamHubTest, StartsBothSequenceNumbersFromTheStream) {
+  PlayerSegment segment = make_segment(builder.build_second(0s, true));
+  segment.number = 5000;
+  segment.ingest_time = StreamTime{70s};
+  EXPECT_TRUE(hub.write_segment(segment));
+  hub.end_stream();
+  EXPECT_THAT(hub.wait_for_playlist({}).value(), HasSubstr("MEDIA-SEQUENCE:5000\n#EXT-X-DISCONTINUITY-SEQUENCE:70\n"));
 }
 
-TEST_F(StreamHubTest, KeepsTheMediaSequenceNumberWhenTheTargetDurationGrows) {
-  write_seconds("KKKKKKKKKK--");
-  EXPECT_THAT(hub.wait_for_playlist({}).value(), HasSubstr("TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:5\n"));
+TEST_F(StreamHubTest, EndsItsPlayersWithAStreamAndAcceptsOthersForTheNext) {
+  const auto first_player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);
   write_seconds("K");
-  EXPECT_THAT(hub.wait_for_playlist({}).value(), HasSubstr("TARGETDURATION:3\n#EXT-X-MEDIA-SEQUENCE:5\n"));
+  hub.end_stream();
+  const auto second_player = hub.add_player(StreamHub::StartPoint::kPreviousKeyframe);
+  write_seconds("G");
+  EXPECT_EQ(drain_queue(*first_player), written_media[0]);
+  EXPECT_TRUE(first_player->is_finished());
+  EXPECT_EQ(drain_queue(*second_player), written_media[1]);
 }
 
 TEST_F(StreamHubTest, StartsEachPlayerAtAKeyframe) {

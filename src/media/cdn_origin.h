@@ -1,0 +1,39 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "media/player_segment.h"
+
+namespace braidcast {
+
+struct CdnOriginConfig {
+  std::string host;
+  std::uint16_t port = 0;            // 0 selects a free port.
+  std::vector<std::string> secrets;  // A request must carry one of them.
+};
+
+// Returns the lines of a --cdn-secret-file. Throws a UserError that contains none of them.
+std::vector<std::string> parse_cdn_secrets(std::string_view text);
+
+// Serves cacheable HLS to a CDN, on its own threads. All origins of a stream give the same answer to a request, or an
+// error. All methods are thread-safe, and none waits for a client.
+class CdnOrigin {
+ public:
+  // Throws UserError if it cannot listen.
+  explicit CdnOrigin(const CdnOriginConfig& config);
+  ~CdnOrigin();
+
+  [[nodiscard]] std::string get_playlist_url() const;
+
+  // `position` is the one that the publisher signed.
+  void write_segment(const PlayerSegment& segment, const GroupPosition& position);
+  void end_stream();
+
+ private:
+  class Server;
+  std::unique_ptr<Server> server_;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,66 @@
+#include "media/outputs/browser_feed.h"
+
+#include <nlohmann/json.hpp>
+
+#include "media/outputs/entry_segment.h"
+
+namespace braidcast {
+namespace {
+
+// A browser frees its buffer from one seek point to the next.
+constexpr Duration kSeekPointInterval = 4s;
+
+void append_size(Bytes& output, std::size_t size) {
+  for (const int shift : {24, 16, 8, 0}) output.push_back(static_cast<std::uint8_t>(size >> shift));
+}
+
+}  // namespace
+
+Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
+  selector_.read_segment(segment);
+  bool is_break = segment.follows_break();
+  // Other tracks need a new decoder, which can start only here.
+  if (segment.flags.starts_with_keyframe) {
+    const TrackSelection previous = std::exchange(selection_, selector_.select_tracks());
+    is_break |= previous.pmt_entries != selection_.pmt_entries;
+  }
+  const bool is_seek_point = segment.flags.starts_with_keyframe && seek_point_age_ >= kSeekPointInterval;
+  seek_point_age_ = (is_seek_point ? 0s : seek_point_age_) + segment.duration;
+  const auto [media, entry_media] = segment.flags.starts_with_keyframe
+                                        ? adapt_keyframe_segment(filter_media(segment), selection_.video, is_seek_point)
+                                        : KeyframeSegment{filter_media(segment)};
+  const ElementaryStream& main_track = selection_.video.pid == kNullPid ? selection_.audio : selection_.video;
+  const std::string description = nlohmann::json{
+      {"number", segment.number},
+      {"starts_with_keyframe", segment.flags.starts_with_keyframe},
+      {"is_break", is_break},
+      {"age_ms", age / 1ms},
+      {"has_frames", selector_.is_in_last_segment(main_track.pid)},
+      {"entry_size", entry_media.size()},
+      {"video_codec", selection_.video.codec_name},
+      {"audio_codec", selection_.audio.codec_name},
+      {"unplayable_video", selection_.unplayable_video},
+      {"unplayable_audio",
+       selection_.unplayable_audio}}.dump();
+  Bytes record;
+  append_size(record, description.size());
+  append_size(record, media.size() + entry_media.size());
+  record.insert(record.end(), description.begin(), description.end());
+  append_bytes(record, media);
+  append_bytes(record, entry_media);
+  return record;
+}
+
+Bytes BrowserFeed::filter_media(const PlayerSegment& segment) const {
+  if (selection_.pmt_entries.empty()) return {};
+  Bytes output = segment.flags.starts_with_keyframe ? make_tables(selection_) : Bytes{};
+  visit_packets(*segment.media, [&](TsPacket packet) {
+    const std::uint16_t pid = packet.get_pid();
+    if (pid != kNullPid && (pid == selection_.video.pid || pid == selection_.audio.pid || pid == selection_.pcr_pid)) {
+      append_bytes(output, packet.get_bytes());
+    }
+  });
+  return output;
+}
+
+}  // namespace braidcast

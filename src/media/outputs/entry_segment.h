@@ -1,0 +1,20 @@
+#pragma once
+
+#include "media/outputs/track_selector.h"
+
+namespace braidcast {
+
+// Returns a PAT and a PMT that list only the selected tracks.
+Bytes make_tables(const TrackSelection& selection);
+
+struct KeyframeSegment {
+  Bytes media;
+  // For a decoder that has seen no earlier picture. Empty if `media` will do, as with a closed GOP.
+  Bytes entry_media;
+};
+
+// Lets a browser start at the keyframe of `video` with which `media` begins. See journal/player-page.md.
+// A seek that lands on an open-GOP keyframe in the result's `media` can fail, so that shows it only if `is_seek_point`.
+KeyframeSegment adapt_keyframe_segment(Bytes media, const ElementaryStream& video, bool is_seek_point);
+
+}  // namespace braidcast

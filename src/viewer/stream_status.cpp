@@ -1,0 +1,65 @@
+#include "viewer/stream_status.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// Longer than any segment, with a late commit or a lost poll.
+constexpr Duration kSilenceTimeout = 2500ms;
+constexpr Duration kPlayTimeout = 1500ms;
+// Covers the default keyframe interval of x264.
+constexpr Duration kKeyframeTimeout = 12s;
+// The commit's path, the clock's uncertainty and repairs at 10% loss take about this many round trips.
+constexpr int kFetchRoundTripCount = 5;
+constexpr Duration kFetchMargin = 300ms;
+constexpr Duration kSuggestionStep = 500ms;
+
+}  // namespace
+
+void StreamStatusTracker::record_play(TimePoint now) {
+  play_time_ = now;
+  has_ended_ = false;
+}
+
+void StreamStatusTracker::record_end() {
+  play_time_ = publication_time_ = kDistantPast;
+  has_ended_ = true;
+}
+
+StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStatistics& statistics) {
+  using enum StreamState;
+  if (const Commit& commit = statistics.newest_commit; commit.descriptor.segment > newest_segment_) {
+    newest_segment_ = commit.descriptor.segment;
+    if (now - publication_time_ > kSilenceTimeout || commit.flags.is_discontinuity) publication_start_time_ = now;
+    publication_time_ = now;
+  }
+  if (now - play_time_ <= kPlayTimeout) return {kPlaying};
+  const bool has_contact = now - statistics.contact_time <= kSilenceTimeout;
+  if (has_contact && now - publication_time_ <= kSilenceTimeout) return diagnose_missing_segments(now, statistics);
+  if (has_ended_) return {kEnded};
+  if (now - start_time_ <= kSilenceTimeout) return {kConnecting};
+  // Only a seeder that answers well after the last commit shows that the source is at fault.
+  if (!has_contact || statistics.contact_time - publication_time_ < kPlayTimeout) return {kNoSeeder};
+  return {newest_segment_ == 0 ? kNotStarted : kSourceStopped};
+}
+
+StreamStatus StreamStatusTracker::diagnose_missing_segments(TimePoint now, const ViewerStatistics& statistics) const {
+  using enum StreamState;
+  const bool has_played = play_time_ >= publication_start_time_;
+  const Duration wait_duration = now - publication_start_time_ - live_delay_;
+  // The first segments after a pause of the source are not yet due.
+  if (wait_duration < kSilenceTimeout) return {kStarting};
+
+  Duration rtt{};
+  for (const SenderStatistics& sender : statistics.senders) rtt += sender.rtt / std::ssize(statistics.senders);
+  const Duration publication_delay = statistics.newest_commit.ingest_duration + statistics.newest_commit.commit_delay;
+  const Duration required_delay = publication_delay + kFetchRoundTripCount * rtt + kFetchMargin;
+  if (required_delay > live_delay_) {
+    return {kDelayTooShort, publication_delay, rtt, (required_delay / kSuggestionStep + 1) * kSuggestionStep};
+  }
+  if (now - play_time_ <= kSilenceTimeout) return {kPlaying};  // A gap this short may come from the source.
+  return {has_played || wait_duration > kKeyframeTimeout ? kSkipping : kStarting};
+}
+
+}  // namespace braidcast

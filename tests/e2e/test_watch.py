@@ -1,0 +1,38 @@
+"""Recordings, restarts and diagnoses of `watch`."""
+import re
+
+from processes import allocate_address, fetch_url
+from streams import assert_consistent_output
+
+
+def fetch_playlist_numbers(address):
+    text = fetch_url(f"http://{address}/stream.m3u8")[1]
+    return [int(re.search(rf"#EXT-X-{tag}:(\d+)", text)[1])
+            for tag in ("TARGETDURATION", "MEDIA-SEQUENCE", "DISCONTINUITY-SEQUENCE")]
+
+
+def test_restarted_viewer_continues_its_recording_and_its_playlist(deployment, publisher):
+    path, address = deployment.directory / "match.ts", allocate_address()
+    full_disk = deployment.start_viewer("--output", "/dev/full")
+    recording, numbers = b"", []
+    for _ in range(2):
+        viewer = deployment.start_viewer("--output", path, "--http", address)
+        viewer.wait_for_events("played", 3)
+        numbers.append(fetch_playlist_numbers(address))
+        viewer.terminate()
+        assert viewer.wait(10) == 0
+        assert path.read_bytes().startswith(recording)
+        assert_consistent_output(viewer, [publisher], path.read_bytes()[len(recording):])
+        recording = path.read_bytes()
+    before, after = numbers
+    assert after[0] == before[0] and after[1] > before[1] and after[2] > before[2]
+    assert full_disk.wait(10) == 1
+    assert [event.get("reason") for event in full_disk.read_events()] == ["write_failed"]
+
+
+def test_too_short_live_delay_is_named_with_one_that_works(deployment, publisher):
+    link = ("--emulate-link", "rtt_ms=100")
+    viewer = deployment.start_viewer("--live-delay-ms", 1100, *link)
+    delay_ms = int(viewer.wait_for_log(r"--live-delay-ms 1100 is too short.* use --live-delay-ms (\d+)")[1])
+    assert delay_ms <= 2500
+    deployment.start_viewer("--live-delay-ms", delay_ms, *link).wait_for_events("played", 2)

@@ -1,0 +1,68 @@
+#include "media/outputs/browser_feed.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "player_segments.h"
+#include "stream_builder.h"
+
+namespace braidcast {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class BrowserFeedTest : public testing::Test {
+ protected:
+  // Converts a keyframe's segment, and sets the members below from its record.
+  void convert_media(const Bytes& media) {
+    const Bytes record = feed.make_record(make_segment(media));
+    const std::size_t description_size = record[2] << 8 | record[3];
+    const ByteView text = ByteView(record).subspan(8, description_size);
+    description = nlohmann::json::parse(text.begin(), text.end());
+    ProgramTracker tracker;
+    visit_packets(ByteView(record).subspan(8 + description_size),
+                  [&](TsPacket packet) { tracker.read_packet(packet); });
+    listed_pids.clear();
+    for (const ElementaryStream& stream : tracker.get_program().streams) listed_pids.push_back(stream.pid);
+  }
+
+  void convert_second_with_audio(std::uint16_t pid) {
+    convert_media(join_bytes({builder.build_second(0s, true), builder.build_pes(pid, 0s, Bytes(100))}));
+  }
+
+  StreamBuilder builder{.audio_stream_count = 2};
+  BrowserFeed feed{{"H.264", "AAC", "Opus"}};
+  nlohmann::json description;
+  std::vector<std::uint16_t> listed_pids;
+};
+
+TEST_F(BrowserFeedTest, ListsOnlyTracksWithPacketsAndMarksEachChangeAsABreak) {
+  convert_media(builder.build_second(0s, true));
+  EXPECT_THAT(listed_pids, UnorderedElementsAre(builder.video_pid));
+  convert_second_with_audio(builder.audio_pid + 1);
+  EXPECT_THAT(listed_pids, UnorderedElementsAre(builder.video_pid, builder.audio_pid + 1));
+  EXPECT_EQ(description["is_break"], true);
+  convert_second_with_audio(builder.audio_pid + 1);
+  EXPECT_EQ(description["is_break"], false);
+  EXPECT_EQ(description["entry_size"], 0);
+  convert_media(builder.build_second(0s, true));
+  EXPECT_THAT(listed_pids, UnorderedElementsAre(builder.video_pid));
+}
+
+TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {
+  feed = BrowserFeed({"H.264"});
+  convert_second_with_audio(builder.audio_pid);
+  EXPECT_THAT(listed_pids, UnorderedElementsAre(builder.video_pid));
+  EXPECT_EQ(description["unplayable_audio"], "AAC");
+}
+
+TEST_F(BrowserFeedTest, NamesScrambledVideo) {
+  Bytes frame = builder.build_frame(0s, true);
+  ts_set_scrambling(frame.data(), 2);
+  convert_media(join_bytes({builder.build_tables(), frame}));
+  EXPECT_EQ(description["unplayable_video"], "scrambled");
+}
+
+}  // namespace
+}  // namespace braidcast

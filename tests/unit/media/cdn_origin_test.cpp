@@ -1,0 +1,67 @@
+#include "media/cdn_origin.h"
+
+#include <gmock/gmock.h>
+#include <httplib.h>
+
+#include "common/error.h"
+#include "player_segments.h"
+
+namespace braidcast {
+namespace {
+
+const std::string kOldSecret = "0123456789abcdef";
+const std::string kNewSecret = "fedcba9876543210";
+
+class CdnOriginTest : public testing::Test {
+ protected:
+  [[nodiscard]] httplib::Response fetch_path(const std::string& path, const std::string& secret = kNewSecret) const {
+    const std::string url = origin.get_playlist_url();
+    return *httplib::Client(url.substr(0, url.rfind('/')))
+                .Get(path, {{"Host", "live.example.com"}, {"X-Origin-Secret", secret}});
+  }
+
+  void write_groups(int count) {
+    for (GroupPosition position; count > 0; --count) {
+      origin.write_segment(make_segment({1}), position = advance_group(position, true, false));
+    }
+  }
+
+  CdnOrigin origin{{"127.0.0.1", 0, {kOldSecret, kNewSecret}}};
+};
+
+TEST_F(CdnOriginTest, ServesOnlyHlsAndOnlyWithASecret) {
+  write_groups(8);
+  for (const char* path : {"/stream.m3u8", "/hls/1.ts"}) {
+    EXPECT_EQ(fetch_path(path, kOldSecret).status, 200);
+    EXPECT_EQ(fetch_path(path).get_header_value("Access-Control-Allow-Origin"), "*");
+    EXPECT_EQ(fetch_path(path, "").status, 403);
+    EXPECT_EQ(fetch_path(path, kNewSecret + "0").status, 403);
+    EXPECT_EQ(fetch_path(path, "").get_header_value("Cache-Control"), "no-store");
+  }
+  for (const char* path : {"/", "/stream.ts", "/statistics.json"}) EXPECT_EQ(fetch_path(path).status, 404);
+}
+
+TEST_F(CdnOriginTest, AllowsCachingOfEverythingButErrors) {
+  EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
+  EXPECT_EQ(fetch_path("/hls/1.ts").get_header_value("Cache-Control"), "no-store");
+  write_groups(8);
+  EXPECT_EQ(fetch_path("/stream.m3u8").get_header_value("Cache-Control"), "public, max-age=1");
+  EXPECT_EQ(fetch_path("/hls/1.ts").get_header_value("Cache-Control"), "public, max-age=120, immutable");
+}
+
+TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {
+  write_groups(8);
+  std::this_thread::sleep_for(1600ms);
+  EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
+  origin.end_stream();
+  EXPECT_THAT(fetch_path("/stream.m3u8").body, testing::EndsWith("#EXT-X-ENDLIST\n"));
+}
+
+TEST(CdnSecretsTest, AcceptsFilesAsEditorsSaveThemAndRefusesWeakSecrets) {
+  EXPECT_THAT(parse_cdn_secrets("\xEF\xBB\xBF" + kOldSecret + " \r\n\r\n\t" + kNewSecret),
+              testing::ElementsAre(kOldSecret, kNewSecret));
+  for (const char* text : {"", " \n", "short", "0123456789 abcdef"}) EXPECT_THROW(parse_cdn_secrets(text), UserError);
+}
+
+}  // namespace
+}  // namespace braidcast

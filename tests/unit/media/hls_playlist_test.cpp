@@ -1,0 +1,94 @@
+#include "media/outputs/hls_playlist.h"
+
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "player_segments.h"
+
+namespace braidcast {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+
+class HlsPlaylistTest : public testing::Test {
+ protected:
+  // Publishes a segment: K starts with a keyframe, D is a K after a discontinuity, and - is neither.
+  void publish_segment(char letter, Duration duration = 1s) {
+    segment = make_segment({++content}, {letter != '-', letter == 'D'});
+    segment.duration = duration;
+    position = advance_group(position, letter != '-', letter == 'D');
+    playlist.append_segment(segment, position, nullptr);
+  }
+
+  void publish_seconds(std::string_view letters) {
+    for (const char letter : letters) publish_segment(letter);
+  }
+
+  HlsPlaylist playlist;
+  PlayerSegment segment;
+  GroupPosition position;
+  std::uint8_t content = 0;
+};
+
+TEST_F(HlsPlaylistTest, ListsNothingUntilItHasOverThreeTargetDurations) {
+  publish_seconds("K-K-K-");
+  EXPECT_EQ(playlist.format_playlist(), std::nullopt);
+  publish_seconds("K-");
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:1\n")));
+}
+
+TEST_F(HlsPlaylistTest, CountsUnlistedDiscontinuitiesAndExpiresMediaSegments) {
+  publish_seconds("KDKKKKKKK");
+  EXPECT_THAT(playlist.format_playlist(),
+              Optional(HasSubstr("MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXT-X-DISCONTINUITY\n")));
+  publish_seconds("K");
+  EXPECT_THAT(playlist.format_playlist(),
+              Optional(HasSubstr("MEDIA-SEQUENCE:3\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n#EXTINF")));
+  publish_seconds(std::string(40, 'K'));
+  EXPECT_EQ(playlist.find_media_segment("/hls/2.ts").size(), 1);
+  EXPECT_TRUE(playlist.find_media_segment("/hls/1.ts").empty());
+}
+
+TEST_F(HlsPlaylistTest, KeepsTheTargetDurationThroughAStallAndALongKeyframeInterval) {
+  publish_segment('K', 8s);
+  publish_seconds("K-----");
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("#EXTINF:2.499,\nhls/1.ts")));
+  publish_seconds("--------");
+  EXPECT_THAT(playlist.format_playlist(),
+              Optional(HasSubstr("TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:2\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n"
+                                 "#EXT-X-START:TIME-OFFSET=0\n#EXTINF:2.000,\nhls/2.ts\n")));
+}
+
+TEST_F(HlsPlaylistTest, StartsANewListAfterTheEndOfAStream) {
+  publish_seconds("K");
+  playlist.end_stream();
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("hls/1.ts\n#EXT-X-ENDLIST\n")));
+  publish_seconds("DK");
+  EXPECT_EQ(playlist.format_playlist(), std::nullopt);
+}
+
+TEST_F(HlsPlaylistTest, GivesTheSameAnswersOrNoneAfterMissingSegments) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  HlsPlaylist other;
+  int playlist_count = 0;
+  for (int index = 0; index < 3000; ++index) {
+    publish_segment("DKKKK-----"[random() % 10], 600ms + random() % 500 * 1ms);
+    if (random() % 25 == 0) continue;
+    other.append_segment(segment, position, nullptr);
+    if (const std::optional<std::string> text = other.format_playlist()) {
+      ASSERT_EQ(text, playlist.format_playlist());
+      ++playlist_count;
+    }
+    const std::string path = fmt::format("/hls/{}.ts", position.number - 1);
+    if (const auto pieces = other.find_media_segment(path); !pieces.empty()) {
+      ASSERT_EQ(pieces, playlist.find_media_segment(path));
+    }
+  }
+  EXPECT_GT(playlist_count, 1000);
+}
+
+}  // namespace
+}  // namespace braidcast

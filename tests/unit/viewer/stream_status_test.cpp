@@ -1,0 +1,61 @@
+#include "viewer/stream_status.h"
+
+#include <gtest/gtest.h>
+
+namespace braidcast {
+namespace {
+
+using enum StreamState;
+
+class StreamStatusTest : public testing::Test {
+ protected:
+  // Each level includes the ones before it.
+  enum Activity : std::uint8_t { kSilence, kContact, kPublication, kPlayback };
+
+  StreamStatus run_seconds(int count, Activity activity) {
+    StreamStatus status;
+    for (; count > 0; --count) {
+      now += 1s;
+      if (activity >= kContact) statistics.contact_time = now;
+      if (activity >= kPublication) ++statistics.newest_commit.descriptor.segment;
+      if (activity >= kPlayback) tracker.record_play(now);
+      status = tracker.update_status(now, statistics);
+    }
+    return status;
+  }
+
+  TimePoint now;
+  ViewerStatistics statistics{.senders = {{.rtt = 100ms}}, .newest_commit = {.ingest_duration = 1020ms}};
+  StreamStatusTracker tracker{now, 4s};
+};
+
+TEST_F(StreamStatusTest, TellsAStoppedSourceFromDeadSeeders) {
+  EXPECT_EQ(run_seconds(1, kSilence).state, kConnecting);
+  EXPECT_EQ(run_seconds(3, kSilence).state, kNoSeeder);
+  EXPECT_EQ(run_seconds(1, kContact).state, kNotStarted);
+  EXPECT_EQ(run_seconds(1, kPublication).state, kStarting);
+  EXPECT_EQ(run_seconds(5, kPlayback).state, kPlaying);
+  EXPECT_EQ(run_seconds(3, kContact).state, kSourceStopped);
+  EXPECT_EQ(run_seconds(3, kPublication).state, kStarting);
+  EXPECT_EQ(run_seconds(3, kSilence).state, kNoSeeder);
+}
+
+TEST_F(StreamStatusTest, BlamesTheLiveDelayOnlyIfItIsTooShortForTheRoundTrip) {
+  run_seconds(5, kPlayback);
+  EXPECT_EQ(run_seconds(3, kPublication).state, kSkipping);
+  tracker = StreamStatusTracker(now, 1100ms);
+  const StreamStatus status = run_seconds(6, kPublication);
+  EXPECT_EQ(status.state, kDelayTooShort);
+  EXPECT_EQ(status.suggested_live_delay, 2s);
+}
+
+TEST_F(StreamStatusTest, StaysEndedUntilTheNextStreamIsPublished) {
+  run_seconds(5, kPlayback);
+  tracker.record_end();
+  EXPECT_EQ(run_seconds(1, kContact).state, kEnded);
+  EXPECT_EQ(run_seconds(60, kSilence).state, kEnded);
+  EXPECT_EQ(run_seconds(1, kPublication).state, kStarting);
+}
+
+}  // namespace
+}  // namespace braidcast

@@ -1,0 +1,72 @@
+// Gets segments and statistics from `braidcast watch`. No other playback code knows where they come from.
+
+import { RECORD_HEADER_SIZE, getRecordSize, parseRecord } from './segment_record.js';
+
+const POLL_INTERVAL_MS = 150;
+const RETRY_DELAY_MS = 500;
+// A suspended viewer accepts connections, and never answers.
+const RESPONSE_TIMEOUT_MS = 2000;
+
+function waitForTimeout(timeoutMs) {
+  return new Promise((resolve) => setTimeout(resolve, timeoutMs));
+}
+
+async function readRecords(body, handleRecord) {
+  const reader = body.getReader();
+  let record = new Uint8Array(RECORD_HEADER_SIZE);
+  let size = 0;
+  for (let chunk; (chunk = (await reader.read()).value);) {
+    while (chunk.length > 0) {
+      const piece = chunk.subarray(0, record.length - size);
+      record.set(piece, size);
+      size += piece.length;
+      chunk = chunk.subarray(piece.length);
+      if (size < record.length) break;
+      if (size === RECORD_HEADER_SIZE) {
+        const header = record;
+        record = new Uint8Array(getRecordSize(header));
+        record.set(header);
+      } else {
+        handleRecord(record);
+        [record, size] = [new Uint8Array(RECORD_HEADER_SIZE), 0];
+      }
+    }
+  }
+}
+
+export class HttpSource {
+  #segmentRequest = new AbortController();
+  #isRefused = false;
+
+  // `handlers` has handleSegment(segment) and handleStatistics(statistics). While the viewer does not answer, the
+  // statistics have only a `state`.
+  constructor(codecs, handlers) {
+    this.#receiveSegments(`segments?codecs=${encodeURIComponent(codecs.join())}`, handlers.handleSegment);
+    this.#pollStatistics(handlers.handleStatistics);
+  }
+
+  async #receiveSegments(url, handleSegment) {
+    for (;; await waitForTimeout(RETRY_DELAY_MS)) {
+      this.#segmentRequest = new AbortController();
+      try {
+        const response = await fetch(url, { signal: this.#segmentRequest.signal });
+        this.#isRefused = response.status === 503;
+        if (response.ok) await readRecords(response.body, (record) => handleSegment(parseRecord(record)));
+      } catch (error) {
+        console.debug(error); // The statistics tell the user why.
+      }
+    }
+  }
+
+  async #pollStatistics(handleStatistics) {
+    for (;; await waitForTimeout(POLL_INTERVAL_MS)) {
+      const statistics = await fetch('statistics.json', { signal: AbortSignal.timeout(RESPONSE_TIMEOUT_MS) })
+        .then((response) => response.json())
+        .catch((error) => ({ state: error.name === 'TimeoutError' ? 'viewer_unresponsive' : 'viewer_unreachable' }));
+      // A connection that a network change has broken would otherwise stay open.
+      if (statistics.state === 'viewer_unresponsive') this.#segmentRequest.abort();
+      if (statistics.senders && this.#isRefused) statistics.state = 'too_many_players';
+      handleStatistics(statistics);
+    }
+  }
+}

@@ -1,0 +1,55 @@
+// Says in plain words what playback is doing. It uses no DOM and no network.
+
+// The label and the message for each StreamState (src/viewer/stream_status.h) but "playing", and for those of a source.
+const STREAM_STATES = {
+  connecting: ['Connecting', 'Connecting to the stream.'],
+  no_seeder: ['No connection', 'No server of this stream answers. Check your internet connection. Retrying.'],
+  not_started: ['Waiting', 'The stream has not started. It will play here when it does.'],
+  starting: ['Starting', 'The stream is about to play.'],
+  source_stopped: ['No signal', 'The broadcaster has stopped sending. Your connection works, and playback will ' +
+                                'continue when the signal returns.'],
+  delay_too_short: ['Delay too short', 'The live delay is too short for this connection.'],
+  skipping: ['Poor connection', 'The video does not arrive in time. Your connection or the servers are too slow.'],
+  ended: ['Ended', 'The stream has ended. The next one will play here.'],
+  viewer_unresponsive: ['Not responding', '"braidcast watch" does not answer. It may be suspended.'],
+  viewer_unreachable: ['Disconnected', '"braidcast watch" is not running, or cannot be reached. Playback will ' +
+                                       'continue when it is back.'],
+  too_many_players: ['Busy', 'Too many players are connected to "braidcast watch". Close one of them.'],
+  no_media_source: ['Unsupported', 'This browser cannot play live video in a page. Open the HLS address instead.'],
+};
+
+function describeUnplayableTrack(kind, cause) {
+  return cause === 'scrambled' ? `The ${kind} is scrambled.` : `This browser cannot play ${cause}.`;
+}
+
+// Returns a `label` of a word or two, a `message` to show over the picture and a `notice` to show beside it. The last
+// two may be empty. `status` has a `state` and possibly `suggested_live_delay_ms`; `player` is a LivePlayer.
+export function describePlayback(status, player) {
+  const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.latestSegment;
+  const notice = unplayableAudio ? `No sound. ${describeUnplayableTrack('audio', unplayableAudio)}` : '';
+  const describeState = (label, message = '') => ({ label, message, notice });
+
+  // Buffered media may outlast the stream, but says nothing about a source that is not there.
+  const isBuffered = player.isPlaying && ['ended', 'starting', 'skipping'].includes(status.state);
+  if (status.state !== 'playing' && !isBuffered) {
+    const [label, message] = STREAM_STATES[status.state];
+    const delayMs = status.suggested_live_delay_ms;
+    return describeState(label, delayMs ? `${message} Use a live delay of ${delayMs} ms or more.` : message);
+  }
+  if (unplayableVideo || (unplayableAudio && !segment.video_codec)) {
+    const cause = unplayableVideo || unplayableAudio;
+    const remedy = cause === 'scrambled' ? '' : ' Use another player, such as mpv, or encode H.264 and AAC.';
+    return describeState('Unsupported', describeUnplayableTrack(unplayableVideo ? 'video' : 'audio', cause) + remedy);
+  }
+  if (segment.media && !segment.video_codec && !segment.audio_codec) {
+    return describeState('No signal', 'The stream carries no video and no audio.');
+  }
+  if (player.isPaused) return describeState('Paused');
+  if (player.isPlaying) return describeState('Live', segment.video_codec ? '' : 'This stream has sound only.');
+  if (player.hasFailed) {
+    const codecs = [segment.video_codec, segment.audio_codec].filter(Boolean).join(' and ');
+    return describeState('Cannot decode', `The stream arrives, but this browser cannot decode its ${codecs}. ` +
+                         'It may be damaged, or lack parameter sets at its keyframes. Retrying.');
+  }
+  return describeState('Buffering');
+}

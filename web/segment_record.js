@@ -1,0 +1,21 @@
+// Parses the records that BrowserFeed (src/media/outputs/browser_feed.h) makes of played segments.
+
+export const RECORD_HEADER_SIZE = 8;
+
+function readSize(bytes, offset) {
+  return new DataView(bytes.buffer, bytes.byteOffset).getUint32(offset);
+}
+
+// `header` is a Uint8Array with at least the first RECORD_HEADER_SIZE bytes of a record.
+export function getRecordSize(header) {
+  return RECORD_HEADER_SIZE + readSize(header, 0) + readSize(header, 4);
+}
+
+// Returns the segment for LivePlayer.appendSegment: the fields of the record's description, its `media`, and
+// the `entryMedia` that replaces it for a decoder that starts there.
+export function parseRecord(record) {
+  const mediaOffset = RECORD_HEADER_SIZE + readSize(record, 0);
+  const description = JSON.parse(new TextDecoder().decode(record.subarray(RECORD_HEADER_SIZE, mediaOffset)));
+  const media = record.subarray(mediaOffset, record.length - description.entry_size);
+  return { ...description, media, entryMedia: description.entry_size ? record.subarray(-description.entry_size) : media };
+}
