@@ -171,6 +171,16 @@ TEST(BrokenNodeTest, ReplicationTripsOnHoldersThatAcceptNoClientOrAcceptItLate) 
   EXPECT_EQ(find_violated_promises(wrap_group<UnwelcomingSeeder>("edge", 10s)), "replication");
 }
 
+TEST(BrokenNodeTest, AuditRefutesNoClaimOfASoundSeederThatRunsOnlyBetweenPauses) {
+  const Report report = run_simulation(World(parse_scenario(R"(
+    duration_s = 30
+    stream = {bitrate_kbps = 1000}
+    seeders = [{name = "edge", count = 2, upload_cap_mbps = 20}, {name = "paused", count = 1, upload_cap_mbps = 20}]
+    faults = [{at_s = 8, action = "pause", target = "paused", duration_s = 2.4, repeat_every_s = 3}])")));
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.diagnostics.at("audits/refuted_claim_count"), 0);
+}
+
 TEST(BrokenNodeTest, ReplicationTripsOnEarlyEviction) {
   EXPECT_EQ(find_violated_promises(wrap_group<EarlyEvictingSeeder>("edge")), "replication");
 }

@@ -27,7 +27,9 @@ class AuditedSeeder::AuditClient {
   AuditClient(const SeederKey& key, SeederRecorder& recorder)
       : credential_(derive_credential(key, {.role = Claims::Role::kSeeder})), recorder_(recorder) {}
 
-  [[nodiscard]] TimePoint get_next_timeout() const { return audits_.empty() ? kNever : next_audit_time_; }
+  [[nodiscard]] TimePoint get_next_timeout() const {
+    return audits_.empty() ? kNever : std::min(next_audit_time_, request_time_);
+  }
 
   // The age depends on the segment alone, so that all of its holders are tested together.
   void add_claim(TimePoint now, SegmentNumber segment) {
@@ -35,7 +37,7 @@ class AuditedSeeder::AuditClient {
   }
   void remove_claim(SegmentNumber segment) { audits_.erase(segment); }
 
-  void receive_burst(const Burst& burst) {
+  void receive_burst(TimePoint now, const Burst& burst) {
     for (const PacketSelection& selection : burst.selections) {
       const SegmentNumber segment = selection.part->get_manifest().descriptor.segment;
       if (selection.packets != 0 && audits_.erase(segment) != 0) recorder_.record_audit(segment, true);
@@ -48,6 +50,7 @@ class AuditedSeeder::AuditClient {
       request_.desired_rate = kAuditRate;
       request_.sequence = 0;
       has_connection_ = true;
+      request_time_ = now + 1ms;
     } else if (decode_message<Reset>(burst.message)) {
       has_connection_ = false;
     } else if (decode_message<Status>(burst.message)) {
@@ -57,6 +60,8 @@ class AuditedSeeder::AuditClient {
 
   void send_requests(TimePoint now, Node& seeder) {
     if (now < get_next_timeout()) return;
+    request_time_ = kNever;
+    if (now < next_audit_time_) return send_request(now, seeder);
     if (now - next_audit_time_ > kAuditInterval) has_connection_ = false;  // It may have expired during a pause.
     next_audit_time_ = now + kAuditInterval;
     MessageBuffer buffer;
@@ -79,9 +84,7 @@ class AuditedSeeder::AuditClient {
       }
       ++entry;
     }
-    if (!has_connection_) return;
-    ++request_.sequence;
-    seeder.receive_datagram(now, {kAuditorEndpoint, encode_message(request_, connection_key_, buffer)});
+    send_request(now, seeder);
   }
 
  private:
@@ -89,6 +92,13 @@ class AuditedSeeder::AuditClient {
     TimePoint due_time;
     int attempt_count = 0;
   };
+
+  void send_request(TimePoint now, Node& seeder) {
+    if (!has_connection_) return;
+    ++request_.sequence;
+    MessageBuffer buffer;
+    seeder.receive_datagram(now, {kAuditorEndpoint, encode_message(request_, connection_key_, buffer)});
+  }
 
   // Any packet of a full part. A segment of one part may have only its manifest.
   Job draw_job(SegmentNumber segment) {
@@ -105,6 +115,7 @@ class AuditedSeeder::AuditClient {
   SeederRecorder& recorder_;
   std::map<SegmentNumber, Audit> audits_;
   TimePoint next_audit_time_ = kDistantPast;
+  TimePoint request_time_ = kNever;  // Of an attempt that began with a Hello, and would otherwise request nothing.
   std::uint64_t nonce_ = 0;
   bool has_connection_ = false;
   MacKey connection_key_{};
@@ -141,7 +152,7 @@ void AuditedSeeder::begin_shutdown(TimePoint now) {
 
 void AuditedSeeder::send_burst(const Burst& burst) {
   if (burst.destination == kAuditorEndpoint) {
-    client_->receive_burst(burst);
+    client_->receive_burst(now_, burst);
   } else {
     output_.send_burst(burst);
   }
