@@ -57,3 +57,10 @@ def find_event(played_segments, time_s):
         if time_s < end_s:
             return report
     return None
+
+
+def find_media_event(record, played_segments, publication, ingest_time):
+    """Returns the event that played or reported a segment's media under any number. `publication` may be None."""
+    if publication and publication["offset"] is not None:
+        return find_event(played_segments, compute_media_time(publication["offset"], publication["size_bytes"] / 2))
+    return find_event(played_segments, ingest_time - record.feed_times[0])

@@ -1,48 +1,14 @@
 """Deliberate defects in a copy of a real record. Each must add a violation of its check, or the audit is void."""
 
-import collections
 import copy
 import dataclasses
 import hashlib
 
 from capture import MEDIA
 from checks import CHECKS
+from mutation_support import (EVENT_INDEX, MUTATIONS, get_publication, get_viewer, register_mutation, remove_plays,
+                              replace_play_by_report)
 from record import SOURCE_SIZE, Datagram
-
-Mutation = collections.namedtuple("Mutation", "scenario check function")
-MUTATIONS = []
-EVENT_INDEX = 10  # Past the start of the stream.
-
-
-def register_mutation(check, scenario="seeder_faults"):
-    return lambda function: MUTATIONS.append(Mutation(scenario, check, function))
-
-
-def get_viewer(record):
-    return record.get_runs("watch")[0]
-
-
-def get_publication(record):
-    return list(record.get_publications().values())[EVENT_INDEX]
-
-
-def remove_plays(viewer, is_removed):
-    """Removes the matching events, and the bytes of those that played a segment."""
-    events, chunks, offset = [], [], 0
-    for event in viewer.events:
-        size = event["size_bytes"] if event["event"] == "played" else 0
-        if not is_removed(event):
-            events.append(event)
-            chunks.append(viewer.output[offset:offset + size])
-        offset += size
-    viewer.events, viewer.output = events, b"".join(chunks)
-
-
-def replace_play_by_report(record, **fields):
-    viewer = get_viewer(record)
-    played = viewer.events[EVENT_INDEX]
-    remove_plays(viewer, lambda event: event is played)
-    viewer.events.insert(EVENT_INDEX, played | {"event": "skipped"} | fields)
 
 
 @register_mutation("integrity")
