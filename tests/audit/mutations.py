@@ -8,7 +8,7 @@ from capture import MEDIA
 from checks import CHECKS
 from mutation_support import (EVENT_INDEX, MUTATIONS, get_publication, get_viewer, register_mutation, remove_plays,
                               replace_play_by_report)
-from record import SOURCE_SIZE, Datagram
+from record import SOURCE_SIZE
 
 
 @register_mutation("integrity")
@@ -64,12 +64,10 @@ def omit_skip_reason(record):
 
 @register_mutation("deadline", "split_audience")
 def omit_report_during_split(record):
-    """The viewer gets one burst of an unreported segment from a seeder on its own side of the partition."""
+    """The viewer neither plays nor reports a segment that it received on its own side of the partition."""
     viewer = next(run for run in record.get_runs("watch") if not run.has_emulated_link)
-    partition = record.partitions[0]
-    side = partition.names if viewer.name in partition.names else partition.other_names
-    seeder_name = next(name for name in side if name.startswith("seeder"))
-    record.datagrams.append(Datagram(partition.start + 0.5, seeder_name, viewer.name, 1260, MEDIA, 2**62, b"", 0))
+    played = next(event for event in viewer.get_events("played") if event["time"] > record.partitions[0].start + 6)
+    remove_plays(viewer, lambda event: event is played)
 
 
 @register_mutation("replication")
