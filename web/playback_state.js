@@ -10,6 +10,7 @@ const STREAM_STATES = {
                                 'continue when the signal returns.'],
   delay_too_short: ['Delay too short', 'The live delay is too short for this connection.'],
   skipping: ['Poor connection', 'The video does not arrive in time. Your connection or the servers are too slow.'],
+  pool_full: ['Servers full', 'The servers have no room for another viewer. Playback will start when they do.'],
   ended: ['Ended', 'The stream has ended. The next one will play here.'],
   viewer_unresponsive: ['Not responding', '"braidcast watch" does not answer. It may be suspended.'],
   viewer_unreachable: ['Disconnected', '"braidcast watch" is not running, or cannot be reached. Playback will ' +

@@ -20,6 +20,7 @@ class SenderSelector {
   [[nodiscard]] CandidatePool& get_pool() { return senders_.get_pool(); }
   [[nodiscard]] int get_candidate_count() const { return senders_.get_pool().get_candidate_count(); }
   // When a seeder last answered, or kDistantPast.
+  [[nodiscard]] bool is_waiting() const { return admission_.is_waiting(); }
   [[nodiscard]] TimePoint get_contact_time() const { return senders_.get_contact().get_contact_time(); }
 
  private:

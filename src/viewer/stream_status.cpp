@@ -35,6 +35,7 @@ StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStati
     publication_time_ = now;
   }
   if (now - play_time_ <= kPlayTimeout) return {kPlaying};
+  if (statistics.is_waiting) return {kPoolFull};
   const bool has_contact = now - statistics.contact_time <= kSilenceTimeout;
   if (has_contact && now - publication_time_ <= kSilenceTimeout) return diagnose_missing_segments(now, statistics);
   if (has_ended_) return {kEnded};

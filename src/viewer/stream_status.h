@@ -16,11 +16,12 @@ enum class StreamState : std::uint8_t {
   kDelayTooShort,  // Segments are published, and the live delay leaves too little time to fetch them.
   kSkipping,       // Segments are published, and do not arrive in time for another reason.
   kEnded,
+  kPoolFull,  // The seeders have no room for this viewer.
 };
 
 constexpr const char* format_stream_state(StreamState state) {
   constexpr std::array kNames{"connecting",     "no_seeder",       "not_started", "starting", "playing",
-                              "source_stopped", "delay_too_short", "skipping",    "ended"};
+                              "source_stopped", "delay_too_short", "skipping",    "ended",    "pool_full"};
   return kNames.at(static_cast<std::size_t>(state));
 }
 

@@ -133,7 +133,8 @@ ViewerStatistics Viewer::get_statistics() const {
                               .corrupt_packet_count = counts.corrupt,
                               .playout_delay = playout_.get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
-                              .newest_commit = newest_commit_};
+                              .newest_commit = newest_commit_,
+                              .is_waiting = selector_.is_waiting()};
   for (const auto& path : state.paths) {
     statistics.senders.push_back({.endpoint = path->get_endpoint(),
                                   .receive_rate = path->get_estimates().get_receive_rate(last_call_time_),

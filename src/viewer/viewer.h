@@ -45,6 +45,7 @@ struct ViewerStatistics {
   Duration playout_delay{};               // Of the last played segment, from the ingest of its first byte.
   TimePoint contact_time = kDistantPast;  // When a seeder last answered.
   Commit newest_commit;
+  bool is_waiting = false;  // For room in a full pool.
 };
 
 // Fetches the stream from several seeders, and plays its segments in order and reports those that it skips.

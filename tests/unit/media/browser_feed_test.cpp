@@ -3,9 +3,12 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <random>
 
+#include "media/outputs/entry_segment.h"
 #include "player_segments.h"
 #include "stream_builder.h"
+#include "test_files.h"
 
 namespace braidcast {
 namespace {
@@ -62,6 +65,28 @@ TEST_F(BrowserFeedTest, NamesScrambledVideo) {
   ts_set_scrambling(frame.data(), 2);
   convert_media(join_bytes({builder.build_tables(), frame}));
   EXPECT_EQ(description["unplayable_video"], "scrambled");
+}
+
+TEST(EntrySegmentTest, MakesWholePacketsOfDamagedHeaders) {
+  const Bytes stream = read_file_bytes(get_sample_path("open_gop.ts"));
+  const ElementaryStream video{0x100, StreamKind::kH264Video};
+  const std::uint8_t* keyframe = nullptr;
+  visit_packets(stream, [&](TsPacket packet) {
+    if (packet.get_pid() == video.pid && packet.has_random_access_indicator()) keyframe = packet.get_bytes().data();
+  });
+  // The first packet of each picture holds its parameter sets and its slice header.
+  Bytes headers;
+  visit_packets(ByteView(stream).subspan(keyframe - stream.data()), [&](TsPacket packet) {
+    if (packet.get_pid() == video.pid && packet.starts_unit()) append_bytes(headers, packet.get_bytes());
+  });
+  headers.resize(10 * kTsPacketSize);
+  ASSERT_FALSE(adapt_keyframe_segment(headers, video, true).entry_media.empty());
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int trial = 0; trial < 1000; ++trial) {
+    Bytes media = headers;
+    for (int count = 0; count < 30; ++count) media[random() % 10 * kTsPacketSize + 4 + random() % 80] = random();
+    ASSERT_EQ(adapt_keyframe_segment(media, video, true).entry_media.size() % kTsPacketSize, 0);
+  }
 }
 
 }  // namespace

@@ -49,6 +49,12 @@ TEST_F(StreamStatusTest, BlamesTheLiveDelayOnlyIfItIsTooShortForTheRoundTrip) {
   EXPECT_EQ(status.suggested_live_delay, 2s);
 }
 
+TEST_F(StreamStatusTest, NamesAFullPoolBetweenRetries) {
+  statistics.is_waiting = true;
+  run_seconds(1, kContact);
+  EXPECT_EQ(run_seconds(5, kSilence).state, kPoolFull);
+}
+
 TEST_F(StreamStatusTest, StaysEndedUntilTheNextStreamIsPublished) {
   run_seconds(5, kPlayback);
   tracker.record_end();
