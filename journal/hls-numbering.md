@@ -24,3 +24,9 @@ A property test drops random segments from one of two playlists and compares eve
 list began at a break could not know of the break, and wrote a different first entry. The commit now says so itself.
 
 A stopped origin must not write `EXT-X-ENDLIST`, which would end the match for everyone behind the cache.
+
+## Trials
+
+Real processes on one machine, with hls.js 1.7.5, one run each. It joined streams with keyframe intervals of 4 and 10 s
+without an error. After a restart of a private viewer it stalled while the new playlist filled, and then continued by
+itself. A 6 s stall of the encoder left the target duration at 2 s.

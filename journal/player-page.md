@@ -49,3 +49,8 @@ after segments have been published for a whole live delay.
 
 The suggested live delay is the publication delay, five round trips and 300 ms, rounded up to 500 ms. Five rounds is what
 the default delay leaves on the worst supported link.
+
+## Cost
+
+One run of `tests/e2e/measure_player_delay.py` after the change gave a median delay of 4.26 s for the page (4.31 to 4.40 s
+before) and 7.2 s for mpv and ffplay on HLS (7.1 to 8.0 s before). After a pause of 370 s, the page played within 1 s.

@@ -35,7 +35,8 @@ StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStati
     publication_time_ = now;
   }
   if (now - play_time_ <= kPlayTimeout) return {kPlaying};
-  if (statistics.is_waiting) return {kPoolFull};
+  if (statistics.is_waiting) waiting_time_ = now;
+  if (now - waiting_time_ <= kSilenceTimeout) return {kPoolFull};  // Also during a retry, which may fail.
   const bool has_contact = now - statistics.contact_time <= kSilenceTimeout;
   if (has_contact && now - publication_time_ <= kSilenceTimeout) return diagnose_missing_segments(now, statistics);
   if (has_ended_) return {kEnded};
@@ -56,7 +57,7 @@ StreamStatus StreamStatusTracker::diagnose_missing_segments(TimePoint now, const
   for (const SenderStatistics& sender : statistics.senders) rtt += sender.rtt / std::ssize(statistics.senders);
   const Duration publication_delay = statistics.newest_commit.ingest_duration + statistics.newest_commit.commit_delay;
   const Duration required_delay = publication_delay + kFetchRoundTripCount * rtt + kFetchMargin;
-  if (required_delay > live_delay_) {
+  if (!statistics.senders.empty() && required_delay > live_delay_) {
     return {kDelayTooShort, publication_delay, rtt, (required_delay / kSuggestionStep + 1) * kSuggestionStep};
   }
   if (now - play_time_ <= kSilenceTimeout) return {kPlaying};  // A gap this short may come from the source.

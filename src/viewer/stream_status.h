@@ -50,6 +50,7 @@ class StreamStatusTracker {
   Duration live_delay_;
   TimePoint start_time_;
   TimePoint play_time_ = kDistantPast;
+  TimePoint waiting_time_ = kDistantPast;  // When the viewer last waited for room.
   SegmentNumber newest_segment_ = 0;
   TimePoint publication_time_ = kDistantPast;        // When `newest_segment_` last changed.
   TimePoint publication_start_time_ = kDistantPast;  // Since when that has happened regularly.

@@ -53,6 +53,8 @@ TEST_F(StreamStatusTest, NamesAFullPoolBetweenRetries) {
   statistics.is_waiting = true;
   run_seconds(1, kContact);
   EXPECT_EQ(run_seconds(5, kSilence).state, kPoolFull);
+  statistics.is_waiting = false;
+  EXPECT_EQ(run_seconds(1, kPublication).state, kPoolFull);
 }
 
 TEST_F(StreamStatusTest, StaysEndedUntilTheNextStreamIsPublished) {
