@@ -3,7 +3,10 @@
 #include "cli/key_files.h"
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
+#include "cli/state_directory.h"
 #include "runtime/live_delay.h"
+#include "runtime/revocation_file.h"
+#include "runtime/revocation_replica.h"
 
 namespace braidcast {
 namespace {
@@ -11,6 +14,7 @@ namespace {
 struct PublishOptions {
   ServerOptions server{.upload_cap_mbps = PublisherConfig{}.upload_cap.to_mbps()};
   std::string input_location;
+  std::string state_directory;
   bool is_standby = false;
   int live_delay_ms = ViewerOptions{}.live_delay_ms;
 };
@@ -20,7 +24,16 @@ int run_publish_command(const PublishOptions& options) {
                                .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                                .is_standby = options.is_standby,
                                .live_delay = options.live_delay_ms * 1ms};
-  PublishSession session(make_server_role_config(options.server), config, options.input_location);
+  RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
+                                 derive_signer(config.key).get_public_key());
+  RoleConfig role = make_server_role_config(options.server);
+  // A host has one decorator, and an emulated link is one.
+  if (!role.host.make_decorator) {
+    role.host.make_decorator = [&](NodeHost& host) {
+      return std::make_unique<RevocationReplica>(config.key, config.upload_cap, revocation_file, host);
+    };
+  }
+  PublishSession session(role, config, options.input_location);
   return session.run_until_finished() ? kExitSuccess : kExitFailure;
 }
 
@@ -29,6 +42,7 @@ int run_publish_command(const PublishOptions& options) {
 CommandRunner configure_publish_command(CLI::App& parser) {
   const auto options = std::make_shared<PublishOptions>();
   add_server_options(parser, options->server, "The publisher key");
+  add_state_directory_option(parser, options->state_directory);
   parser
       .add_option("--input", options->input_location,
                   "MPEG-TS source: a file, - for standard input, or a udp://, rtp:// or srt:// URL")

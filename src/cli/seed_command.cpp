@@ -2,8 +2,10 @@
 
 #include "cli/key_files.h"
 #include "cli/role_options.h"
+#include "cli/state_directory.h"
 #include "common/error.h"
 #include "runtime/core_count.h"
+#include "runtime/revocation_file.h"
 #include "runtime/seeder_process.h"
 #include "runtime/serving_threads.h"
 
@@ -14,6 +16,7 @@ struct SeedOptions {
   ServerOptions server;
   std::vector<std::string> publishers;
   std::string advertised_address;
+  std::string state_directory;
   int thread_count = 0;
   std::string zero_copy_mode = "auto";
 };
@@ -22,6 +25,9 @@ int run_seed_command(const SeedOptions& options) {
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
                       .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps)};
+  RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
+                                 config.key.publisher_public_key);
+  config.revocation_storage = &revocation_file;
   SeederAddressNames names{options.publishers};
   if (!options.advertised_address.empty()) {
     names.advertised = {options.advertised_address};
@@ -48,6 +54,7 @@ int run_seed_command(const SeedOptions& options) {
 CommandRunner configure_seed_command(CLI::App& parser) {
   const auto options = std::make_shared<SeedOptions>();
   add_server_options(parser, options->server, "The seeder key");
+  add_state_directory_option(parser, options->state_directory);
   add_address_list_option(parser, "--publisher", options->publishers, "The publisher, and its standby if there is one")
       ->required();
   parser

@@ -15,6 +15,8 @@ enum class ControlType : std::uint8_t {
   kRelay,
   kInventory,
   kUplinkProbe,
+  kRevocation,  // This and the next are in token_messages.h.
+  kViewerReport,
 };
 
 constexpr bool is_control_message(ByteView payload) {

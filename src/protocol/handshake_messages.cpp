@@ -21,7 +21,7 @@ ByteView encode_message(const Hello& hello, const MacKey& key, MessageBuffer& bu
   WireWriter writer = begin_message(MessageType::kHello, buffer);
   writer.write_u64(hello.nonce);
   writer.write_u8(hello.version);
-  writer.write_claims(hello.claims);
+  write_client_claims(writer, hello.claims);
   write_count(writer, "member count", hello.member_count, kMaxWelcomeMemberCount);
   writer.write_u8(pack_flags(hello.is_playing));
   writer.write_zeros(compute_hello_padding_size(hello.member_count));
@@ -36,7 +36,7 @@ void read_message(WireReader& reader, Hello& hello) {
     reader.read_bytes(reader.get_remaining_size());
     return;
   }
-  hello.claims = reader.read_claims();
+  hello.claims = read_client_claims(reader);
   hello.member_count = reader.read_bounded<std::uint8_t>(kMaxWelcomeMemberCount);
   reader.read_flags(hello.is_playing);
   reader.skip_zeros(compute_hello_padding_size(hello.member_count));
@@ -91,7 +91,7 @@ ByteView encode_message(const Refusal& refusal, MessageBuffer& buffer) {
 
 void read_message(WireReader& reader, Refusal& refusal) {
   read_type(reader, MessageType::kRefusal);
-  refusal = {reader.read_u64(), reader.read_bounded(Refusal::Reason::kUnsupportedVersion)};
+  refusal = {reader.read_u64(), reader.read_bounded(Refusal::Reason::kViewerLimit)};
 }
 
 ByteView encode_message(const Challenge& challenge, const MacKey& key, MessageBuffer& buffer) {

@@ -12,17 +12,21 @@ struct KeyKind {
   std::string_view prefix;
   std::string_view name;
   std::size_t body_size;
+  std::string_view expected_name = name;
 };
 
 constexpr KeyKind kPublisherKind{"braidcast-publisher-", "publisher key", sizeof(Secret)};
 constexpr KeyKind kSeederKind{"braidcast-seeder-", "seeder key", sizeof(PublicKey) + sizeof(Secret)};
+constexpr KeyKind kIssuerKind{"braidcast-issuer-", "token issuer key",
+                              2 * sizeof(PublicKey) + 3 * sizeof(Secret) + sizeof(Signature),
+                              "publisher key or an issuer key"};
 constexpr KeyKind kViewerKind{"braidcast-viewer-", "viewer token",
                               sizeof(PublicKey) + kClaimsSize + 2 * sizeof(Secret)};
 constexpr std::string_view kVersionTag = "v1.";
 constexpr std::size_t kChecksumSize = 4;
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
 
-using KeyBuffer = ByteArray<kViewerKind.body_size + kChecksumSize>;
+using KeyBuffer = ByteArray<kIssuerKind.body_size + kChecksumSize>;
 
 ByteArray<kChecksumSize> compute_checksum(ByteView body) {
   return WireReader(compute_sha256(body)).read_array<kChecksumSize>();
@@ -54,10 +58,11 @@ std::string_view remove_key_prefix(const KeyKind& kind, std::string_view text) {
     throw UserError("the {} contains NUL bytes, as UTF-16 text does; expected ASCII or UTF-8", kind.name);
   }
   if (!text.starts_with(kind.prefix)) {
-    for (const KeyKind& other : {kPublisherKind, kSeederKind, kViewerKind}) {
-      if (text.starts_with(other.prefix)) throw UserError("this is a {}; expected a {}", other.name, kind.name);
+    for (const KeyKind& other : {kPublisherKind, kSeederKind, kIssuerKind, kViewerKind}) {
+      if (text.starts_with(other.prefix))
+        throw UserError("this is a {}; expected a {}", other.name, kind.expected_name);
     }
-    throw UserError("this is not a {}; expected text that starts with \"{}\"", kind.name, kind.prefix);
+    throw UserError("this is not a {}; expected text that starts with \"{}\"", kind.expected_name, kind.prefix);
   }
   text.remove_prefix(kind.prefix.size());
   if (!text.starts_with(kVersionTag)) {
@@ -86,6 +91,21 @@ WireReader decode_key(const KeyKind& kind, std::string_view text, KeyBuffer& buf
   return WireReader(body);
 }
 
+Credential derive_credential(const Secret& secret, const Claims& claims) {
+  ByteArray<kClaimsSize> context;
+  WireWriter(context).write_claims(claims);
+  return {claims, derive_secret(secret, "credential", context)};
+}
+
+Bytes encode_statement(const IssuerCertificate& certificate) {
+  const ByteView label = view_bytes("braidcast issuer:");
+  Bytes statement(label.size() + sizeof(PublicKey));
+  WireWriter writer(statement);
+  writer.write_bytes(label);
+  writer.write_bytes(certificate.public_key);
+  return statement;
+}
+
 }  // namespace
 
 Signer derive_signer(const PublisherKey& key) { return Signer(derive_secret(key.master_secret, "signer")); }
@@ -97,15 +117,42 @@ SeederKey derive_seeder_key(const PublisherKey& key) {
 }
 
 Credential derive_credential(const SeederKey& key, const Claims& claims) {
-  ByteArray<kClaimsSize> context;
-  WireWriter(context).write_claims(claims);
-  return {claims, derive_secret(key.pool_secret, "credential", context)};
+  const bool is_issued = claims.is_issued && claims.role == Claims::Role::kViewer;
+  return derive_credential(is_issued ? derive_issuer_secret(key) : key.pool_secret, claims);
+}
+
+Secret derive_issuer_secret(const SeederKey& key) { return derive_secret(key.pool_secret, "issuer"); }
+
+IssuerKey derive_issuer_key(const PublisherKey& key) {
+  const SeederKey seeder_key = derive_seeder_key(key);
+  const Secret signer_seed = derive_secret(key.master_secret, "issuer signer");
+  IssuerCertificate certificate{Signer(signer_seed).get_public_key()};
+  certificate.signature = derive_signer(key).sign_message(encode_statement(certificate));
+  return {seeder_key.publisher_public_key, derive_issuer_secret(seeder_key), derive_content_secret(key), signer_seed,
+          certificate};
+}
+
+bool verify_record(const IssuerCertificate& certificate, const Verifier& verifier) {
+  return verifier.verify_signature(encode_statement(certificate), certificate.signature);
+}
+
+std::uint32_t compute_key_fingerprint(const PublicKey& publisher_public_key) {
+  return WireReader(publisher_public_key).read_u32();
 }
 
 ViewerToken issue_viewer_token(const PublisherKey& key, std::uint64_t token_id, std::uint64_t expiry_unix_s) {
   const SeederKey seeder_key = derive_seeder_key(key);
   return {seeder_key.publisher_public_key,
           derive_credential(seeder_key, {Claims::Role::kViewer, token_id, expiry_unix_s}), derive_content_secret(key)};
+}
+
+ViewerToken issue_viewer_token(const IssuerKey& key, std::uint64_t token_id, std::uint64_t expiry_unix_s,
+                               int viewer_limit) {
+  const Claims claims{.token_id = token_id,
+                      .expiry_unix_s = expiry_unix_s,
+                      .is_issued = true,
+                      .viewer_limit = static_cast<std::uint8_t>(viewer_limit)};
+  return {key.publisher_public_key, derive_credential(key.issuer_secret, claims), key.content_secret};
 }
 
 std::string format_key(const PublisherKey& key) {
@@ -121,6 +168,17 @@ std::string format_key(const SeederKey& key) {
   writer.write_bytes(key.publisher_public_key);
   writer.write_bytes(key.pool_secret);
   return encode_key(kSeederKind, writer);
+}
+
+std::string format_key(const IssuerKey& key) {
+  KeyBuffer buffer;
+  WireWriter writer(buffer);
+  for (const auto& field :
+       {key.publisher_public_key, key.issuer_secret, key.content_secret, key.signer_seed, key.certificate.public_key}) {
+    writer.write_bytes(field);
+  }
+  writer.write_bytes(key.certificate.signature);
+  return encode_key(kIssuerKind, writer);
 }
 
 std::string format_key(const ViewerToken& token) {
@@ -142,6 +200,17 @@ SeederKey parse_seeder_key(std::string_view text) {
   KeyBuffer buffer;
   WireReader reader = decode_key(kSeederKind, text, buffer);
   return {reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Secret)>()};
+}
+
+IssuerKey parse_issuer_key(std::string_view text) {
+  if (trim_text(text).starts_with(kPublisherKind.prefix)) return derive_issuer_key(parse_publisher_key(text));
+  KeyBuffer buffer;
+  WireReader reader = decode_key(kIssuerKind, text, buffer);
+  return {reader.read_array<sizeof(PublicKey)>(),
+          reader.read_array<sizeof(Secret)>(),
+          reader.read_array<sizeof(Secret)>(),
+          reader.read_array<sizeof(Secret)>(),
+          {reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()}};
 }
 
 ViewerToken parse_viewer_token(std::string_view text) {

@@ -28,6 +28,17 @@ inline void write_count(WireWriter& writer, std::string_view name, std::size_t c
   writer.write_u8(static_cast<std::uint8_t>(count));
 }
 
+inline void write_client_claims(WireWriter& writer, const Claims& claims) {
+  writer.write_claims(claims);
+  if (claims.viewer_limit > 0) writer.write_u32(claims.viewer_id);
+}
+
+inline Claims read_client_claims(WireReader& reader) {
+  Claims claims = reader.read_claims();
+  if (claims.viewer_limit > 0) claims.viewer_id = reader.read_u32();
+  return claims;
+}
+
 inline std::uint16_t quantize_fraction(float fraction, int scale) {
   return saturate_cast<std::uint16_t>(std::min(fraction, 1.0F) * static_cast<double>(scale) + 0.5);
 }

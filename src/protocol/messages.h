@@ -90,7 +90,14 @@ struct Welcome {
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.
 struct Refusal {
-  enum class Reason : std::uint8_t { kWrongCredential, kExpiredToken, kWrongRole, kUnsupportedVersion };
+  enum class Reason : std::uint8_t {
+    kWrongCredential,
+    kExpiredToken,
+    kWrongRole,
+    kUnsupportedVersion,
+    kRevokedToken,
+    kViewerLimit
+  };
 
   std::uint64_t nonce = 0;
   Reason reason = Reason::kWrongCredential;

@@ -46,7 +46,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
                              request.timing.has_value(), request.report.has_corrupt_packet));
   if (request.opening) {
     writer.write_u64(request.opening->nonce);
-    writer.write_claims(request.opening->claims);
+    write_client_claims(writer, request.opening->claims);
   }
   if (request.address_token) writer.write_u64(*request.address_token);
   writer.write_varint_rate(request.desired_rate);
@@ -87,7 +87,7 @@ void read_message(WireReader& reader, Request& request) {
   bool has_corrupt_packet = false;
   reader.read_flags(has_opening, has_address_token, request.needs_status, request.needs_announcements,
                     request.is_playing, request.is_closing, has_timing, has_corrupt_packet);
-  if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), reader.read_claims()};
+  if (has_opening) request.opening = ConnectionOpening{reader.read_u64(), read_client_claims(reader)};
   if (has_address_token) request.address_token = reader.read_u64();
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();

@@ -18,13 +18,21 @@ void WireWriter::write_endpoint(const Endpoint& endpoint) {
 Endpoint WireReader::read_endpoint() { return {.address = read_array<16>(), .port = read_u16()}; }
 
 void WireWriter::write_claims(const Claims& claims) {
-  write_u8(static_cast<std::uint8_t>(claims.role));
+  write_u8(pack_flags(claims.role == Claims::Role::kSeeder, claims.is_issued) |
+           static_cast<std::uint8_t>(claims.viewer_limit << 2));
   write_u64(claims.token_id);
   write_u64(claims.expiry_unix_s);
 }
 
 Claims WireReader::read_claims() {
-  return {.role = read_bounded(Claims::Role::kSeeder), .token_id = read_u64(), .expiry_unix_s = read_u64()};
+  const std::uint8_t kind = read_u8();
+  const Claims claims{.role = static_cast<Claims::Role>(kind & 1),
+                      .token_id = read_u64(),
+                      .expiry_unix_s = read_u64(),
+                      .is_issued = (kind & 2) != 0,
+                      .viewer_limit = static_cast<std::uint8_t>(kind >> 2)};
+  require_condition(claims.is_issued ? claims.role == Claims::Role::kViewer : claims.viewer_limit == 0);
+  return claims;
 }
 
 void WireWriter::write_descriptor(const SegmentDescriptor& descriptor) {

@@ -49,7 +49,7 @@ std::shared_ptr<spdlog::logger>& get_logger() {
 
 std::string sanitize_log_message(std::string_view message) {
   // Bounded repetition, because std::regex recurses once per character. The longest key has 156.
-  static const std::regex kSecretPattern(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,256})");
+  static const std::regex kSecretPattern(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,512})");
   std::string text;
   for (const char character : message) {
     text += absl::ascii_iscntrl(character) ? absl::CHexEscape({&character, 1}) : std::string{character};

@@ -80,7 +80,7 @@ void SeederAddressUpdater::set_publishers(std::vector<Endpoint> publishers) {
   std::erase_if(publishers, [&](const Endpoint& each) { return !can_send_to(inputs_.local_endpoint, each); });
   if (publishers.empty()) return;
   inputs_.publishers = std::move(publishers);
-  host_.call_node([&](TimePoint now) { seeder_.get_publisher_client().set_publishers(now, inputs_.publishers); });
+  host_.call_node([&](TimePoint now) { seeder_.set_publishers(now, inputs_.publishers); });
   update_advertisement();
 }
 

@@ -41,7 +41,10 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
           {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap}, position_,
           members_, capped_output_),
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, capped_output_),
-      selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")) {}
+      selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
+      publishers_(config.publishers),
+      revocations_(config.key, config.upload_cap, config.revocation_storage,
+                   derive_random_seed(config.entropy, "gossip"), capped_output_) {}
 
 SeederStatistics Seeder::get_statistics() const {
   return {
@@ -53,6 +56,8 @@ SeederStatistics Seeder::get_statistics() const {
       .stored_segment_count = store_.get_stored_count(),
       .member_count = static_cast<int>(members_.get_members()->size()),
       .peer_count = selector_.get_peer_count(),
+      .key_fingerprint = compute_key_fingerprint(verifier_.get_public_key()),
+      .revoked_token_count = denials_.revoked_token_ids ? denials_.revoked_token_ids->size() : 0,
       .server = server_.get_statistics()};
 }
 
@@ -84,6 +89,7 @@ void Seeder::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = now + kUpdateInterval;
     store_.evict_segments(now);
+    update_denials(now);
     has_changes_ = are_sources_due_ = true;
     finish_drain(now);
   }
@@ -174,6 +180,10 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     update_content(now);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
+  } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
+    viewer_counter_.receive_report(now, datagram.source, *report);
+  } else {
+    revocations_.receive_datagram(now, datagram);
   }
 }
 
@@ -225,6 +235,12 @@ void Seeder::apply_changes(TimePoint now) {
   update_content(now);
 }
 
+void Seeder::update_denials(TimePoint now) {
+  revocations_.send_due_messages(now, *members_.get_members(), publishers_);
+  viewer_counter_.count_viewers(now, content_->read_clock(now));
+  denials_ = {revocations_.get_log().share_token_ids(), viewer_counter_.get_excess_viewers()};
+}
+
 void Seeder::update_currency(TimePoint now) {
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
   // A second of contact with peers has shown whatever they hold.
@@ -246,10 +262,10 @@ void Seeder::update_content(TimePoint now) {
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
   const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
   const Verdicts verdicts = owner_reply != nullptr ? owner_reply->verdicts : Verdicts{};
-  if (now < clock_expiry_time_ && content_->verdicts == verdicts && content_->clock_epoch == clock_epoch &&
-      content_->window.shares_all_entries(store_.get_window()) && content_->members == members_.get_members() &&
-      content_->is_accepting == is_accepting_ && content_->is_draining == is_draining &&
-      content_->uplink_fraction == prober_.get_rate_fraction() &&
+  if (now < clock_expiry_time_ && content_->verdicts == verdicts && content_->denials == denials_ &&
+      content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
+      content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
+      content_->is_draining == is_draining && content_->uplink_fraction == prober_.get_rate_fraction() &&
       content_->may_drop_packets == prober_.has_recent_loss(now)) {
     return;
   }
@@ -263,7 +279,8 @@ void Seeder::update_content(TimePoint now) {
                                                                  .is_draining = is_draining,
                                                                  .uplink_fraction = prober_.get_rate_fraction(),
                                                                  .may_drop_packets = prober_.has_recent_loss(now),
-                                                                 .verdicts = verdicts});
+                                                                 .verdicts = verdicts,
+                                                                 .denials = denials_});
   server_.set_content(now, content_);
 }
 

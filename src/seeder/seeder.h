@@ -5,6 +5,8 @@
 #include "protocol/keys.h"
 #include "protocol/node.h"
 #include "seeder/fetch_coordinator.h"
+#include "seeder/viewer_counter.h"
+#include "serve/revocation_exchange.h"
 #include "serve/server.h"
 #include "serve/uplink_prober.h"
 
@@ -18,6 +20,7 @@ struct SeederConfig {
   DataRate upload_cap;
   Duration unix_time_offset{};  // Unix time minus the node's time.
   SignatureCache* signature_cache = nullptr;
+  RevocationStorage* revocation_storage = nullptr;
 };
 
 struct SeederStatistics {
@@ -29,6 +32,8 @@ struct SeederStatistics {
   int stored_segment_count = 0;
   int member_count = 0;
   int peer_count = 0;  // The seeders that it fetches from.
+  std::uint32_t key_fingerprint = 0;
+  std::size_t revoked_token_count = 0;
   ServerStatistics server;
 };
 
@@ -43,6 +48,10 @@ class Seeder : public Node, private FetchObserver {
   [[nodiscard]] Server& get_server() { return server_; }
   // For a driver that learns of changed addresses.
   [[nodiscard]] PublisherClient& get_publisher_client() { return publisher_client_; }
+  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+    publishers_ = publishers;
+    publisher_client_.set_publishers(now, publishers);
+  }
   // For a report that the server of another thread has received.
   void forward_corruption_report(TimePoint now, const ForwardedReport& report);
 
@@ -75,6 +84,7 @@ class Seeder : public Node, private FetchObserver {
   void advance_time(TimePoint now);
   // Acts on what the last input changed.
   void apply_changes(TimePoint now);
+  void update_denials(TimePoint now);
   void update_currency(TimePoint now);
   void update_content(TimePoint now);
   [[nodiscard]] Endpoint get_own_endpoint() const;
@@ -95,6 +105,10 @@ class Seeder : public Node, private FetchObserver {
   PublisherClient publisher_client_;
   HolderMonitor monitor_;
   SourceSelector selector_;
+  std::vector<Endpoint> publishers_;
+  RevocationExchange revocations_;
+  ViewerCounter viewer_counter_{control_key_, capped_output_};
+  Denials denials_;
   FetchCoordinator coordinator_{position_, store_, members_, publisher_client_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
 

@@ -86,6 +86,11 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.excess_loss += part.excess_loss / static_cast<double>(entries_.size());
     total.cpu_utilization = std::max(total.cpu_utilization, part.cpu_utilization);
     total.shed_viewer_count += part.shed_viewer_count;
+    total.available_rate += part.available_rate;
+    total.viewer_hello_count += part.viewer_hello_count;
+    total.refused_hello_count += part.refused_hello_count;
+    total.denied_connection_count += part.denied_connection_count;
+    total.busiest_token = std::max(total.busiest_token, part.busiest_token);
     total.sent_size += part.sent_size;
     total.reported_played_count += part.reported_played_count;
     total.reported_skipped_count += part.reported_skipped_count;

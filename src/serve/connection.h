@@ -19,10 +19,12 @@ struct Connection {
   bool has_sent_media = false;
   bool is_shed = false;
   JobKind job_kind = JobKind::kSpare;  // As JobSchedule::kind.
+  std::uint8_t viewer_limit = 0;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
+  std::uint32_t viewer_id = 0;
   RequestReplayFilter requests;
   TimePoint open_time;
   TimePoint request_time;              // Of the request with the highest sequence number.
@@ -49,6 +51,11 @@ struct Connection {
 
   // For a message in either direction.
   void count_message(TimePoint now) { message_budget.add_event(now, grant.compute_message_rate()); }
+
+  // Those that Denials and ViewerReports need.
+  [[nodiscard]] Claims get_claims() const {
+    return {.role = role, .token_id = session.token_id, .viewer_limit = viewer_limit, .viewer_id = viewer_id};
+  }
 
   [[nodiscard]] TimePoint get_expiry_time() const {
     return std::min(end_time, idle_start_time + kConnectionIdleTimeout);

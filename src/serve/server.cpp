@@ -11,6 +11,9 @@ constexpr Duration kMaxAnsweredAge = 500ms;
 // Bounds the work that one connection causes the seeder's main thread.
 constexpr Duration kMinCorruptionReportInterval = 200ms;
 
+// Each token in the statistics is a time series, so it must be a rare one.
+constexpr int kMinBusyTokenConnectionCount = 8;
+
 // A fall of the link's measured rate to below this ratio explains the loss so far.
 constexpr double kSignificantRateRatio = 0.9;
 
@@ -20,6 +23,7 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
     : upload_cap_(config.upload_cap),
       upload_budget_{config.upload_cap, config.upload_cap},
       authenticator_(config),
+      viewer_reporter_(config.key),
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
       output_(output),
@@ -35,6 +39,7 @@ void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> con
   if (content->uplink_fraction < scheduler_.get_content().uplink_fraction * kSignificantRateRatio)
     estimator_.restart_estimate(now);
   estimator_.set_loss_verified(content->may_drop_packets);
+  if (content->denials != scheduler_.get_content().denials) close_denied_connections(now, content->denials);
   scheduler_.set_content(now, std::move(content));
   update_limits(now);
 }
@@ -42,6 +47,7 @@ void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> con
 void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
   if (budget.send_rate > upload_budget_.send_rate) scheduler_.resume_bursts(now);
   upload_budget_ = budget;
+  update_estimates(now);  // A thread that viewers avoid gets no datagram that would do so.
   update_limits(now);
 }
 
@@ -78,6 +84,7 @@ void Server::process_timeouts(TimePoint now) {
       scheduler_.schedule_connection(now, *index);
     }
   }
+  viewer_reporter_.send_due_reports(now, connections_, scheduler_.get_content(), output_);
   scheduler_.set_load(get_load(now));
   cpu_.add_delay(scheduler_.get_cpu_backlog_duration(now));
   scheduler_.send_due_messages(now);
@@ -97,6 +104,12 @@ ServerStatistics Server::get_statistics() const {
   statistics.committed_rate = ledger_.get_committed_rate();
   statistics.usable_capacity = ledger_.get_capacity();
   statistics.cpu_utilization = cpu_.get_utilization();
+  if (can_open_connection({})) statistics.available_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
+  if (const auto index = shedding_order_.find_first_connection()) {
+    const std::uint64_t token_id = connections_[*index].session.token_id;
+    const int connection_count = shedding_order_.count_connections(token_id);
+    if (connection_count >= kMinBusyTokenConnectionCount) statistics.busiest_token = {connection_count, token_id};
+  }
   statistics.excess_loss = estimator_.get_excess_loss();
   statistics.sent_size = output_.get_sent_size();
   return statistics;
@@ -146,6 +159,7 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   if (!request.opening || request.sequence == 0) return std::nullopt;
   const Claims& claims = request.opening->claims;
   if (!can_open_connection(claims) && !can_displace(claims)) return std::nullopt;
+  if (scheduler_.get_content().denials.find_reason(claims)) return std::nullopt;
   const auto key = authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening);
   if (!key) return std::nullopt;
   if (!can_open_connection(claims)) shed_connection(now);
@@ -161,6 +175,9 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   connection.key = *key;
   connection.endpoint = datagram.source;
   connection.role = claims.role;
+  connection.viewer_limit = claims.viewer_limit;
+  connection.viewer_id = claims.viewer_id;
+  viewer_reporter_.add_connection(now, claims);
   connection.open_time = now;
   connection.end_time = authenticator_.get_expiry_time(claims);
   connection.session = {claims.token_id, std::min(datagram.arrival_time, now) - request.session_age};
@@ -215,6 +232,14 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
   --(connection.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   connection = Connection();
   free_indexes_.push_back(index);
+}
+
+void Server::close_denied_connections(TimePoint now, const Denials& denials) {
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (connections_[index].id == 0 || !denials.find_reason(connections_[index].get_claims())) continue;
+    close_connection(now, index);
+    ++statistics_.denied_connection_count;
+  }
 }
 
 void Server::update_estimates(TimePoint now) {

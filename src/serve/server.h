@@ -11,6 +11,7 @@
 #include "serve/cpu_estimator.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
+#include "serve/viewer_reporter.h"
 
 namespace braidcast {
 
@@ -59,6 +60,7 @@ class Server {
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
   void close_connection(TimePoint now, std::uint32_t index);
+  void close_denied_connections(TimePoint now, const Denials& denials);
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
 
@@ -79,6 +81,7 @@ class Server {
   UploadBudget upload_budget_;
   ServerStatistics statistics_;
   Authenticator authenticator_;
+  ViewerReporter viewer_reporter_;
   MemberSampler member_sampler_;
   CapacityEstimator estimator_;  // Of what the link loses below the content's `uplink_fraction`.
   CorruptionMonitor corruption_monitor_;

@@ -51,13 +51,17 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_budgeted && refusal_budget.is_exhausted(now)) return;
 
   MessageBuffer buffer;
-  const auto result = authenticator_.verify_hello(now, datagram, *hello);
+  auto result = authenticator_.verify_hello(now, datagram, *hello);
+  const auto denial = scheduler_.get_content().denials.find_reason(hello->claims);
+  if (denial && std::holds_alternative<MacKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
     output_.send_unauthenticated_reply(now, datagram.source, encode_message(Refusal{hello->nonce, *reason}, buffer));
     return;
   }
 
   const ServerContent& content = scheduler_.get_content();
+  statistics_.viewer_hello_count += is_viewer ? 1 : 0;
+  statistics_.refused_hello_count += is_viewer && available_rate == DataRate{} ? 1 : 0;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,

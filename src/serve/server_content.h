@@ -1,5 +1,6 @@
 #pragma once
 
+#include "serve/denials.h"
 #include "serve/segment_window.h"
 
 namespace braidcast {
@@ -15,6 +16,7 @@ struct ServerContent {
   double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
   bool may_drop_packets = true;  // False while all probes over the link arrive.
   Verdicts verdicts;
+  Denials denials;
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

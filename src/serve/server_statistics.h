@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "common/units.h"
 
@@ -19,7 +20,12 @@ struct ServerStatistics {
   DataRate usable_capacity;    // The upload cap, or less if clients' reports show that the link carries less.
   double excess_loss = 0;      // As in ServerLoad.
   double cpu_utilization = 0;  // Of the time that the thread can get, from 0 to 1. Of several threads, the highest.
+  DataRate available_rate;     // To new viewers.
+  std::pair<int, std::uint64_t> busiest_token;  // Its connection count and its ID, or 0 if no token has many.
   DataSize sent_size;
+  std::uint64_t viewer_hello_count = 0;   // Those answered with a Welcome.
+  std::uint64_t refused_hello_count = 0;  // Those whose Welcome offered no rate.
+  std::uint64_t denied_connection_count = 0;
   std::uint64_t shed_viewer_count = 0;
   std::uint64_t reported_played_count = 0;
   std::uint64_t reported_skipped_count = 0;

@@ -17,6 +17,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_parser(parse_publisher_key, view_text(data, size));
   check_parser(parse_seeder_key, view_text(data, size));
   check_parser(parse_viewer_token, view_text(data, size));
+  ignore_user_error([&] { parse_issuer_key(view_text(data, size)); });  // It also accepts a publisher key.
   return 0;
 }
 

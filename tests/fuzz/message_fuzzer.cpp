@@ -1,6 +1,6 @@
 // Whatever a decoder accepts must encode to the same bytes, apart from the MAC.
 #include "fuzz/fuzz_support.h"
-#include "protocol/control_messages.h"
+#include "protocol/token_messages.h"
 #include "protocol/wire.h"
 #include "testbed/check/wire_observer.h"
 
@@ -54,6 +54,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_control_message<Relay>(payload), payload);
   check_encoding(decode_control_message<Inventory>(payload), payload);
   check_encoding(decode_control_message<UplinkProbe>(payload), payload);
+  check_encoding(decode_control_message<RevocationMessage>(payload), payload);
+  check_encoding(decode_control_message<ViewerReport>(payload), payload);
   check_observer(payload);
   return 0;
 }

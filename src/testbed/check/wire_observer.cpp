@@ -59,14 +59,17 @@ std::optional<PacketHeader> observe_media_header(ByteView payload) {
 }
 
 std::optional<ObservedRequest> observe_request(ByteView payload) {
-  constexpr std::size_t kOpeningSize = 25;
   constexpr std::size_t kReportSize = 6;
   if (!has_type(payload, kRequestType)) return std::nullopt;
   FieldReader reader(payload, 1);
   ObservedRequest request{.connection_id = reader.read_integer<std::uint64_t>()};
   reader.skip_bytes(sizeof(std::uint32_t));  // Sequence number.
   const auto flags = reader.read_integer<std::uint8_t>();
-  if ((flags & 1) != 0) reader.skip_bytes(kOpeningSize);
+  if ((flags & 1) != 0) {
+    reader.skip_bytes(sizeof(std::uint64_t));  // Nonce.
+    const bool has_viewer_id = reader.read_integer<std::uint8_t>() >> 2 != 0;
+    reader.skip_bytes(has_viewer_id ? 20 : 16);  // The other claims.
+  }
   if ((flags & 2) != 0) reader.skip_bytes(sizeof(std::uint64_t));  // Address token.
   reader.read_varint();                                            // Desired rate.
   reader.read_varint();                                            // Pacing rate.

@@ -15,7 +15,7 @@ struct CpuCosts {
   double receive_us = 5;    // Per received datagram.
   double send_us = 12;      // Per sent burst or lone message.
   double packet_us = 0.3;   // Per media packet of a burst.
-  double handshake_us = 6;  // Per received Hello, in addition to `receive_us`.
+  double handshake_us = 3;  // Per received Hello, in addition to `receive_us`.
 };
 
 // The keys of a server, or those that a `set_cpu` fault replaces. A server without `cores` takes no time to compute.

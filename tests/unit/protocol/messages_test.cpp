@@ -193,7 +193,7 @@ TEST(MessageTest, SmallMessagesRoundTrip) {
   EXPECT_FALSE(decode_message<Refusal>(reset));
   const ByteView refusal = encode_message(Refusal{79, Refusal::Reason::kExpiredToken}, buffer);
   EXPECT_EQ(decode_message<Refusal>(refusal).value().reason, Refusal::Reason::kExpiredToken);
-  buffer[9] = 4;
+  buffer[9] = 6;
   EXPECT_FALSE(decode_message<Refusal>(refusal));
 }
 

@@ -1,0 +1,130 @@
+#include "protocol/token_messages.h"
+
+#include "protocol/message_fields.h"
+
+namespace braidcast {
+namespace {
+
+using Kind = RevocationMessage::Kind;
+
+constexpr std::size_t kRequestPaddingSize = sizeof(MessageBuffer) / kAmplificationLimit;
+
+ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
+  WireWriter writer(buffer);
+  writer.write_bytes(view_bytes("braidcast revocation:"));
+  for (const std::uint64_t token_id : revocation.token_ids) writer.write_u64(token_id);
+  return writer.get_written();
+}
+
+void write_revocation(WireWriter& writer, const Revocation& revocation) {
+  writer.write_bytes(revocation.certificate.public_key);
+  writer.write_bytes(revocation.certificate.signature);
+  write_count(writer, "token count", revocation.token_ids.size(), Revocation::kMaxTokenCount);
+  for (const std::uint64_t token_id : revocation.token_ids) writer.write_u64(token_id);
+  writer.write_bytes(revocation.signature);
+}
+
+Revocation read_revocation(WireReader& reader) {
+  Revocation revocation{{reader.read_array<sizeof(PublicKey)>(), reader.read_array<sizeof(Signature)>()}};
+  revocation.token_ids.resize(reader.read_bounded(Revocation::kMaxTokenCount));
+  for (std::uint64_t& token_id : revocation.token_ids) token_id = reader.read_u64();
+  revocation.signature = reader.read_array<sizeof(Signature)>();
+  return revocation;
+}
+
+bool has_revocation(Kind kind) { return kind == Kind::kEntry || kind == Kind::kSubmission; }
+
+}  // namespace
+
+std::uint64_t Revocation::compute_hash() const {
+  MessageBuffer buffer;
+  return WireReader(compute_sha256(encode_statement(*this, buffer))).read_u64();
+}
+
+Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> token_ids) {
+  Revocation revocation{key.certificate, {token_ids.begin(), token_ids.end()}};
+  MessageBuffer buffer;
+  revocation.signature = Signer(key.signer_seed).sign_message(encode_statement(revocation, buffer));
+  return revocation;
+}
+
+bool verify_record(const Revocation& revocation, const Verifier& verifier) {
+  MessageBuffer buffer;
+  return verify_record(revocation.certificate, verifier) &&
+         Verifier(revocation.certificate.public_key)
+             .verify_signature(encode_statement(revocation, buffer), revocation.signature);
+}
+
+Bytes encode_revocation(const Revocation& revocation) {
+  MessageBuffer buffer;
+  WireWriter writer(buffer);
+  write_revocation(writer, revocation);
+  const ByteView bytes = writer.get_written();
+  return {bytes.begin(), bytes.end()};
+}
+
+std::optional<Revocation> decode_revocation(ByteView bytes) {
+  WireReader reader(bytes);
+  Revocation revocation = read_revocation(reader);
+  if (!reader.is_complete()) return std::nullopt;
+  return revocation;
+}
+
+MacKey derive_revocation_key(const Secret& issuer_secret) { return derive_mac_key(issuer_secret, "revocation"); }
+
+ByteView encode_message(const RevocationMessage& message, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(static_cast<MessageType>(ControlType::kRevocation), buffer);
+  writer.write_u8(static_cast<std::uint8_t>(message.kind));
+  writer.write_u32(message.summary.count);
+  writer.write_u64(message.summary.hash_sum);
+  writer.write_varint(message.index);
+  if (message.kind == Kind::kRequest) writer.write_zeros(kRequestPaddingSize);
+  if (has_revocation(message.kind)) write_revocation(writer, message.revocation);
+  return writer.append_mac(key);
+}
+
+template <>
+std::optional<RevocationMessage> decode_control_message(ByteView payload) {
+  WireReader reader(payload);
+  read_type(reader, static_cast<MessageType>(ControlType::kRevocation));
+  RevocationMessage message{
+      reader.read_bounded(Kind::kSaved), {reader.read_u32(), reader.read_u64()}, reader.read_varint()};
+  if (message.kind == Kind::kRequest) reader.skip_zeros(kRequestPaddingSize);
+  if (has_revocation(message.kind)) message.revocation = read_revocation(reader);
+  reader.skip_mac();
+  if (!reader.is_complete()) return std::nullopt;
+  return message;
+}
+
+ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(static_cast<MessageType>(ControlType::kViewerReport), buffer);
+  writer.write_u8(pack_flags(report.is_reply));
+  writer.write_u64(report.epoch);
+  write_count(writer, "entry count", report.entries.size(), ViewerReport::kMaxEntryCount);
+  for (const ViewerActivity& entry : report.entries) {
+    writer.write_u64(entry.token_id);
+    writer.write_u32(entry.viewer_id);
+    writer.write_u8(entry.viewer_limit);
+    writer.write_time(entry.open_time);
+    writer.write_time(entry.request_time);
+  }
+  return writer.append_mac(key);
+}
+
+template <>
+std::optional<ViewerReport> decode_control_message(ByteView payload) {
+  WireReader reader(payload);
+  read_type(reader, static_cast<MessageType>(ControlType::kViewerReport));
+  ViewerReport report;
+  reader.read_flags(report.is_reply);
+  report.epoch = reader.read_u64();
+  report.entries.resize(reader.read_bounded(ViewerReport::kMaxEntryCount));
+  for (ViewerActivity& entry : report.entries) {
+    entry = {reader.read_u64(), reader.read_u32(), reader.read_u8(), reader.read_time(), reader.read_time()};
+  }
+  reader.skip_mac();
+  if (!reader.is_complete()) return std::nullopt;
+  return report;
+}
+
+}  // namespace braidcast

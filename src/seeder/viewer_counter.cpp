@@ -1,0 +1,83 @@
+#include "seeder/viewer_counter.h"
+
+#include "serve/viewer_reporter.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kCountInterval = 500ms;
+// Viewers are counted at an instant this long ago, for which the reports have arrived. A viewer that had stopped by
+// then does not count, although its connections may still be open.
+constexpr Duration kSampleAge = kViewerReportInterval + 1500ms;
+constexpr Duration kSessionLifetime = 10s;
+// A denied viewer exits within seconds.
+constexpr Duration kDenialLifetime = 60s;
+// Beyond these, limits are not enforced for further viewers.
+constexpr std::size_t kMaxSessionCount = 500'000;
+constexpr std::size_t kMaxDenialCount = 100'000;
+
+}  // namespace
+
+void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report) {
+  if (report.epoch != epoch_) return;
+  ViewerReport reply{.is_reply = true, .epoch = epoch_};
+  for (const ViewerActivity& entry : report.entries) {
+    const ViewerKey viewer{entry.token_id, entry.viewer_id};
+    if (report.is_reply) {
+      deny_viewer(now, viewer);
+    } else if (denial_expiry_times_.contains(viewer)) {
+      deny_viewer(now, viewer);
+      reply.entries.push_back(entry);
+    } else if (session_count_ < kMaxSessionCount) {
+      Token& token = tokens_[entry.token_id];
+      token.viewer_limit = entry.viewer_limit;
+      const auto [item, is_new] =
+          token.sessions.try_emplace(entry.viewer_id, Session{entry.open_time, entry.request_time});
+      item->second = {std::min(item->second.open_time, entry.open_time),
+                      std::max(item->second.request_time, entry.request_time)};
+      session_count_ += is_new ? 1 : 0;
+    }
+  }
+  MessageBuffer buffer;
+  if (!reply.entries.empty()) output_.send_message(source, encode_message(reply, control_key_, buffer));
+}
+
+void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
+  if (std::exchange(epoch_, clock.epoch) != clock.epoch) tokens_.clear();
+  if (now < count_time_) return;
+  count_time_ = now + kCountInterval;
+  session_count_ = 0;
+  for (auto& [token_id, token] : tokens_) {
+    absl::erase_if(token.sessions,
+                   [&](const auto& item) { return abs(clock.time - item.second.request_time) > kSessionLifetime; });
+    if (token.sessions.size() > token.viewer_limit) count_token_viewers(now, clock.time - kSampleAge, token_id, token);
+    session_count_ += token.sessions.size();
+  }
+  absl::erase_if(tokens_, [](const auto& item) { return item.second.sessions.empty(); });
+  has_changed_denials_ |=
+      absl::erase_if(denial_expiry_times_, [&](const auto& item) { return item.second <= now; }) > 0;
+  if (!std::exchange(has_changed_denials_, false)) return;
+  auto viewers = std::make_shared<ViewerKeySet>();
+  for (const auto& [viewer, expiry_time] : denial_expiry_times_) viewers->insert(viewer);
+  excess_viewers_ = std::move(viewers);
+}
+
+void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
+  std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Open times and IDs.
+  for (const auto& [viewer_id, session] : token.sessions) {
+    if (session.open_time <= sample_time && session.request_time > sample_time)
+      viewers.emplace_back(session.open_time, viewer_id);
+  }
+  std::ranges::sort(viewers, std::greater{});
+  for (std::size_t index = token.viewer_limit; index < viewers.size(); ++index) {
+    deny_viewer(now, {token_id, viewers[index].second});
+    token.sessions.erase(viewers[index].second);
+  }
+}
+
+void ViewerCounter::deny_viewer(TimePoint now, const ViewerKey& viewer) {
+  if (denial_expiry_times_.size() == kMaxDenialCount) return;
+  has_changed_denials_ |= denial_expiry_times_.insert_or_assign(viewer, now + kDenialLifetime).second;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/node.h"
+#include "serve/denials.h"
+
+namespace braidcast {
+
+// Counts the viewers of the tokens that other seeders report to this one, and remembers the viewers that exceed their
+// token's limit, by its own count or by another seeder's. The latest viewers stay, so that a restart always plays.
+class ViewerCounter {
+ public:
+  ViewerCounter(const MacKey& control_key, NodeOutput& output) : control_key_(control_key), output_(output) {}
+
+  void receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report);
+  // Call it at least once a second.
+  void count_viewers(TimePoint now, const ClockReading& clock);
+
+  [[nodiscard]] const std::shared_ptr<const ViewerKeySet>& get_excess_viewers() const { return excess_viewers_; }
+
+ private:
+  // Over all of a viewer's connections.
+  struct Session {
+    StreamTime open_time;
+    StreamTime request_time;
+  };
+  struct Token {
+    std::size_t viewer_limit = 0;
+    absl::flat_hash_map<std::uint32_t, Session> sessions;  // By viewer ID.
+  };
+
+  void count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token);
+  void deny_viewer(TimePoint now, const ViewerKey& viewer);
+
+  MacKey control_key_;
+  NodeOutput& output_;
+  SegmentNumber epoch_ = 0;
+  TimePoint count_time_ = kDistantPast;
+  absl::flat_hash_map<std::uint64_t, Token> tokens_;
+  std::size_t session_count_ = 0;
+  absl::flat_hash_map<ViewerKey, TimePoint> denial_expiry_times_;
+  bool has_changed_denials_ = false;
+  std::shared_ptr<const ViewerKeySet> excess_viewers_;
+};
+
+}  // namespace braidcast

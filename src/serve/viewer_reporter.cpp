@@ -1,0 +1,52 @@
+#include "serve/viewer_reporter.h"
+
+#include "common/random.h"
+#include "protocol/wire.h"
+
+namespace braidcast {
+namespace {
+
+std::uint64_t hash_endpoint(const MacKey& key, const Endpoint& endpoint) {
+  ByteArray<kEndpointSize> bytes;
+  WireWriter(bytes).write_endpoint(endpoint);
+  return compute_mac(key, bytes);
+}
+
+// Rendezvous hashing: seeders that know the same members choose the same one.
+std::size_t select_member(std::span<const std::uint64_t> member_hashes, std::uint64_t token_id) {
+  const auto compute_rank = [&](std::uint64_t hash) { return Random(hash ^ token_id).draw_bits(); };
+  return std::ranges::max_element(member_hashes, {}, compute_rank) - member_hashes.begin();
+}
+
+}  // namespace
+
+void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection> connections,
+                                      const ServerContent& content, PacedOutput& output) {
+  if (now < report_time_ || content.clock_epoch == 0 || !content.members || content.members->empty()) return;
+  report_time_ = kNever;
+  const std::vector<MemberRecord>& members = *content.members;
+  std::vector<std::uint64_t> member_hashes(members.size());
+  std::ranges::transform(members, member_hashes.begin(),
+                         [this](const MemberRecord& member) { return hash_endpoint(control_key_, member.endpoint); });
+  std::vector<ViewerReport> reports(members.size(), {.epoch = content.clock_epoch});
+  const auto send_report = [&](std::size_t index) {
+    MessageBuffer buffer;
+    output.send_owner_message(now, members[index].endpoint, encode_message(reports[index], control_key_, buffer));
+    reports[index].entries.clear();
+  };
+  for (const Connection& connection : connections) {
+    const Claims claims = connection.get_claims();
+    if (claims.viewer_limit == 0) continue;
+    add_connection(now, claims);
+    const std::size_t index = select_member(member_hashes, claims.token_id);
+    reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
+                                      content.read_clock(connection.open_time).time,
+                                      content.read_clock(connection.request_time).time});
+    if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
+  }
+  for (std::size_t index = 0; index < reports.size(); ++index) {
+    if (!reports[index].entries.empty()) send_report(index);
+  }
+}
+
+}  // namespace braidcast

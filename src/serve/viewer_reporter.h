@@ -1,0 +1,28 @@
+#pragma once
+
+#include "serve/connection.h"
+#include "serve/paced_output.h"
+#include "serve/server_content.h"
+
+namespace braidcast {
+
+inline constexpr Duration kViewerReportInterval = 2s;
+
+// Reports each connection whose token has a viewer limit to the member that counts that token's viewers.
+class ViewerReporter {
+ public:
+  explicit ViewerReporter(const SeederKey& key) : control_key_(derive_control_key(key)) {}
+
+  void add_connection(TimePoint now, const Claims& claims) {
+    if (claims.viewer_limit > 0) report_time_ = std::min(report_time_, now + kViewerReportInterval);
+  }
+  // It needs no timeout of its own, because a connection that is in use causes many.
+  void send_due_reports(TimePoint now, std::span<const Connection> connections, const ServerContent& content,
+                        PacedOutput& output);
+
+ private:
+  MacKey control_key_;
+  TimePoint report_time_ = kNever;
+};
+
+}  // namespace braidcast

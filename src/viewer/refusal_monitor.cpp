@@ -1,0 +1,45 @@
+#include "viewer/refusal_monitor.h"
+
+#include <fmt/core.h>
+
+namespace braidcast {
+namespace {
+
+// A refusal is final if no seeder serves the viewer for this long.
+constexpr Duration kRefusalTimeout = 1500ms;
+// Only a viewer's own senders learn that it exceeds a limit, so it could otherwise move on through a large pool.
+constexpr std::size_t kFinalDenialCount = 3;
+
+}  // namespace
+
+const char* describe_refusal(Refusal::Reason reason) {
+  switch (reason) {
+    case Refusal::Reason::kExpiredToken:
+      return "the token has expired";
+    case Refusal::Reason::kWrongRole:
+      return "that address is a publisher, and viewers connect to seeders";
+    case Refusal::Reason::kUnsupportedVersion:
+      return "it uses another protocol version";
+    case Refusal::Reason::kRevokedToken:
+      return "the token was revoked";
+    case Refusal::Reason::kViewerLimit:
+      return "the token has more viewers than its limit, and the latest ones continue";
+    default:
+      return "wrong token: it was not issued with the key of that seeder's publisher, but with another key";
+  }
+}
+
+void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
+  refusal_time_ = std::min(refusal_time_, now);
+  message_ = fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
+  if (reason == Refusal::Reason::kViewerLimit) denying_seeders_.insert(source);
+}
+
+std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time) {
+  if (contact_time > refusal_time_) refusal_time_ = kNever;
+  const bool exceeds_limit = has_viewer_limit_ && denying_seeders_.size() >= kFinalDenialCount;
+  if (now - refusal_time_ > kRefusalTimeout || exceeds_limit) return message_;
+  return std::nullopt;
+}
+
+}  // namespace braidcast
