@@ -1,19 +1,41 @@
-# Prometheus alert rules for one stream. docs/runbook.md says what to do about each.
+# Prometheus rules. docs/runbook.md says what to do about each alert.
+# If there are several streams, each target needs a `stream` label.
 groups:
   - name: braidcast
     rules:
+      # The audience: each viewer plays about one segment per second.
+      - record: stream:braidcast_played_segments:rate30s
+        expr: sum by (stream) (rate(braidcast_seeder_reported_played_segments_total[30s]))
+      # The connections that a seeder would have if they followed capacity.
+      - record: instance:braidcast_expected_connections:count
+        expr: >-
+          (braidcast_server_capacity_bytes_per_second and braidcast_seeder_viewer_connections)
+          * on (stream) group_left ()
+          (sum by (stream) (braidcast_seeder_viewer_connections)
+           / sum by (stream) (braidcast_server_capacity_bytes_per_second and braidcast_seeder_viewer_connections))
+
       - alert: BraidcastInputLost
         expr: braidcast_publisher_input_present == 0
         for: 5s
         labels: {severity: critical}
         annotations:
           summary: "Publisher {{ $labels.instance }} has no input from the encoder"
+      # A dead process has no metrics, so any target shows that a stream exists.
       - alert: BraidcastNothingPublished
-        expr: absent(rate(braidcast_publisher_published_segments_total[15s]) > 0)
+        expr: >-
+          group by (stream) (up{job=~"braidcast.*"} or braidcast_healthy
+                                  or braidcast_publisher_published_segments_total)
+          unless sum by (stream) (rate(braidcast_publisher_published_segments_total[15s])) > 0
+          or absent(up{job=~"braidcast.*"} or braidcast_healthy or braidcast_publisher_published_segments_total)
         for: 5s
         labels: {severity: critical}
         annotations:
-          summary: No publisher is publishing segments
+          summary: No publisher of this stream is publishing segments
+      - alert: BraidcastSegmentsUnpublished
+        expr: increase(braidcast_publisher_unpublished_segments_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Publisher {{ $labels.instance }} discarded segments that no viewer could play"
       - alert: BraidcastTooFewHolders
         expr: >-
           braidcast_publisher_live_seeders < 3
@@ -23,32 +45,84 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Publisher {{ $labels.instance }} has fewer than three holders"
-      # A seeder refuses new viewers at 0.9.
-      - alert: BraidcastSeederNearCap
-        expr: >-
-          braidcast_server_committed_bytes_per_second / braidcast_server_capacity_bytes_per_second > 0.85
-          and braidcast_seeder_registered
-        for: 30s
-        labels: {severity: warning}
-        annotations:
-          summary: "Seeder {{ $labels.instance }} has committed over 85% of its capacity"
+
       - alert: BraidcastViewersSkipping
         expr: >-
-          sum(rate(braidcast_seeder_reported_skipped_segments_total[1m]))
-          > 0.001 * sum(rate(braidcast_seeder_reported_played_segments_total[1m]))
+          sum by (stream) (rate(braidcast_seeder_reported_skipped_segments_total[1m]))
+          > 0.001 * sum by (stream) (rate(braidcast_seeder_reported_played_segments_total[1m]))
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Viewers skip over 0.1% of segments
-      - alert: BraidcastSeederLinkLossy
-        expr: braidcast_seeder_reported_excess_loss_ratio > 0.02
+      # Viewers that are cut off report no skips. `unless` also covers the loss of every seeder's metrics.
+      - alert: BraidcastAudienceDropped
+        expr: >-
+          max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2 > 2.5
+          unless stream:braidcast_played_segments:rate30s
+                 > max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2
+        for: 10s
+        labels: {severity: critical}
+        annotations:
+          summary: Under half of the audience of the last 5 minutes is playing
+      # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0.
+      - alert: BraidcastViewersRefused
+        expr: >-
+          sum by (stream) (rate(braidcast_seeder_viewer_hellos_total[30s])) > 0
+          and (sum by (stream) (braidcast_seeder_available_bytes_per_second)
+               < 1.25 * max by (stream) (braidcast_publisher_stream_bytes_per_second)
+               or sum by (stream) (rate(braidcast_seeder_refused_hellos_total[30s]))
+               > 0.75 * sum by (stream) (rate(braidcast_seeder_viewer_hellos_total[30s])))
+          or sum by (stream) (rate(braidcast_seeder_shed_connections_total[30s])) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The pool has no capacity for another viewer, or is shedding viewers
+
+      # A seeder refuses new viewers at 0.9 of its capacity.
+      - alert: BraidcastSeederNearCap
+        expr: >-
+          braidcast_server_committed_bytes_per_second / braidcast_server_capacity_bytes_per_second > 0.85
+          and braidcast_seeder_registered
+          or avg_over_time(braidcast_seeder_cpu_utilization_ratio[30s]) > 0.8
         for: 30s
         labels: {severity: warning}
         annotations:
+          summary: "Seeder {{ $labels.instance }} has committed over 85% of its capacity or uses over 80% of its CPU"
+      - alert: BraidcastSeederLinkLossy
+        expr: avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s]) > 0.02
+        for: 15s
+        labels: {severity: warning}
+        annotations:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
+      # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos.
+      - alert: BraidcastSeederUnreachable
+        expr: >-
+          braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
+          and braidcast_healthy == 1
+          and (increase(braidcast_seeder_viewer_hellos_total[1m]) < 0.02 * instance:braidcast_expected_connections:count
+               or max_over_time(braidcast_seeder_viewer_connections[10m]) > 0.5 * instance:braidcast_expected_connections:count
+               and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0)
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "Seeder {{ $labels.instance }} is healthy, but viewers do not reach it or have all left it"
       - alert: BraidcastProcessDown
-        expr: up{job="braidcast"} == 0
+        expr: up{job=~"braidcast.*"} == 0
         for: 10s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+      - alert: BraidcastProcessUnhealthy
+        expr: braidcast_healthy == 0 unless braidcast_publisher_input_present == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "/health of {{ $labels.instance }} reports a problem"
+      - alert: BraidcastStreamsMixed
+        expr: >-
+          max by (stream) (braidcast_seeder_key_fingerprint)
+          != min by (stream) (braidcast_seeder_key_fingerprint)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Seeders with different keys have the same stream label, so one stream can mask another

@@ -12,7 +12,7 @@ tests:
       - {series: 'braidcast_publisher_published_segments_total{instance="b"}', values: 0x49}
     promql_expr_test:
       - &no_alerts
-        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        expr: count by (alertname, instance, stream) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: []
       - <<: *no_alerts
@@ -61,3 +61,159 @@ tests:
           - {labels: '{alertname="BraidcastSeederNearCap", instance="s"}', value: 1}
           - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
           - {labels: '{alertname="BraidcastViewersSkipping"}', value: 1}
+
+  - name: a large healthy stream masks neither a stopped, a dead nor a skipping one
+    interval: 5s
+    input_series:
+      - {series: 'braidcast_publisher_published_segments_total{stream="large"}', values: 1+5x49}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="large"}', values: 0+1000000x49}
+      - {series: 'braidcast_seeder_reported_skipped_segments_total{stream="large"}', values: 0x49}
+      - {series: 'braidcast_publisher_published_segments_total{stream="stopped"}', values: 0+5x24 120x24}
+      - {series: 'braidcast_publisher_published_segments_total{job="braidcast", stream="dead"}', values: 0+5x24 stale}
+      - {series: 'up{job="braidcast", stream="dead"}', values: 1x24 0x24}
+      - {series: 'braidcast_publisher_published_segments_total{stream="small"}', values: 1+5x49}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="small"}', values: 0+100x49}
+      - {series: 'braidcast_seeder_reported_skipped_segments_total{stream="small"}', values: 0x24 0+10x24}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastNothingPublished", stream="stopped"}', value: 1}
+          - {labels: '{alertname="BraidcastNothingPublished", stream="dead"}', value: 1}
+          - {labels: '{alertname="BraidcastProcessDown", stream="dead"}', value: 1}
+          - {labels: '{alertname="BraidcastViewersSkipping", stream="small"}', value: 1}
+
+  - name: all targets vanish
+    interval: 5s
+    input_series:
+      - {series: 'braidcast_publisher_published_segments_total', values: 0+5x24 stale}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastNothingPublished"}', value: 1}
+
+  - name: one audience is cut off, one loses all seeders, one shrinks by a third, and two viewers leave
+    interval: 5s
+    input_series:
+      - {series: 'braidcast_publisher_published_segments_total{stream="cut"}', values: 1+5x49}
+      - {series: 'braidcast_publisher_published_segments_total{stream="dead"}', values: 1+5x49}
+      - {series: 'braidcast_publisher_published_segments_total{stream="shrinking"}', values: 1+5x49}
+      - {series: 'braidcast_publisher_published_segments_total{stream="tiny"}', values: 1+5x49}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="cut"}', values: 0+500x24 12000x24}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="dead"}', values: 0+500x24 stale}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="shrinking"}', values: 0+600x24 14800+400x24}
+      - {series: 'braidcast_seeder_reported_played_segments_total{stream="tiny"}', values: 0+10x24 240x24}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastAudienceDropped", stream="cut"}', value: 1}
+          - {labels: '{alertname="BraidcastAudienceDropped", stream="dead"}', value: 1}
+
+  - name: the offers do not add up to a stream, until capacity is added
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_publisher_stream_bytes_per_second{instance="a"}', values: 500x49}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+10x49}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="s"}', values: 900x24 200x11 900x12}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="t"}', values: 100x49}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
+      - {<<: *no_alerts, eval_time: 4m}
+
+  - name: a seeder runs out of CPU, refuses viewers and later sheds some
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+100x49}
+      - {series: 'braidcast_seeder_refused_hellos_total{instance="s"}', values: 0+20x24 580+100x9 1480x14}
+      - {series: 'braidcast_seeder_shed_connections_total{instance="s"}', values: 0x43 5x5}
+      - {series: 'braidcast_seeder_cpu_utilization_ratio{instance="s"}', values: 0.7x24 0.9x24}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 2m50s
+        exp_samples:
+          - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederNearCap", instance="s"}', value: 1}
+      - <<: *no_alerts
+        eval_time: 3m30s
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederNearCap", instance="s"}', value: 1}
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederNearCap", instance="s"}', value: 1}
+
+  - name: viewers reach or hear only some healthy seeders
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_viewer_connections{instance="used"}', values: 100x49}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="used"}', values: 0+50x49}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="used"}', values: 100x49}
+      - {series: 'braidcast_healthy{instance="used"}', values: 1x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="blocked"}', values: 100x24 0x24}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="blocked"}', values: 0+50x24 1200x24}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="blocked"}', values: 100x49}
+      - {series: 'braidcast_healthy{instance="blocked"}', values: 1x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="unheard"}', values: 100x24 0x24}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="unheard"}', values: 0+50x49}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="unheard"}', values: 100x49}
+      - {series: 'braidcast_healthy{instance="unheard"}', values: 1x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="misadvertised"}', values: _x25 0x24}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="misadvertised"}', values: _x25 0x24}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="misadvertised"}', values: 100x49}
+      - {series: 'braidcast_healthy{instance="misadvertised"}', values: 1x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="restarted"}', values: 100x24 0x24}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="restarted"}', values: 0+50x24 0+50x24}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="restarted"}', values: 100x49}
+      - {series: 'braidcast_healthy{instance="restarted"}', values: 1x49}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="blocked"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="unheard"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="misadvertised"}', value: 1}
+
+  - name: a lossy link is repaired
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_reported_excess_loss_ratio{instance="s"}', values: 0x24 0.1x11 0x12}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
+      - {<<: *no_alerts, eval_time: 3m30s}
+
+  - name: a segment is discarded, a process is unhealthy, and two streams share their labels
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_publisher_unpublished_segments_total{instance="a"}', values: 0x40 1x8}
+      - {series: 'braidcast_healthy{instance="s"}', values: 1x24 0x24}
+      - {series: 'braidcast_seeder_key_fingerprint{instance="s"}', values: 7x49}
+      - {series: 'braidcast_seeder_key_fingerprint{instance="t"}', values: 7x24 8x24}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSegmentsUnpublished", instance="a"}', value: 1}
+          - {labels: '{alertname="BraidcastProcessUnhealthy", instance="s"}', value: 1}
+          - {labels: '{alertname="BraidcastStreamsMixed"}', value: 1}

@@ -4,14 +4,19 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
+#include "common/error.h"
 #include "runtime/log.h"
 #include "runtime/pool_survey.h"
+#include "viewer/refusal_monitor.h"
 
 namespace braidcast {
 namespace {
 
 // IP bytes per media byte, with headers, hashes and repairs at a mean loss of 5%.
 constexpr double kWireOverheadFactor = 1.125;
+constexpr int kMaxSenderCount = 8;
+// Of the upload cap. It keeps an idle seeder with a very small cap from counting as full.
+constexpr double kMinUsableShare = 0.25;
 // Assumed while nothing is published.
 constexpr DataRate kDefaultMediaRate = DataRate::from_mbps(4);
 
@@ -22,16 +27,16 @@ struct StatusOptions {
   bool prints_json = false;
 };
 
-const char* format_state(const SurveyedSeeder& seeder) {
-  if (!seeder.is_live) return "silent";
-  if (seeder.load.is_draining) return "draining";
-  return seeder.available_rate > DataRate{} ? "accepting" : "refusing";
+// A viewer starts only if its at most kMaxSenderCount senders offer a whole stream, so a remainder is of no use.
+DataRate compute_usable_rate(const SurveyedSeeder& seeder, DataRate viewer_rate) {
+  const DataRate min_rate = std::min(viewer_rate / kMaxSenderCount, seeder.upload_cap * kMinUsableShare);
+  return seeder.is_live && seeder.available_rate >= min_rate ? seeder.available_rate : DataRate{};
 }
 
-const char* format_refusal(Refusal::Reason reason) {
-  constexpr std::array kTexts{"it belongs to another key", "it has expired", "the address is a publisher's",
-                              "the protocol versions differ"};
-  return kTexts.at(static_cast<std::size_t>(reason));
+const char* format_state(const SurveyedSeeder& seeder, bool has_capacity) {
+  if (!seeder.is_live) return "silent";
+  if (seeder.load.is_draining) return "draining";
+  return has_capacity ? "accepting" : "refusing";
 }
 
 nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mbps) {
@@ -42,9 +47,14 @@ nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mb
   int live_count = 0;
   DataRate upload_cap;
   DataRate available_rate;
+  const DataRate viewer_rate = DataRate::from_mbps(viewer_mbps);
+  DataRate usable_rate;
+  for (const SurveyedSeeder& seeder : survey.get_seeders()) usable_rate += compute_usable_rate(seeder, viewer_rate);
+  const auto spare_viewer_count = static_cast<std::int64_t>(usable_rate / viewer_rate);
   for (const SurveyedSeeder& seeder : survey.get_seeders()) {
+    const bool has_capacity = spare_viewer_count > 0 && compute_usable_rate(seeder, viewer_rate) > DataRate{};
     seeders.push_back({{"address", format_endpoint(seeder.endpoint)},
-                       {"state", format_state(seeder)},
+                       {"state", format_state(seeder, has_capacity)},
                        {"upload_cap_mbps", seeder.upload_cap.to_mbps()},
                        {"available_mbps", seeder.available_rate.to_mbps()},
                        {"utilization", seeder.load.utilization},
@@ -59,7 +69,7 @@ nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mb
           {"available_mbps", available_rate.to_mbps()},
           {"stream_mbps", media_rate.to_mbps()},
           {"viewer_mbps", viewer_mbps},
-          {"spare_viewers", static_cast<std::int64_t>(available_rate.to_mbps() / viewer_mbps)},
+          {"spare_viewers", spare_viewer_count},
           {"seeders", std::move(seeders)}};
 }
 
@@ -84,6 +94,9 @@ std::string format_table(const nlohmann::ordered_json& pool) {
 
 int run_status_command(const StatusOptions& options) {
   const ViewerConfig access = read_access(options.access);
+  if (access.token.credential.claims.is_issued) {
+    throw UserError("this is a fan's token; expected an operator's, from \"braidcast token --operator\" or keygen");
+  }
   EventLoop loop;
   HostedNode<PoolSurvey> survey(loop, {},
                                 PoolSurveyConfig{access.token, generate_identifier(), access.bootstrap_seeders});
@@ -97,7 +110,7 @@ int run_status_command(const StatusOptions& options) {
     return kExitSuccess;
   }
   if (const auto& reason = survey.get_node().get_refusal_reason()) {
-    log_error("the token was refused: {}", format_refusal(*reason));
+    log_error("the token was refused: {}", describe_refusal(*reason));
   } else {
     log_error("no seeder answered within {} s; the first bootstrap address is {}", options.duration_s,
               format_endpoint(access.bootstrap_seeders.front()));
@@ -116,7 +129,8 @@ CommandRunner configure_status_command(CLI::App& parser) {
                     "Wire rate of one viewer; default: 1.125 times the stream's current rate");
   parser.add_flag("--json", options->prints_json, "Print JSON instead of a table");
   parser.footer(
-      "Finds the pool from any one seeder, and takes none of its capacity. Exits with status 1 if no seeder answers.");
+      "Needs an operator's token. Finds the pool from any one seeder, and takes none of its capacity.\n"
+      "Exits with status 1 if no seeder answers.");
   return [options] { return run_status_command(*options); };
 }
 

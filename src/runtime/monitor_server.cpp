@@ -23,6 +23,7 @@ void format_metrics(const MonitorSnapshot& snapshot, httplib::Response& response
   for (const Metric& metric : metrics) {
     prometheus::ClientMetric sample;
     sample.counter.value = sample.gauge.value = metric.value;
+    for (const auto& [name, value] : metric.labels) sample.label.push_back({name, value});
     const auto type = metric.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     families.push_back({"braidcast_" + metric.name, metric.help, type, {sample}});
   }

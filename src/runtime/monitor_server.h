@@ -11,6 +11,7 @@ struct Metric {
   std::string name;  // Without the prefix "braidcast_". A name that ends with "_total" is a counter.
   std::string help;
   double value = 0;
+  std::vector<std::pair<std::string, std::string>> labels;
 };
 
 struct MonitorSnapshot {
@@ -18,8 +19,8 @@ struct MonitorSnapshot {
   std::string health_problem;  // Empty if the role is healthy.
 
   template <typename Number>
-  void add_metric(std::string name, Number value, std::string help) {
-    metrics.push_back({std::move(name), std::move(help), static_cast<double>(value)});
+  Metric& add_metric(std::string name, Number value, std::string help) {
+    return metrics.emplace_back(Metric{std::move(name), std::move(help), static_cast<double>(value)});
   }
 };
 

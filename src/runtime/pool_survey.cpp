@@ -52,8 +52,11 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   if (!welcome || welcome->nonce != hello_.nonce || !verify_mac(datagram.payload, handshake_key_)) return;
 
   const SegmentNumber newest_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment : 0;
-  entry->second.seeder = {datagram.source,         true,          welcome->upload_cap,
-                          welcome->available_rate, welcome->load, newest_segment};
+  // Waiting viewers take partial grants and return them, so one Welcome can overstate what is free.
+  const SurveyedSeeder& previous = entry->second.seeder;
+  const DataRate available_rate =
+      std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
+  entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
   if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {
     commits_.emplace(newest_segment, *welcome->newest_commit);
   }

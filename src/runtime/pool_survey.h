@@ -17,7 +17,7 @@ struct SurveyedSeeder {
   Endpoint endpoint;
   bool is_live = false;  // It answered. The remaining fields, except `upload_cap`, are from its last Welcome.
   DataRate upload_cap;
-  DataRate available_rate;
+  DataRate available_rate;  // The lowest of all its Welcomes.
   ServerLoad load;
   SegmentNumber newest_segment = 0;
 };

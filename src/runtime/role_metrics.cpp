@@ -32,6 +32,26 @@ void add_server_metrics(const ServerStatistics& server, MonitorSnapshot& snapsho
   snapshot.add_metric("server_expired_jobs_total", server.expired_job_count, "Jobs discarded at their deadline");
 }
 
+void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& snapshot) {
+  const ServerStatistics& server = statistics.server;
+  snapshot.add_metric("seeder_available_bytes_per_second", server.available_rate.bytes_per_second,
+                      "The rate that it offers to new viewers");
+  snapshot.add_metric("seeder_cpu_utilization_ratio", server.cpu_utilization,
+                      "Of the time that its busiest thread can get");
+  snapshot.add_metric("seeder_viewer_hellos_total", server.viewer_hello_count,
+                      "Viewers' handshakes and probes that it answered");
+  snapshot.add_metric("seeder_refused_hellos_total", server.refused_hello_count, "Those to which it offered no rate");
+  snapshot.add_metric("seeder_shed_connections_total", server.shed_viewer_count,
+                      "Viewers' connections ended by an overload");
+  snapshot.add_metric("seeder_revoked_tokens", statistics.revoked_token_count, "Revoked tokens that it knows");
+  snapshot.add_metric("seeder_denied_connections_total", server.denied_connection_count,
+                      "Connections ended by a revocation or a viewer limit");
+  const auto [connection_count, token_id] = server.busiest_token;
+  Metric& metric = snapshot.add_metric("seeder_busiest_token_connections", connection_count,
+                                       "Connections of the token that uses most, if it has many");
+  if (connection_count > 0) metric.labels = {{"token_id", fmt::format("{:016x}", token_id)}};
+}
+
 std::string describe_problem(const PublisherStatistics& statistics) {
   if (statistics.live_seeder_count < kMinHolderCount) {
     return fmt::format("{} seeders are live; expected at least {}", statistics.live_seeder_count, kMinHolderCount);
@@ -76,6 +96,8 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
   snapshot.add_metric("seeder_known_members", statistics.member_count, "Seeders that it can name to viewers");
   snapshot.add_metric("seeder_peers", statistics.peer_count, "Seeders that it fetches from");
   snapshot.add_metric("seeder_viewer_connections", server.viewer_count, "Viewers that fetch from it");
+  snapshot.add_metric("seeder_key_fingerprint", statistics.key_fingerprint, "Equal for all seeders of one stream");
+  add_admission_metrics(statistics, snapshot);
   snapshot.add_metric("seeder_reported_played_segments_total", server.reported_played_count,
                       "Played segments that viewers reported to this seeder");
   snapshot.add_metric("seeder_reported_skipped_segments_total", server.reported_skipped_count,

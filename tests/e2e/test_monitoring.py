@@ -13,12 +13,13 @@ def test_example_rules_and_configuration_pass_promtool():
         assert subprocess.run(["promtool", *arguments], cwd=ALERTS_PATH.parent).returncode == 0
 
 
-def start_prometheus(deployment, targets):
-    """Returns a function that evaluates a query and returns whether it has a result."""
+def start_prometheus(deployment, targets_by_stream):
+    """Returns a function that evaluates a query and returns its results, or False if Prometheus is not ready."""
     config_path = deployment.directory / "prometheus.yml"
     config_path.write_text(json.dumps({
         "global": {"scrape_interval": "2s", "evaluation_interval": "1s"}, "rule_files": [str(ALERTS_PATH)],
-        "scrape_configs": [{"job_name": "braidcast", "static_configs": [{"targets": targets}]}]}))
+        "scrape_configs": [{"job_name": "braidcast", "static_configs": [
+            {"targets": targets, "labels": {"stream": stream}} for stream, targets in targets_by_stream.items()]}]}))
     address = allocate_address()
     deployment.start_process("prometheus", ["prometheus", f"--config.file={config_path}",
                                             f"--storage.tsdb.path={deployment.directory / 'tsdb'}",
@@ -39,7 +40,7 @@ def wait_for_health(address, status, text):
 
 def test_prometheus_scrapes_every_role_and_raises_an_alert(deployment, long_sample_path):
     addresses = publisher_address, viewer_address, *seeder_addresses = [allocate_address() for _ in range(5)]
-    has_result = start_prometheus(deployment, addresses)
+    has_result = start_prometheus(deployment, {"main": addresses})
     deployment.start_seeder("--metrics", seeder_addresses[0])
     wait_for_health(seeder_addresses[0], 503, "not registered")
     deployment.start_publisher(long_sample_path, "--metrics", publisher_address)
@@ -55,7 +56,7 @@ def test_prometheus_scrapes_every_role_and_raises_an_alert(deployment, long_samp
         text = fetch_url(f"http://{address}/metrics")[1]
         assert subprocess.run(["promtool", "check", "metrics"], input=text, text=True).returncode == 0
         names |= set(fetch_metrics(address))
-    assert set(re.findall(r"braidcast_\w+", ALERTS_PATH.read_text())) <= names
+    assert set(re.findall(r"(?<!:)braidcast_\w+", ALERTS_PATH.read_text())) <= names
     assert set(re.findall(r"braidcast_\w+", (REPOSITORY / "docs" / "monitoring.md").read_text())) == names
 
     for query in ["sum(braidcast_healthy) == 5", "braidcast_viewer_played_segments_total > 0",
