@@ -1,6 +1,8 @@
 // One line per command, in the order of --help, which omits a command with an empty description.
-BRAIDCAST_COMMAND("keygen", configure_keygen_command, "Create the publisher key, the seeder key and a viewer token")
-BRAIDCAST_COMMAND("token", configure_token_command, "Issue a viewer token or a braidcast:// link that expires")
+BRAIDCAST_COMMAND("keygen", configure_keygen_command, "Create the publisher, seeder and issuer keys and a viewer token")
+BRAIDCAST_COMMAND("issuer-key", configure_issuer_key_command, "Derive the key that issues tokens and cannot publish")
+BRAIDCAST_COMMAND("token", configure_token_command, "Issue viewer tokens or braidcast:// links that expire")
+BRAIDCAST_COMMAND("revoke", configure_revoke_command, "Revoke tokens on all seeders and end their sessions")
 BRAIDCAST_COMMAND("page-config", configure_page_config_command, "Print the settings of the page that plays in a browser")
 BRAIDCAST_COMMAND("publish", configure_publish_command, "Cut an MPEG-TS stream into signed segments for the seeders")
 BRAIDCAST_COMMAND("seed", configure_seed_command, "Hold the last 30 s of the stream and serve it to viewers")

@@ -45,6 +45,8 @@ PublisherKey read_publisher_key(const std::string& path) {
 
 SeederKey read_seeder_key(const std::string& path) { return parse_secret_file("--key", path, parse_seeder_key); }
 
+IssuerKey read_issuer_key(const std::string& path) { return parse_secret_file("--key", path, parse_issuer_key); }
+
 StreamLink read_token_file(const std::string& path) {
   return parse_secret_file("--token-file", path, parse_stream_link);
 }

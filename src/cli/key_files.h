@@ -10,6 +10,7 @@ namespace braidcast {
 // Each throws a UserError that names the option and the path.
 PublisherKey read_publisher_key(const std::string& path);
 SeederKey read_seeder_key(const std::string& path);
+IssuerKey read_issuer_key(const std::string& path);  // Also derives it from a publisher key.
 StreamLink read_token_file(const std::string& path);
 std::vector<std::string> read_cdn_secrets(const std::string& path);
 

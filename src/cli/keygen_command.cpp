@@ -13,6 +13,7 @@ int generate_keys(const std::filesystem::path& directory) {
   const std::vector<std::pair<std::filesystem::path, std::string>> files{
       {directory / "publisher.key", format_key(key)},
       {directory / "seeder.key", format_key(derive_seeder_key(key))},
+      {directory / "issuer.key", format_key(derive_issuer_key(key))},
       {directory / "viewer.token", format_key(issue_viewer_token(key, generate_identifier(), 0))}};
 
   std::error_code error;
@@ -31,7 +32,7 @@ int generate_keys(const std::filesystem::path& directory) {
       throw UserError("{}; no file was changed", failure.what());
     }
   }
-  log_info("wrote publisher.key, seeder.key and viewer.token to {}", directory.string());
+  log_info("wrote publisher.key, seeder.key, issuer.key and viewer.token to {}", directory.string());
   return kExitSuccess;
 }
 
@@ -43,8 +44,8 @@ CommandRunner configure_keygen_command(CLI::App& parser) {
       ->required()
       ->type_name("DIR");
   parser.footer(
-      "Writes publisher.key, seeder.key and viewer.token with mode 0600, and never overwrites a file.\n"
-      "The token does not expire; \"braidcast token\" issues tokens that do.");
+      "Writes publisher.key, seeder.key, issuer.key and viewer.token with mode 0600, and never overwrites a file.\n"
+      "The token is an operator's and does not expire; \"braidcast token\" issues those of fans.");
   return [directory] { return generate_keys(*directory); };
 }
 

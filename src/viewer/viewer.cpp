@@ -7,8 +7,6 @@
 namespace braidcast {
 namespace {
 
-// A refusal is not authenticated, so it is final only if no seeder serves the viewer for this long.
-constexpr Duration kRefusalTimeout = 1500ms;
 constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kContactWarningDelay = 3s;
 constexpr Duration kContactWarningInterval = 30s;
@@ -17,24 +15,18 @@ Verifier make_verifier(const ViewerConfig& config) {
   return Verifier(config.token.publisher_public_key, config.signature_cache);
 }
 
-const char* describe_refusal(Refusal::Reason reason) {
-  switch (reason) {
-    case Refusal::Reason::kExpiredToken:
-      return "the token has expired";
-    case Refusal::Reason::kWrongRole:
-      return "that address is a publisher, and viewers connect to seeders";
-    case Refusal::Reason::kUnsupportedVersion:
-      return "it uses another protocol version";
-    default:
-      return "wrong token: it was not issued with the key of that seeder's publisher";
-  }
+Credential make_credential(const ViewerConfig& config) {
+  Credential credential = config.token.credential;
+  credential.claims.viewer_id = static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id"));
+  return credential;
 }
 
 }  // namespace
 
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : output_(output),
-      fetcher_({config.token.credential, make_verifier(config), config.entropy, config.policy}, output, *this),
+      refusals_(config.token.credential.claims),
+      fetcher_({make_credential(config), make_verifier(config), config.entropy, config.policy}, output, *this),
       selector_(CandidatePool(config.bootstrap_seeders, make_verifier(config),
                               derive_random_seed(config.entropy, "candidates")),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
@@ -83,8 +75,7 @@ void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
 
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
-  if (contact_time > refusal_time_) refusal_time_ = kNever;
-  if (now - refusal_time_ > kRefusalTimeout) return finish_viewer(now, refusal_message_);
+  if (const auto error = refusals_.find_final_refusal(now, contact_time)) return finish_viewer(now, *error);
 
   if (warning_time_ == kNever || !is_isolated(now)) warning_time_ = now + kContactWarningDelay;
   if (now < warning_time_) return;
@@ -117,9 +108,7 @@ void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& 
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
-  refusal_time_ = std::min(refusal_time_, now);
-  refusal_message_ =
-      fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
+  refusals_.add_refusal(now, source, reason);
 }
 
 ViewerStatistics Viewer::get_statistics() const {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "viewer/playout.h"
+#include "viewer/refusal_monitor.h"
 #include "viewer/sender_selector.h"
 
 namespace braidcast {
@@ -81,14 +82,13 @@ class Viewer : public Node, private FetchObserver {
   NodeOutput& output_;
   bool is_finished_ = false;
   TimePoint last_call_time_ = kDistantPast;
+  RefusalMonitor refusals_;
   Fetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
   Commit newest_commit_;
   std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;
-  TimePoint refusal_time_ = kNever;  // Of the first refusal since the last Welcome.
-  std::string refusal_message_;
 };
 
 }  // namespace braidcast

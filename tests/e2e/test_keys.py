@@ -4,10 +4,10 @@ import pytest
 
 from processes import run_braidcast
 
-KEY_NAMES = ["publisher.key", "seeder.key", "viewer.token"]
+KEY_NAMES = ["issuer.key", "publisher.key", "seeder.key", "viewer.token"]
 
 
-def test_keygen_writes_three_private_files(tmp_path):
+def test_keygen_writes_four_private_files(tmp_path):
     result = run_braidcast("keygen", tmp_path / "new" / "keys", umask=0)
     assert (result.returncode, result.stdout) == (0, "")
     paths = sorted((tmp_path / "new" / "keys").iterdir())
@@ -57,8 +57,9 @@ def test_unusable_key_file_is_named_with_its_cause(deployment, tmp_path):
         assert str(path) in result.stderr and cause in result.stderr
 
 
-def test_key_given_instead_of_its_path_is_redacted(deployment):
-    key = deployment.publisher_key_path.read_text().strip()
+@pytest.mark.parametrize("name", KEY_NAMES)
+def test_key_given_instead_of_its_path_is_redacted(deployment, name):
+    key = deployment.publisher_key_path.with_name(name).read_text().strip()
     for arguments in (["--key", key], ["--key", deployment.publisher_key_path, key]):
         result = run_braidcast("token", *arguments)
         assert result.returncode == 2

@@ -1,0 +1,113 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <fstream>
+
+#include "cli/key_files.h"
+#include "cli/role_options.h"
+#include "common/error.h"
+#include "runtime/log.h"
+#include "runtime/revocation_submitter.h"
+#include "serve/revocation_log.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::size_t kTokenIdDigitCount = 16;
+constexpr std::size_t kMaxTokenCount = 2'000'000;
+
+struct RevokeOptions {
+  std::string key_path;
+  std::vector<std::string> seeders;
+  std::vector<std::string> tokens;
+  std::string token_path;
+  double timeout_s = 10;
+};
+
+// `text` is a token ID, a token or a link. `source` names it in an error.
+std::uint64_t parse_token_id(std::string_view text, const std::string& source) {
+  std::uint64_t token_id = 0;
+  if (text.size() == kTokenIdDigitCount && std::from_chars(text.begin(), text.end(), token_id, 16).ptr == text.end()) {
+    return token_id;
+  }
+  try {
+    return parse_stream_link(text).token.credential.claims.token_id;
+  } catch (const UserError& error) {
+    throw UserError("{} is neither an ID of {} hex digits nor a token, so nothing was revoked: {}", source,
+                    kTokenIdDigitCount, error.what());
+  }
+}
+
+void read_token_ids(const std::string& path, std::vector<std::uint64_t>& token_ids) {
+  std::ifstream file(path == "-" ? "/dev/stdin" : path);
+  std::string line;
+  for (int line_number = 1; token_ids.size() <= kMaxTokenCount && std::getline(file, line); ++line_number) {
+    const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF")));
+    if (!text.empty()) token_ids.push_back(parse_token_id(text, fmt::format("line {} of {}", line_number, path)));
+  }
+  if (!file.is_open() || file.bad()) throw UserError("--token-file {}: cannot read the file: {}", path, format_errno());
+}
+
+// Sorted, so that a repeated command adds no revocation.
+std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options) {
+  std::vector<std::uint64_t> token_ids(options.tokens.size());
+  for (std::size_t index = 0; index < options.tokens.size(); ++index) {
+    token_ids[index] = parse_token_id(options.tokens[index], fmt::format("TOKEN {}", index + 1));
+  }
+  if (!options.token_path.empty()) read_token_ids(options.token_path, token_ids);
+  if (token_ids.empty()) throw UserError("no token is given; expected TOKEN or a --token-file with a token");
+  if (token_ids.size() > kMaxTokenCount)
+    throw UserError("too many tokens are given; expected at most {}", kMaxTokenCount);
+  std::ranges::sort(token_ids);
+  token_ids.erase(std::unique(token_ids.begin(), token_ids.end()), token_ids.end());
+  return token_ids;
+}
+
+int revoke_tokens(const RevokeOptions& options) {
+  const RevocationSubmitterConfig config{read_issuer_key(options.key_path), collect_token_ids(options),
+                                         resolve_endpoints("--seeders", options.seeders)};
+  EventLoop loop;
+  HostedNode<RevocationSubmitter> submitter(loop, {.handle_event = [&loop](const Event&) { loop.request_stop(); }},
+                                            config);
+  Timer end_timer(loop, [&loop] { loop.request_stop(); });
+  end_timer.set_deadline(read_clock() + from_seconds(options.timeout_s));
+  loop.run_until_stopped();
+
+  if (const int server_count = submitter.get_node().count_finished_servers(); server_count > 0) {
+    log_info("revoked {} tokens; {} of {} seeders confirmed that they saved them", config.token_ids.size(),
+             server_count, config.servers.size());
+    return kExitSuccess;
+  }
+  if (submitter.get_node().has_answer()) {
+    log_error(
+        "seeders answered, but none saved every revocation within {} s, so a restart may undo some; check their "
+        "logs and --state-directory, and repeat this command",
+        options.timeout_s);
+  } else {
+    log_error("no seeder answered within {} s; expected one at {} that has the same keys and under {} revocations",
+              options.timeout_s, format_endpoint(config.servers.front()), kMaxRevocationCount);
+  }
+  return kExitFailure;
+}
+
+}  // namespace
+
+CommandRunner configure_revoke_command(CLI::App& parser) {
+  const auto options = std::make_shared<RevokeOptions>();
+  parser.add_option("tokens", options->tokens, "Token IDs, tokens or braidcast:// links")->type_name("TOKEN");
+  parser.add_option("--key", options->key_path, "The issuer key or the publisher key")->required()->type_name("FILE");
+  add_address_list_option(parser, "--seeders", options->seeders, "Any seeders; one live entry is enough")
+      ->required()
+      ->allow_extra_args(false);
+  parser.add_option("--token-file", options->token_path, "File with one TOKEN per line, or - for standard input")
+      ->type_name("FILE");
+  add_number_option(parser, "--timeout-s", options->timeout_s, 0.1, 600.0, "Longest wait for a seeder's confirmation");
+  parser.footer(
+      "Exits with status 0 once a seeder has saved the revocations, which cannot be undone.\n\nExample:\n"
+      "  braidcast revoke --key keys/issuer.key --seeders seeder1:7100,seeder2:7100 9f3c1a7be02d4c58");
+  return [options] { return revoke_tokens(*options); };
+}
+
+}  // namespace braidcast
