@@ -12,8 +12,6 @@ constexpr Duration kDelayWarningInterval = 30s;
 constexpr Duration kRestartDelay = 500ms;
 // How long a stalled player can delay the exit after a signal.
 constexpr Duration kShutdownTimeout = 3s;
-// Several segment durations, so that one long segment is no problem.
-constexpr Duration kMaxHealthyPlayAge = 5s;
 
 }  // namespace
 
@@ -125,10 +123,11 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   }
   reporter_.add_queued_segment(segment);
   if (!file_output_) reporter_.confirm_writes(segment.number);
-  last_play_time_ = read_clock();
+  health_.record_play(read_clock());
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
+  health_.record_skip(read_clock());
   reporter_.report_skip(segment, reason, duration);
   if (http_output_) http_output_->report_skip(segment, reason);
 }
@@ -157,8 +156,7 @@ void WatchSession::update_status() {
 
 MonitorSnapshot WatchSession::take_snapshot() {
   const ViewerStatistics statistics = get_statistics();
-  MonitorSnapshot snapshot;
-  if (read_clock() - last_play_time_ > kMaxHealthyPlayAge) snapshot.health_problem = "not playing";
+  MonitorSnapshot snapshot{.health_problem = health_.describe_problem(read_clock())};
   snapshot.add_metric("viewer_played_segments_total", reporter_.get_played_count(), "Segments handed to the player");
   snapshot.add_metric("viewer_skipped_segments_total", reporter_.get_skipped_count(), "Segments reported as skipped");
   snapshot.add_metric("viewer_delay_seconds", to_seconds(statistics.playout_delay),

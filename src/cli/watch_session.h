@@ -6,6 +6,7 @@
 #include "media/http_output.h"
 #include "runtime/hosted_viewer.h"
 #include "runtime/role_process.h"
+#include "runtime/viewer_health.h"
 #include "viewer/release_gate.h"
 
 namespace braidcast {
@@ -61,7 +62,7 @@ class WatchSession {
   TimePoint delay_warning_time_ = kDistantPast;
   SegmentNumber last_segment_ = 0;          // The last one that the viewer released.
   SegmentNumber ended_stream_segment_ = 0;  // Its value when a stream last ended.
-  TimePoint last_play_time_ = kDistantPast;
+  ViewerHealth health_;
   ReleaseGate release_gate_;
   std::optional<HostedViewer> viewer_;
 };
