@@ -79,6 +79,10 @@ void WatchSession::handle_event(const Event& event) {
     report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration);
   } else if (finished && finished->error.empty()) {
     end_stream();
+  } else if (finished && file_output_) {
+    viewer_error_ = finished->error;
+    shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
+    file_output_->close_stream();
   } else {
     process_.handle_common_event(event);
   }
@@ -99,6 +103,7 @@ void WatchSession::end_stream() {
 
 void WatchSession::finish_output(const std::string& error) {
   reporter_.fail_writes();
+  process_.finish_run(viewer_error_);
   process_.finish_run(error);
 }
 

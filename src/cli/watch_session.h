@@ -50,6 +50,7 @@ class WatchSession {
   ViewerConfig viewer_config_;
   bool outlives_stream_;
   bool is_shutting_down_ = false;
+  std::string viewer_error_;  // Ends the run once the file output has written and reported its queue.
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;
