@@ -8,41 +8,44 @@ from record import SOURCE_SIZE, compute_media_time
 GAP_TOLERANCE_S = 0.1
 
 # `output_end` is its end offset in the player's input. `reports` are the skip reports up to the next played segment.
-PlayedSegment = collections.namedtuple("PlayedSegment", "event encoder_index start_s end_s output_end reports")
+PlayedSegment = collections.namedtuple("PlayedSegment", "event offset start_s end_s output_end reports")
 # What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
 Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports")
 
 
 def locate_publications(record):
     """Returns the publications, each with the `offset` of its bytes in the source."""
-    for viewer in record.get_runs("watch"):
-        list_played_segments(record, viewer)  # Bytes are found much faster than a hash.
+    # Bytes are found much faster than a hash.
+    played_offsets = {(played.event["segment"], played.event["sha256"]): played.offset
+                      for viewer in record.get_runs("watch") for played in list_played_segments(record, viewer)}
     publications, next_offset = record.get_publications(), 0
     for publication in publications.values():
         if "offset" not in publication:
-            publication["offset"] = record.find_source_offset(publication, next_offset)
+            publication["offset"] = (played_offsets.get((publication["segment"], publication["sha256"]))
+                                     or record.find_source_offset(publication, next_offset))
         next_offset = (publication["offset"] or 0) + publication["size_bytes"]
     return publications
 
 
 def list_played_segments(record, viewer):
     """Returns those that hold consecutive bytes of the source."""
-    segments, output_end = [], 0
+    segments, output_end, next_offset = [], 0, 0
     for event in viewer.events:
         if event["event"] == "skipped" and segments:
             segments[-1].reports.append(event)
         elif event["event"] == "played":
             output_end += event["size_bytes"]
-            if offsets := record.locate_content(viewer.output[output_end - event["size_bytes"]:output_end]):
-                encoder_index, start_offset = divmod(offsets.start, SOURCE_SIZE)
-                segments.append(PlayedSegment(event, encoder_index, compute_media_time(start_offset),
-                                              compute_media_time(start_offset, len(offsets)), output_end, []))
+            offsets = record.locate_content(viewer.output[output_end - event["size_bytes"]:output_end], next_offset)
+            if offsets:
+                next_offset = offsets.stop
+                segments.append(PlayedSegment(event, offsets.start, compute_media_time(offsets.start),
+                                              compute_media_time(offsets.start, len(offsets)), output_end, []))
     return segments
 
 
 def list_gaps(record, viewer):
     return [Gap(record.feed_times[0] + first.end_s, second.start_s - first.end_s,
-                first.encoder_index != second.encoder_index, first.reports)
+                first.offset // SOURCE_SIZE != second.offset // SOURCE_SIZE, first.reports)
             for first, second in itertools.pairwise(list_played_segments(record, viewer))]
 
 

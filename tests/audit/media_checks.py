@@ -42,7 +42,7 @@ def check_integrity(record):
                     problem = "was never published"
             elif not hashlib.sha256(content).hexdigest() == event["sha256"] == publication["sha256"]:
                 problem = "differs from the published bytes"
-            if record.locate_content(content) is None:
+            if record.locate_content(content, (publication or {}).get("offset") or 0) is None:
                 problem = "is not consecutive bytes of the source"
             if segment <= previous_segment:
                 problem = f"follows segment {previous_segment}"

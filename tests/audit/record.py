@@ -104,7 +104,6 @@ class Record:
     permitted_gaps: list = dataclasses.field(default_factory=list)
     takeovers: list = dataclasses.field(default_factory=list)  # The active publisher has failed beside a standby.
     filler_periods: list = dataclasses.field(default_factory=list)  # A feed consists of FILLER_PACKET.
-    content_offsets: dict = dataclasses.field(default_factory=dict)  # What locate_content found, by SHA-256.
     probes: list = dataclasses.field(default_factory=list)  # (time, segment, {seeder name: SHA-256 of what it sent})
     grants: list = dataclasses.field(default_factory=list)  # (time, seeder name, Mbit/s received, Mbit/s granted)
     unvalidated_replies: list = dataclasses.field(default_factory=list)  # (time, bytes sent, datagrams received)
@@ -125,14 +124,16 @@ class Record:
     def get_feed_time(self, offset):
         return self.feed_times[min(offset % SOURCE_SIZE // FEED_DATAGRAM_SIZE, len(self.feed_times) - 1)]
 
-    def locate_content(self, content):
-        """Returns the range of source offsets that `content` holds apart from filler, or None."""
-        digest = hashlib.sha256(content).hexdigest()
-        if digest not in self.content_offsets:
-            media = content.replace(FILLER_PACKET, b"")
-            offset = self.source.find(media)
-            self.content_offsets[digest] = range(offset, offset + len(media)) if offset >= 0 else None
-        return self.content_offsets[digest]
+    def locate_content(self, content, hint_offset):
+        """Returns the range of source offsets that `content` holds apart from filler, or None.
+
+        A few packets of tables occur many times, so the first match from `hint_offset` on counts.
+        """
+        media = content.replace(FILLER_PACKET, b"")
+        for start in (hint_offset, 0):
+            if (offset := self.source.find(media, start)) >= 0:
+                return range(offset, offset + len(media))
+        return None
 
     def count_takeovers(self):
         return sum(any(run.name not in failure.names and failure.start < event["time"] < failure.end
@@ -141,9 +142,6 @@ class Record:
 
     def find_source_offset(self, publication, hint_offset):
         """Returns the offset of the source bytes that have the publication's size and hash, or None."""
-        if publication["sha256"] in self.content_offsets:
-            offsets = self.content_offsets[publication["sha256"]]
-            return offsets.start if offsets or not publication["size_bytes"] else None
         nearest_offset = bisect.bisect(self.feed_times, publication["ingest_time"]) * FEED_DATAGRAM_SIZE
         source = memoryview(self.source)
 
