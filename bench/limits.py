@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import operator
 import statistics
 import time
 from collections.abc import Callable
@@ -87,15 +88,22 @@ def probe_seeder(arguments: argparse.Namespace, upload_cap_mbps: float, join_rat
         deployment = start_load(testbed, pool, arguments.viewers)
         probes = [start_probe(testbed, pool, deployment.window_start_s, probe_core, rate) for rate in {0, join_rate}]
         sleep_until(deployment.window_start_s)
-        meter = CpuMeter(pool.seeders[:1])
         if kills_neighbor:
             sleep_for(arguments.duration_s / 3)
             pool.seeders[-1].kill()
-        row = {"viewers": arguments.viewers, "cap Mbit/s": round(upload_cap_mbps)}
+        meters = CpuMeter([], testbed.server_cores[:1]), CpuMeter(deployment.clients)
+        start_counters = testbed.read_link_counters()
+        sleep_until(deployment.window_start_s + arguments.duration_s)
+        seeder_usage, client_usage = (meter.get_usage() for meter in meters)
+        elapsed_s, _, *message_counts = map(operator.sub, testbed.read_link_counters(), start_counters)
+        row: dict[str, object] = {"viewers": arguments.viewers, "cap Mbit/s": round(upload_cap_mbps)}
         for probe in probes:
             probe.wait_for_exit(arguments.duration_s + 10)
             row.update(probe.read_records()[0])
-        row["seeder CPU"] = round(meter.get_usage().process_load, 2)
+        row["seeder CPU"] = round(seeder_usage.core_load, 2)
+        row["client cores"] = round(client_usage.process_load, 1)
+        row["sent and received per viewer-s"] = [round(count / elapsed_s / arguments.viewers, 1)
+                                                 for count in message_counts]
         skips = format_skips(deployment)
     return {**row, **skips}
 

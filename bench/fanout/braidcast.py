@@ -10,8 +10,7 @@ from harness.pool import STARTUP_TIME_S, Pool
 from harness.sandbox import format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
-JOIN_S = 10  # Six times as fast as the audience of a match joins.
-WARMUP_S = JOIN_S + 8  # For viewers to catch up and their estimates to settle.
+SETTLING_TIME_S = 8  # For viewers to catch up and their estimates to settle.
 # The viewer links of scenarios/match.toml, emulated inside `load`.
 MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10],rtt_ms=[20,280],path_rtt_ms=[0,20],"
                    "jitter_ms=[0,10]"]
@@ -30,13 +29,13 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
 
 
 def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
-    deployment = create_deployment(WARMUP_S)
+    deployment = create_deployment(testbed.arguments.join_s + SETTLING_TIME_S)
     deployment.servers = pool.seeders
     duration_s = math.ceil(deployment.window_start_s + testbed.arguments.duration_s - time.monotonic()) + 1
     for core, viewers in split_viewers(viewer_count, testbed.client_cores):
         deployment.report_paths.append(testbed.directory / f"report-{core}.json")
         options = format_options(viewers=len(viewers), threads=1, duration_s=duration_s,
-                                 join_rate=len(viewers) / JOIN_S, report=deployment.report_paths[-1])
+                                 join_rate=len(viewers) / testbed.arguments.join_s, report=deployment.report_paths[-1])
         deployment.clients.append(pool.start_viewer(
             testbed.client, "load", [*options, *load_arguments, *testbed.arguments.load_arguments], [core]))
         deployment.clients[-1].max_exit_status = 1  # A violated promise, which the report counts.

@@ -33,6 +33,7 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--retain-pages", action="store_true", help="the network cores free the received pages")
     parser.add_argument("--openssl-directory", type=Path,
                         help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
+    parser.add_argument("--join-s", type=int, default=10, help="time over which Braidcast's viewers join")
     parser.add_argument("--seeders", type=int, default=6, help="number of Braidcast seeder processes")
     parser.add_argument("--seeder-per-core", action="store_true",
                         help="instead, one single-threaded seeder on each server core; needs --threads 4 or more")
@@ -73,7 +74,8 @@ class Testbed(Sandbox):
             namespace.set_parameters(f"net.ipv4.tcp_rmem={buffer_sizes}", f"net.ipv4.tcp_wmem={buffer_sizes}",
                                      "net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.ip_local_port_range=10000 65000")
         poll_server_input(self.server, self.client, self.server_cores)
-        poll_client_input(self, self.client, self.network_cores, MAX_SETUP_TIME_S + 3 * self.arguments.duration_s)
+        poll_client_input(self, self.client, self.network_cores,
+                          MAX_SETUP_TIME_S + self.arguments.join_s + 3 * self.arguments.duration_s)
         if self.arguments.retain_pages:
             retain_received_pages(self, self.client)
         if self.arguments.no_offload:

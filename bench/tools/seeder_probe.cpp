@@ -112,6 +112,8 @@ class Probe {
     client.request.desired_rate = DataRate::from_kbps(500);
     client.request.needs_status = true;
     client.request.is_playing = !is_joining();
+    client.request.session_age =
+        is_joining() ? 0s : 60s;  // A new session would have a lower priority than the viewers.
     send_request(client);
   }
 

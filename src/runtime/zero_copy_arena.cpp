@@ -4,6 +4,9 @@
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
+#include <bit>
+
+#include "common/prefetch.h"
 #include "runtime/clock.h"
 #include "runtime/udp_socket.h"
 
@@ -12,11 +15,13 @@ namespace {
 
 // A completion costs as much as copying this many packets.
 constexpr int kMinPacketCount = 8;
+// So does pinning a run. This also keeps a burst within the fragments of a socket buffer.
+constexpr int kMinMeanRunLength = 4;
 constexpr std::size_t kAlignment = 64;
 constexpr std::size_t kMaxPartSize = kPacketsPerPart * kPacketSize;
 constexpr std::size_t kHugePageSize = 2 << 20;
-// The Statuses of about a second, at the limit of a core.
-constexpr std::size_t kArenaSize = 4 * kHugePageSize;
+// The parts and Statuses of about half a second, at the limit of a core.
+constexpr std::size_t kArenaSize = 2 * kHugePageSize;
 constexpr std::size_t kMaxSelectionCount = 4;
 constexpr std::size_t kMaxUsedSize = kArenaSize - (kMaxSelectionCount + 1) * kMaxPartSize;
 constexpr int kCompletionBatchSize = 32;
@@ -35,8 +40,10 @@ ZeroCopyArena::ZeroCopyArena(int descriptor, ZeroCopyMode mode)
 }
 
 bool ZeroCopyArena::can_store_burst(const Burst& burst, int packet_count) const {
-  return !resume_time_ && packet_count >= kMinPacketCount && burst.selections.size() <= kMaxSelectionCount &&
-         used_size_ <= kMaxUsedSize;
+  if (resume_time_ || burst.selections.size() > kMaxSelectionCount || used_size_ > kMaxUsedSize) return false;
+  int run_count = 0;
+  for (const auto& [part, packets] : burst.selections) run_count += std::popcount(packets & ~(packets << 1));
+  return packet_count >= std::max(kMinPacketCount, kMinMeanRunLength * run_count);
 }
 
 const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
@@ -53,13 +60,16 @@ const std::uint8_t* ZeroCopyArena::store_bytes(ByteView bytes) {
   std::uint8_t* copy = memory_ + used_size_;
   std::memcpy(copy, bytes.data(), bytes.size());
   used_size_ += (bytes.size() + kAlignment - 1) / kAlignment * kAlignment;
+  ++unread_count_;
+  prefetch_memory(memory_ + used_size_, 4 * kAlignment);  // For the next Status.
   return copy;
 }
 
 // The kernel charges each message to the socket's option memory until its completion is read. The numbers in the
 // completions cannot be matched to messages, because some failed sends consume a number and others do not.
 void ZeroCopyArena::reclaim_memory() {
-  if (!resume_time_) read_completions();
+  // The event loop reads them once per iteration, which suffices unless a backlog is being sent.
+  if (unread_count_ >= kCompletionBatchSize || used_size_ > kMaxUsedSize) read_completions();
   if (resume_time_ && *resume_time_ <= read_clock()) resume_time_.reset();
   if (used_size_ <= (resume_time_ ? 0 : kMaxUsedSize) ||
       read_socket_memory_value(descriptor_, SK_MEMINFO_OPTMEM) > idle_option_memory_size_)
@@ -73,6 +83,7 @@ void ZeroCopyArena::read_completions() {
     alignas(cmsghdr) ByteArray<CMSG_LEN(0)> header;
     sock_extended_err error;
   };
+  unread_count_ = 0;
   std::array<Completion, kCompletionBatchSize> completions;
   std::array<mmsghdr, kCompletionBatchSize> messages;
   for (int count = kCompletionBatchSize; count == kCompletionBatchSize;) {

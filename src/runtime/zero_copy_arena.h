@@ -37,6 +37,7 @@ class ZeroCopyArena {
   std::optional<TimePoint> resume_time_;  // Set while it is suspended.
   MemoryMapping mapping_;
   std::uint8_t* memory_;  // Aligned to a huge page.
+  int unread_count_ = 0;  // Stores since the completions were last read.
   std::size_t used_size_ = 0;
   std::uint32_t idle_option_memory_size_ = 0;  // Of the socket, while no message was outstanding.
   // The reference keeps another part from taking the address.

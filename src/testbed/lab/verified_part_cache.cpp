@@ -9,6 +9,7 @@ constexpr std::size_t kMaxCachedPartCount = 256;
 }  // namespace
 
 Datagram VerifiedPartCache::share_packet(const Datagram& datagram) {
+  if (datagram.origin != nullptr) return datagram;
   const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
   if (!header) return datagram;
   PartAssembler& assembler = get_assembler({header->segment, header->part_index});

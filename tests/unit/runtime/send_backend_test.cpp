@@ -32,7 +32,7 @@ int send_zero_copy_bursts(ZeroCopyMode mode) {
   SendBatch batch;
   int stored_count = 0;
   for (int round = 0; round < 250 && !testing::Test::HasFailure(); ++round) {
-    // Every third burst has more runs than a socket buffer has fragments.
+    // Every third burst is too scattered, and is copied.
     const PacketMask packets = round % 3 == 0 ? 0x5555'5555'5555'5555 : make_prefix_mask(32) << round % 32;
     Bytes expected;
     {
@@ -53,9 +53,7 @@ int send_zero_copy_bursts(ZeroCopyMode mode) {
   return stored_count;
 }
 
-TEST(SendBackendTest, ZeroCopyReusesAnArenaOfAbout100Parts) {
-  EXPECT_GT(send_zero_copy_bursts(ZeroCopyMode::kOn), 200);
-}
+TEST(SendBackendTest, ZeroCopyReusesAnArenaOfAbout50Parts) { EXPECT_GT(send_zero_copy_bursts(ZeroCopyMode::kOn), 150); }
 
 TEST(SendBackendTest, AutomaticZeroCopyStopsOnLoopback) {
   EXPECT_THAT(send_zero_copy_bursts(ZeroCopyMode::kAuto), testing::AllOf(testing::Ge(64), testing::Lt(150)));
