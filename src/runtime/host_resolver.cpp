@@ -1,7 +1,6 @@
 #include "runtime/host_resolver.h"
 
 #include <algorithm>
-#include <thread>
 
 #include "common/error.h"
 #include "protocol/crypto.h"
@@ -31,7 +30,7 @@ void HostResolver::process_timeout() {
                     : config_.is_periodic && elapsed_check_count_ == kMaxBackoffCheckCount) {
       start_resolution();
     }
-  } else if (pending_results_.wait_for(0s) == std::future_status::ready) {
+  } else if (has_result(pending_results_)) {
     finish_resolution();
   }
   const double interval_ratio = pending_results_.valid() ? 0.05 : random_.draw_between(0.5, 1.5);
@@ -41,7 +40,7 @@ void HostResolver::process_timeout() {
 void HostResolver::start_resolution() {
   elapsed_check_count_ = 0;
   backoff_check_count_ = std::min(2 * backoff_check_count_, kMaxBackoffCheckCount);
-  std::packaged_task<Results()> task(
+  pending_results_ = start_detached_task(
       [addresses = config_.addresses, resolve_address = config_.resolve_address, results = results_]() mutable {
         for (std::size_t index = 0; index < addresses.size(); ++index) {
           try {
@@ -52,8 +51,6 @@ void HostResolver::start_resolution() {
         }
         return results;
       });
-  pending_results_ = task.get_future();
-  std::thread(std::move(task)).detach();
 }
 
 void HostResolver::finish_resolution() {

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <future>
-
 #include "common/random.h"
+#include "runtime/detached_task.h"
 #include "runtime/event_loop.h"
 #include "runtime/socket_address.h"
 

@@ -14,7 +14,8 @@ struct InterfaceAddress {
   bool has_default_route = false;
 };
 
-// Of the interfaces that are up, in the kernel's order.
+// Of the interfaces that are up, in the kernel's order. Waits for the kernel's RTNL lock, which the creation and
+// removal of containers hold for seconds.
 std::vector<InterfaceAddress> list_interface_addresses();
 
 // The address that other machines most likely reach: neither loopback nor link-local, preferably IPv4, and then

@@ -58,19 +58,20 @@ struct Query {
   ByteArray<512> attributes{};
 };
 
+// If this fails, so does every query.
+FileDescriptor open_netlink_socket() {
+  return FileDescriptor(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE));
+}
+
 }  // namespace
 
-RouteCache::RouteCache(int device_index)
-    : device_index_(device_index),
-      netlink_(
-          check_system_call(socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE), "socket")) {}
+RouteCache::RouteCache(int device_index) : device_index_(device_index), netlink_(open_netlink_socket()) {}
 
 std::optional<EthernetRoute> RouteCache::find_route(TimePoint now, const Endpoint& destination) {
   if (now >= eviction_time_) {
     eviction_time_ = now + kRouteLifetime;
-    const auto is_expired = [now](const auto& entry) { return entry.second.expiry_time <= now; };
-    absl::erase_if(routes_, is_expired);
-    absl::erase_if(neighbors_, is_expired);
+    absl::erase_if(routes_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+    absl::erase_if(kernel_send_times_, [now](const auto& entry) { return entry.second + kRouteLifetime <= now; });
   }
   Route& route = routes_[{destination.address}];
   if (route.expiry_time <= now) {
@@ -78,13 +79,15 @@ std::optional<EthernetRoute> RouteCache::find_route(TimePoint now, const Endpoin
     route.expiry_time = now + kRouteLifetime;
   }
   if (!route.is_usable) return std::nullopt;
-  Neighbor& neighbor = neighbors_[route.next_hop];
-  if (neighbor.expiry_time <= now) {
-    neighbor = {now + kNeighborLifetime, query_neighbor(route.next_hop)};
+  TimePoint& kernel_send_time = kernel_send_times_[route.next_hop];
+  refresh_neighbors(now);
+  if (kernel_send_time <= now) {
+    kernel_send_time = now + kNeighborLifetime;
     return std::nullopt;
   }
-  if (!neighbor.address) return std::nullopt;
-  return EthernetRoute{route.source, *neighbor.address};
+  const auto neighbor = neighbors_.find(route.next_hop);
+  if (neighbor == neighbors_.end()) return std::nullopt;
+  return EthernetRoute{route.source, neighbor->second};
 }
 
 RouteCache::Route RouteCache::query_route(const Endpoint& destination) const {
@@ -98,12 +101,24 @@ RouteCache::Route RouteCache::query_route(const Endpoint& destination) const {
           .next_hop = replace_address(destination, find_attribute(attributes, RTA_GATEWAY))};
 }
 
-std::optional<MacAddress> RouteCache::query_neighbor(const Endpoint& next_hop) const {
-  Query<ndmsg> query{{.nlmsg_type = RTM_GETNEIGH}, {.ndm_family = get_family(next_hop), .ndm_ifindex = device_index_}};
-  // The kernel includes the address only while it is valid.
-  const ByteView address =
-      find_attribute(query.fetch_attributes(netlink_.get(), NDA_DST, view_address(next_hop)), NDA_LLADDR);
-  return address.size() == sizeof(MacAddress) ? std::optional(read_value<MacAddress>(address)) : std::nullopt;
+// Unlike a route query, a neighbor query can wait for the kernel's RTNL lock.
+void RouteCache::refresh_neighbors(TimePoint now) {
+  if (has_result(pending_neighbors_)) neighbors_ = pending_neighbors_.get();
+  if (now < refresh_time_ || pending_neighbors_.valid()) return;
+  refresh_time_ = now + kNeighborLifetime;
+  pending_neighbors_ = start_detached_task([next_hops = kernel_send_times_, device_index = device_index_] {
+    const FileDescriptor netlink = open_netlink_socket();
+    NeighborTable neighbors;
+    for (const auto& [next_hop, time] : next_hops) {
+      Query<ndmsg> query{{.nlmsg_type = RTM_GETNEIGH},
+                         {.ndm_family = get_family(next_hop), .ndm_ifindex = device_index}};
+      // The kernel includes the address only while it is valid.
+      const ByteView address =
+          find_attribute(query.fetch_attributes(netlink.get(), NDA_DST, view_address(next_hop)), NDA_LLADDR);
+      if (address.size() == sizeof(MacAddress)) neighbors[next_hop] = read_value<MacAddress>(address);
+    }
+    return neighbors;
+  });
 }
 
 }  // namespace braidcast

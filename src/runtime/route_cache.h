@@ -6,6 +6,7 @@
 
 #include "common/endpoint.h"
 #include "common/file_descriptor.h"
+#include "runtime/detached_task.h"
 
 namespace braidcast {
 
@@ -33,19 +34,19 @@ class RouteCache {
     Endpoint source;
     Endpoint next_hop;
   };
-  struct Neighbor {
-    TimePoint expiry_time = kDistantPast;
-    std::optional<MacAddress> address;
-  };
+  using NeighborTable = absl::flat_hash_map<Endpoint, MacAddress>;
 
   [[nodiscard]] Route query_route(const Endpoint& destination) const;
-  [[nodiscard]] std::optional<MacAddress> query_neighbor(const Endpoint& next_hop) const;
+  void refresh_neighbors(TimePoint now);
 
   int device_index_;
   FileDescriptor netlink_;
   // By address, with port 0.
   absl::flat_hash_map<Endpoint, Route> routes_;
-  absl::flat_hash_map<Endpoint, Neighbor> neighbors_;
+  absl::flat_hash_map<Endpoint, TimePoint> kernel_send_times_;  // When the next is due, for each next hop in use.
+  NeighborTable neighbors_;
+  std::future<NeighborTable> pending_neighbors_;
+  TimePoint refresh_time_ = kDistantPast;
   TimePoint eviction_time_ = kDistantPast;
 };
 

@@ -5,7 +5,7 @@
 namespace braidcast {
 namespace {
 
-constexpr Duration kInterfacePollInterval = 2s;
+constexpr Duration kInterfacePollInterval = 1s;
 
 // Debian maps a machine's own name to 127.0.1.1, so any other loopback address is probably unintended.
 bool is_localhost(const Endpoint& endpoint) {
@@ -61,8 +61,9 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
                                            const SeederAddressNames& names)
     : host_(host),
       seeder_(seeder),
-      inputs_{host.get_socket()->get_local_endpoint(), config.advertised_endpoint, config.publishers},
-      timer_(host.get_loop(), [this] { update_advertisement(); }),
+      inputs_{host.get_socket()->get_local_endpoint(), config.advertised_endpoint, config.publishers,
+              list_interface_addresses()},
+      timer_(host.get_loop(), [this] { poll_interfaces(); }),
       // Periodic, so that a standby that has moved is known before it is needed.
       publisher_resolver_(host.get_loop(), {.addresses = names.publishers,
                                             .is_isolated = [&seeder] { return !seeder.get_statistics().is_registered; },
@@ -74,6 +75,16 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
                             .handle_endpoints = [this](const auto& list) { set_configured_endpoint(list); },
                             .is_periodic = true}) {
   update_advertisement();
+  poll_interfaces();
+}
+
+void SeederAddressUpdater::poll_interfaces() {
+  if (has_result(pending_addresses_)) {
+    inputs_.interface_addresses = pending_addresses_.get();
+    update_advertisement();
+  }
+  if (!pending_addresses_.valid()) pending_addresses_ = start_detached_task(list_interface_addresses);
+  timer_.set_deadline(read_clock() + kInterfacePollInterval);
 }
 
 void SeederAddressUpdater::set_publishers(std::vector<Endpoint> publishers) {
@@ -91,12 +102,10 @@ void SeederAddressUpdater::set_configured_endpoint(const std::vector<Endpoint>& 
 }
 
 void SeederAddressUpdater::update_advertisement() {
-  inputs_.interface_addresses = list_interface_addresses();
   const auto [endpoint, explanation] = choose_advertisement(inputs_);
   seeder_.get_publisher_client().set_advertised_endpoint(endpoint);
   if (explanation && explanation->message != logged_message_) host_.emit_event(*explanation);
   logged_message_ = explanation ? explanation->message : "";
-  timer_.set_deadline(read_clock() + kInterfacePollInterval);
 }
 
 }  // namespace braidcast

@@ -36,12 +36,14 @@ class SeederAddressUpdater {
  private:
   void set_publishers(std::vector<Endpoint> publishers);
   void set_configured_endpoint(const std::vector<Endpoint>& endpoints);
+  void poll_interfaces();
   void update_advertisement();
 
   NodeHost& host_;
   Seeder& seeder_;
   AdvertisementInputs inputs_;
   std::string logged_message_;
+  std::future<std::vector<InterfaceAddress>> pending_addresses_;
   Timer timer_;
   HostResolver publisher_resolver_;
   HostResolver advertised_resolver_;
