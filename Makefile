@@ -11,7 +11,7 @@ export JOBS
 
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
 
-.PHONY: build demo package test lint test-asan test-tsan fuzz clean
+.PHONY: build browser demo package test lint test-asan test-tsan fuzz clean
 .PHONY: dependencies compile-release compile-asan compile-tsan compile-fuzz
 
 build:
@@ -19,19 +19,24 @@ build:
 	cmake --preset release -DBUILD_TESTING=OFF --log-level=WARNING
 	cmake --build build --parallel $(JOBS)
 
-demo: build
-	scripts/install_packages.sh demo
-	build/braidcast demo
+browser:
+	scripts/install_packages.sh build browser
+	cmake -G Ninja -S browser -B build-browser --log-level=WARNING
+	cmake --build build-browser --parallel $(JOBS)
 
-package: build
+demo: build browser
+	scripts/install_packages.sh demo
+	build/braidcast demo --browser-directory build-browser/site
+
+package: build browser
 	scripts/install_packages.sh package
 	cpack --config build/CPackConfig.cmake -B build
 
-test: compile-release
+test: compile-release browser
 	$(CTEST) --test-dir build
 	/usr/bin/python3 -m pytest tests/e2e --numprocesses $(E2E_JOBS) --durations 10
 
-lint: compile-release
+lint: compile-release browser
 	scripts/lint.sh
 
 test-asan: compile-asan
@@ -46,7 +51,7 @@ fuzz: compile-fuzz
 	FUZZ_SECONDS=$(FUZZ_SECONDS) ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir build-fuzz
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz
+	rm -rf build build-browser build-asan build-tsan build-fuzz
 
 dependencies:
 	scripts/install_packages.sh

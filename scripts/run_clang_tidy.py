@@ -16,6 +16,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = REPOSITORY / "build"
+BROWSER_BUILD_DIRECTORY = REPOSITORY / "build-browser"
 CACHE_DIRECTORY = Path.home() / ".cache" / "braidcast" / "clang-tidy"
 CLANG_TIDY = "clang-tidy-16"
 
@@ -25,13 +26,18 @@ def hash_file(path: Path) -> bytes:
     return hashlib.sha256(path.read_bytes()).digest()
 
 
+def get_build_directory(source: Path) -> Path:
+    return BROWSER_BUILD_DIRECTORY if source.is_relative_to(REPOSITORY / "browser") else BUILD_DIRECTORY
+
+
 def compute_cache_key(source: Path, command: str, version: bytes) -> str:
     arguments = shlex.split(command)
     output_index = arguments.index("-o")
     del arguments[output_index:output_index + 2]
+    directory = get_build_directory(source)
     # If this fails, clang-tidy reports the same error.
-    rule = subprocess.run([*arguments, "-M"], cwd=BUILD_DIRECTORY, capture_output=True, text=True).stdout
-    inputs = [BUILD_DIRECTORY / name for name in shlex.split(rule.replace("\\\n", " "))[1:]]
+    rule = subprocess.run([*arguments, "-M"], cwd=directory, capture_output=True, text=True).stdout
+    inputs = [directory / name for name in shlex.split(rule.replace("\\\n", " "))[1:]]
     settings = [path for parent in source.parents if (path := parent / ".clang-tidy").exists()]
     digests = b"".join(map(hash_file, [source, *settings, *inputs]))
     return hashlib.sha256(version + command.replace(str(REPOSITORY), "").encode() + digests).hexdigest()
@@ -44,7 +50,8 @@ def check_source(commands: dict[Path, str], version: bytes, source: Path) -> boo
     record_path = CACHE_DIRECTORY / compute_cache_key(source, commands[source], version)
     if record_path.exists():
         return True
-    result = subprocess.run([CLANG_TIDY, "-p", BUILD_DIRECTORY, "--quiet", source], capture_output=True, text=True)
+    result = subprocess.run([CLANG_TIDY, "-p", get_build_directory(source), "--quiet", source], capture_output=True,
+                            text=True)
     if result.returncode != 0:
         print(result.stdout + result.stderr, flush=True)
         return False
@@ -54,7 +61,8 @@ def check_source(commands: dict[Path, str], version: bytes, source: Path) -> boo
 
 def run_checks(sources: list[Path]) -> int:
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    entries = json.loads((BUILD_DIRECTORY / "compile_commands.json").read_text())
+    entries = [entry for directory in (BROWSER_BUILD_DIRECTORY, BUILD_DIRECTORY)
+               for entry in json.loads((directory / "compile_commands.json").read_text())]
     commands = {Path(entry["file"]).resolve(): entry["command"] for entry in entries}
     version = subprocess.run([CLANG_TIDY, "--version"], check=True, capture_output=True).stdout
     with ThreadPoolExecutor(int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))) as executor:

@@ -3,6 +3,8 @@
 #include <CLI/CLI.hpp>
 #include <deque>
 
+#include "cli/demo_site.h"
+#include "cli/page_config.h"
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
 #include "cli/watch_session.h"
@@ -25,6 +27,7 @@ struct DemoOptions {
   std::string input_location;
   std::string http_address = "127.0.0.1:0";
   int kill_interval_s = 15;
+  std::string browser_directory;
 };
 
 class Demo {
@@ -33,7 +36,10 @@ class Demo {
       : kill_interval_(options.kill_interval_s * 1s),
         pool_(key_, options.input_location),
         session_(make_watch_config(options)),
-        update_timer_(session_.get_loop(), [this] { update_demo(); }) {}
+        update_timer_(session_.get_loop(), [this] { update_demo(); }) {
+    if (options.browser_directory.empty()) return;
+    site_.emplace(options.browser_directory, format_page_config({list_endpoints()}, derive_seeder_key(key_)));
+  }
 
   int run_until_finished() {
     if (!is_terminal_) print_result(format_instructions());
@@ -44,6 +50,12 @@ class Demo {
   }
 
  private:
+  [[nodiscard]] std::vector<Endpoint> list_endpoints() const {
+    std::vector<Endpoint> endpoints(DemoPool::kSeederCount);
+    for (std::size_t index = 0; index < endpoints.size(); ++index) endpoints[index] = pool_.get_endpoint(index);
+    return endpoints;
+  }
+
   WatchConfig make_watch_config(const DemoOptions& options) {
     const HostAndPort address = parse_host_and_port("--http", options.http_address);
     const auto list_seeders = [this] {
@@ -53,11 +65,11 @@ class Demo {
       return seeders;
     };
     WatchConfig config{.role = {.host = {.make_decorator = make_viewer_link_factory(kViewerLink)}},
-                       .viewer = {.token = issue_viewer_token(key_, 0, 0)},
+                       .viewer = {.token = token_},
                        .http = HttpOutputConfig{address.host, address.port, {list_seeders, [this](std::size_t index) {
                                                                                pool_.request_kill(index);
                                                                              }}}};
-    for (const DemoSeeder& seeder : list_seeders()) config.viewer.bootstrap_seeders.push_back(seeder.endpoint);
+    config.viewer.bootstrap_seeders = list_endpoints();
     return config;
   }
 
@@ -66,8 +78,8 @@ class Demo {
         "Page, with a kill button for each seeder: {0}\n"
         "Player: ffplay -analyzeduration 200000 -thread_type slice {0}stream.ts\n"
         "    or: mpv --profile=low-latency --loop-playlist '{0}stream.ts?until=discontinuity'\n"
-        "Press Ctrl-C to stop.\n",
-        session_.get_url());
+        "{1}Press Ctrl-C to stop.\n",
+        session_.get_url(), site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {}#{}\n", site_->get_url(), format_key(token_)) : "");
   }
 
   [[nodiscard]] std::string format_table(const ViewerStatistics& statistics) const {
@@ -124,11 +136,13 @@ class Demo {
 
   const bool is_terminal_ = isatty(STDOUT_FILENO) == 1;
   const PublisherKey key_{generate_secret()};
+  const ViewerToken token_ = issue_viewer_token(key_, 0, 0);
   const TimePoint start_time_ = read_clock();
   const Duration kill_interval_;
   DemoPool pool_;
   WatchSession session_;
   Timer update_timer_;
+  std::optional<DemoSite> site_;
   TimePoint last_kill_time_ = start_time_;
   TimePoint redraw_time_ = start_time_;
   std::deque<std::string> events_;
@@ -144,6 +158,7 @@ CommandRunner configure_demo_command(CLI::App& parser) {
       ->type_name("INPUT");
   parser.add_option("--http", options->http_address, "Address of the page; default: a free loopback port")
       ->type_name("HOST:PORT");
+  parser.add_option("--browser-directory", options->browser_directory, "Also serve the browser viewer from these files")->type_name("DIR");
   add_number_option(parser, "--kill-interval-s", options->kill_interval_s, 0, 86'400,
                     "Kill the busiest sender this often; 0 for never");
   parser.footer("Runs a publisher, 8 seeders on emulated lossy links and a viewer on this machine, until Ctrl-C.");

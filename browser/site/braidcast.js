@@ -1,0 +1,115 @@
+// The embedding API. docs/browser.md describes it.
+
+import { listSupportedCodecs } from './codecs.js';
+import { HlsFallback } from './hls_fallback.js';
+import { LivePlayer } from './live_player.js';
+import './mpegts.js';
+import { describePlayback } from './playback_state.js';
+import { parseRecord } from './segment_record.js';
+
+const STATUS_INTERVAL_MS = 200;
+// A network that blocks UDP, or whose MTU is too small for media packets, gives no error. A lossy one starts sooner.
+const FALLBACK_TIMEOUT_MS = 8000;
+const FALLBACK_STATES = ['connecting', 'no_seeder', 'starting', 'skipping'];
+// From the end of a stream until a new viewer waits for the next one.
+const RESTART_DELAY_MS = 5000;
+
+function describeError(message) {
+  if (/expired/.test(message)) return { label: 'No access', message: 'This link has expired. Ask for a new one.' };
+  if (/revoked/.test(message)) return { label: 'No access', message: 'This link has been canceled. Ask for a new one.' };
+  if (/token/.test(message)) {
+    return { label: 'No access', message: `This link is not valid. Check that you opened all of it (${message}).` };
+  }
+  return { label: 'Disconnected', message: `The player has stopped: ${message}.` };
+}
+
+export class BraidcastPlayer extends EventTarget {
+  #video;
+  #options;
+  #worker = null;
+  #livePlayer = null;
+  #fallback = null;
+  #status = { state: 'connecting', senders: [] };
+  #finalDescription = null;
+  #lastSegment = 0;
+  #hasEnded = false;
+  #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
+  #statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
+
+  // `config` is the output of `braidcast page-config`. `lastFrame` is an optional canvas that covers `video`.
+  constructor(video, { token, config, lastFrame = document.createElement('canvas') }) {
+    super();
+    this.#video = video;
+    this.#options = { ...config, token, codecs: listSupportedCodecs() };
+    if (window.WebTransport && this.#options.codecs.length > 0) {
+      this.#livePlayer = new LivePlayer(video, lastFrame);
+      this.#worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
+      this.#worker.onmessage = ({ data }) => this.#handleEvent(data);
+      this.#worker.onerror = ({ message }) => this.#handleEvent({ type: 'error', message: message ?? 'worker.js did not load' });
+      this.#worker.postMessage(this.#options);
+    } else if (config.hls_url) {
+      this.#startFallback();
+    } else {
+      const message = isSecureContext ? 'This browser cannot play the stream. Use a current Chrome, Edge or Firefox.'
+        : 'This page must be opened with https://.';
+      this.#status.state = 'unsupported';
+      this.#finalDescription = { label: 'Unsupported', message };
+    }
+  }
+
+  destroy() {
+    clearInterval(this.#statusTimer);
+    this.#stopWorker();
+    this.#fallback?.destroy();
+  }
+
+  #handleEvent({ type, record, ...detail }) {
+    if (type === 'status') {
+      this.#status = detail;
+      return;
+    }
+    if (type === 'played') {
+      // The next viewer may start within the stream that has just ended.
+      if (detail.segment <= this.#lastSegment) return;
+      const segment = parseRecord(record);
+      segment.is_break ||= this.#hasEnded;
+      this.#lastSegment = detail.segment;
+      this.#hasEnded = false;
+      this.#livePlayer.appendSegment(segment);
+    } else if (type === 'ended') {
+      setTimeout(() => this.#worker?.postMessage(this.#options), RESTART_DELAY_MS * (0.5 + Math.random()));
+      if (this.#hasEnded) return;
+      this.#hasEnded = true;
+    } else if (type === 'error') {
+      this.#stopWorker();
+      this.#status = { state: 'failed', senders: [] };
+      this.#finalDescription = describeError(detail.message);
+    }
+    this.dispatchEvent(new CustomEvent(type, { detail }));
+  }
+
+  #reportStatus() {
+    if (this.#hasEnded && this.#worker) this.#status.state = 'ended';
+    if (this.#lastSegment > 0 || !FALLBACK_STATES.includes(this.#status.state)) {
+      this.#fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
+    }
+    if (this.#options.hls_url && performance.now() >= this.#fallbackTime) this.#startFallback();
+    const description =
+      this.#finalDescription ?? this.#fallback?.describePlayback() ?? describePlayback(this.#status, this.#livePlayer);
+    this.dispatchEvent(new CustomEvent('status', { detail: { ...this.#status, notice: '', ...description } }));
+  }
+
+  #startFallback() {
+    this.#stopWorker();
+    this.#status = { state: 'hls', senders: [] };
+    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url);
+  }
+
+  #stopWorker() {
+    if (!this.#worker) return;
+    this.#worker.onmessage = this.#worker.onerror = null;
+    this.#worker.postMessage(null);
+    this.#livePlayer.destroy();
+    this.#worker = this.#livePlayer = null;
+  }
+}

@@ -1,0 +1,26 @@
+import { BraidcastPlayer } from './braidcast.js';
+
+function renderStatus({ label, message, notice }) {
+  for (const [id, text] of Object.entries({ state: label, message, notice })) {
+    const element = document.getElementById(id);
+    if (element.textContent !== text) element.textContent = text; // Screen readers announce each assignment.
+  }
+  document.getElementById('state').dataset.state = label;
+}
+
+async function startPlayer() {
+  const response = await fetch('braidcast.json', { cache: 'no-cache' });
+  if (!response.ok) throw new Error(`braidcast.json has HTTP status ${response.status}`);
+  // Browsers send the fragment to no server, not even in a Referer header.
+  const player = new BraidcastPlayer(document.querySelector('video'), {
+    token: decodeURIComponent(location.hash.slice(1)),
+    config: await response.json(),
+    lastFrame: document.getElementById('last-frame'),
+  });
+  player.addEventListener('status', ({ detail }) => renderStatus(detail));
+}
+
+document.getElementById('load-failure').remove();
+addEventListener('hashchange', () => location.reload());
+startPlayer().catch((error) => (
+  renderStatus({ label: 'Disconnected', message: `This page is not set up: ${error.message}.`, notice: '' })));

@@ -1,0 +1,92 @@
+// Loads the C++ viewer, and runs its timer. browser/viewer_module.cpp is the other side of this interface.
+
+// performance.now stops while some systems are suspended. The viewer's clock must not, or it would play stale media.
+const MIN_SUSPENSION_MS = 1000;
+// The module's C library can refer to standard streams and the environment, which a worker lacks.
+const WASI_NOT_SUPPORTED = 52;
+
+const encoder = new TextEncoder();
+const decoder = new TextDecoder();
+let wallClockOffsetMs = Date.now() - performance.now();
+let suspendedMs = 0;
+
+function readClockMs() {
+  const now = performance.now();
+  const stepMs = Date.now() - now - wallClockOffsetMs;
+  wallClockOffsetMs += stepMs;
+  if (stepMs > MIN_SUSPENSION_MS) suspendedMs += stepMs;
+  return now + suspendedMs;
+}
+
+export class ViewerCore {
+  #exports;
+  #timer;
+  #timerDeadline = Infinity;
+
+  // `handlers` has sendDatagram(address, bytes) and handleEvent(event). Neither may call this object.
+  static async load(handlers) {
+    const core = new ViewerCore();
+    const view = (pointer, size) => new Uint8Array(core.#exports.memory.buffer, pointer, size);
+    const readText = (pointer, size) => decoder.decode(view(pointer, size));
+    const env = {
+      sendDatagram: (address, addressSize, payload, payloadSize) =>
+        handlers.sendDatagram(readText(address, addressSize), view(payload, payloadSize).slice()),
+      postEvent: (json, jsonSize, record, recordSize) =>
+        handlers.handleEvent({ ...JSON.parse(readText(json, jsonSize)), record: view(record, recordSize).slice() }),
+      readClockMs,
+      fillRandom: (pointer, size) => crypto.getRandomValues(view(pointer, size)),
+      throwError: (pointer, size) => {
+        const message = readText(pointer, size);
+        core.#exports = null;
+        throw new Error(message);
+      },
+    };
+    const wasi = new Proxy({}, { get: () => () => WASI_NOT_SUPPORTED });
+    // Streaming instantiation would depend on the web server's media type for this file.
+    const response = await fetch(new URL('viewer.wasm', import.meta.url));
+    const { instance } = await WebAssembly.instantiate(await response.arrayBuffer(), { env, wasi_snapshot_preview1: wasi });
+    core.#exports = instance.exports;
+    core.#exports._initialize();
+    return core;
+  }
+
+  startViewer(options) {
+    this.#callModule('startViewer', JSON.stringify(options));
+  }
+
+  receiveDatagram(address, payload) {
+    this.#callModule('receiveDatagram', address, payload);
+  }
+
+  probeSeeder(address) {
+    this.#callModule('probeSeeder', address);
+  }
+
+  stopViewer() {
+    this.#callModule('stopViewer', '');
+  }
+
+  #callModule(name, text, payload = []) {
+    if (!this.#exports) return;
+    const prefix = encoder.encode(text);
+    const pointer = this.#exports.resizeInput(prefix.length + payload.length);
+    const memory = new Uint8Array(this.#exports.memory.buffer);
+    memory.set(prefix, pointer);
+    memory.set(payload, pointer + prefix.length);
+    this.#exports[name](prefix.length);
+    this.#processTimeouts();
+  }
+
+  #processTimeouts() {
+    if (!this.#exports) return;
+    const timeoutMs = this.#exports.processTimeouts();
+    const deadline = performance.now() + timeoutMs;
+    if (deadline > this.#timerDeadline - 1) return;
+    clearTimeout(this.#timer);
+    this.#timerDeadline = deadline;
+    this.#timer = setTimeout(() => {
+      this.#timerDeadline = Infinity;
+      this.#processTimeouts();
+    }, Math.ceil(timeoutMs));
+  }
+}

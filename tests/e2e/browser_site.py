@@ -1,0 +1,83 @@
+"""Serves the browser viewer's files, and opens them in Chromium or Firefox."""
+import functools
+import http.server
+import json
+import os
+import sys
+import threading
+import urllib.parse
+from pathlib import Path
+
+from processes import REPOSITORY, allocate_port, run_braidcast
+
+SITE_DIRECTORY = REPOSITORY / "build-browser" / "site"
+CHROMIUM_FLAGS = ["headless", "disable-gpu", "no-first-run", "disable-background-networking", "disable-sync",
+                  "disable-component-update", "no-proxy-server", "disable-popup-blocking",
+                  "host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+# Without name resolution, Firefox contacts none of its maker's services.
+FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.trr.mode": 5, "network.proxy.type": 0,
+                       "network.connectivity-service.enabled": False, "network.captive-portal-service.enabled": False,
+                       "dom.disable_open_during_load": False, "datareporting.policy.dataSubmissionEnabled": False,
+                       "browser.aboutwelcome.enabled": False, "browser.preonboarding.enabled": False,
+                       "termsofuse.bypassNotification": True}
+
+
+class SiteHandler(http.server.SimpleHTTPRequestHandler):
+    def do_POST(self):
+        with open(self.server.browsers[self.path[1:]].events_path, "ab") as events_file:
+            events_file.write(self.rfile.read(int(self.headers["Content-Length"])) + b"\n")
+        self.send_response(204)
+        self.end_headers()
+
+    def log_request(self, *_):
+        self.server.request_log.append(f"{self.requestline}\n{self.headers}")
+
+
+class Site(http.server.ThreadingHTTPServer):
+    request_queue_size = 64
+
+    def __init__(self, deployment):
+        self.deployment = deployment
+        self.directory = deployment.directory / "site"
+        self.directory.mkdir()
+        for path in [*SITE_DIRECTORY.iterdir(), Path(__file__).with_name("browser_recorder.html")]:
+            (self.directory / path.name).symlink_to(path)
+        super().__init__(("127.0.0.1", 0), functools.partial(SiteHandler, directory=self.directory))
+        self.url = f"http://127.0.0.1:{self.server_port}/"
+        self.browsers = {}
+        self.request_log = []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def write_config(self, seeder_addresses, *arguments):
+        result = run_braidcast("page-config", "--key", self.deployment.seeder_key_path, "--seeders", seeder_addresses,
+                               *arguments, check=True)
+        (self.directory / "braidcast.json").write_text(result.stdout)
+
+    def start_browser(self, kind, token=None, **options):
+        """Returns a process whose events are those of the player in browser_recorder.html."""
+        profile_directory = self.deployment.make_path_prefix(kind)
+        profile_directory.mkdir()
+        query = urllib.parse.urlencode({"name": profile_directory.name, **options})
+        url = f"{self.url}browser_recorder.html?{query}#{token or self.deployment.token_path.read_text().strip()}"
+        if kind == "chromium":
+            flags = [*CHROMIUM_FLAGS, f"user-data-dir={profile_directory}", *["no-sandbox"] * (os.geteuid() == 0)]
+            command = ["chromium", *(f"--{flag}" for flag in flags), url]
+        else:
+            (profile_directory / "user.js").write_text("".join(
+                f'user_pref("{name}", {json.dumps(value)});\n' for name, value in FIREFOX_PREFERENCES.items()))
+            command = ["firefox-esr", "--headless", "--no-remote", "--profile", profile_directory, url]
+        browser = self.browsers[profile_directory.name] = self.deployment.start_process(kind, command)
+        return browser
+
+
+def start_seeders_behind_link(deployment, count, *arguments, loss=0, rtt_ms=30, downlink_mbps=50):
+    """Each seeder's `public_address` leads through one emulated home link, which affects only browsers."""
+    port_pairs = [(allocate_port(), allocate_port()) for _ in range(count)]
+    deployment.start_process("link", [sys.executable, Path(__file__).with_name("browser_link.py"), loss, rtt_ms,
+                                      downlink_mbps, *(f"{relay_port}:{port}" for relay_port, port in port_pairs)])
+    seeders = []
+    for relay_port, port in port_pairs:
+        public_address = f"127.0.0.1:{relay_port}"
+        seeders.append(deployment.start_seeder("--advertise", public_address, *arguments, address=f"127.0.0.1:{port}"))
+        seeders[-1].public_address = public_address
+    return seeders
