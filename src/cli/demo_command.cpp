@@ -79,7 +79,10 @@ class Demo {
         "Player: ffplay -analyzeduration 200000 -thread_type slice {0}stream.ts\n"
         "    or: mpv --profile=low-latency --loop-playlist '{0}stream.ts?until=discontinuity'\n"
         "{1}Press Ctrl-C to stop.\n",
-        session_.get_url(), site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {}#{}\n", site_->get_url(), format_key(token_)) : "");
+        session_.get_url(),
+        site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {}#{}\n", site_->get_url(),
+                            format_key(token_))
+              : "");
   }
 
   [[nodiscard]] std::string format_table(const ViewerStatistics& statistics) const {
@@ -158,7 +161,9 @@ CommandRunner configure_demo_command(CLI::App& parser) {
       ->type_name("INPUT");
   parser.add_option("--http", options->http_address, "Address of the page; default: a free loopback port")
       ->type_name("HOST:PORT");
-  parser.add_option("--browser-directory", options->browser_directory, "Also serve the browser viewer from these files")->type_name("DIR");
+  parser
+      .add_option("--browser-directory", options->browser_directory, "Also serve the browser viewer from these files")
+      ->type_name("DIR");
   add_number_option(parser, "--kill-interval-s", options->kill_interval_s, 0, 86'400,
                     "Kill the busiest sender this often; 0 for never");
   parser.footer("Runs a publisher, 8 seeders on emulated lossy links and a viewer on this machine, until Ctrl-C.");

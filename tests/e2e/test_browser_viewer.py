@@ -24,7 +24,8 @@ def wait_for_status(browser, label):
 def assert_reports_match_publication(browser, publishers):
     """Returns the events, which cover the published media from the first to the last once and in order."""
     events = browser.read_events("played", "skipped")
-    published = sorted((event["segment"], event["sha256"]) for each in publishers for event in each.read_events("published"))
+    published = sorted((event["segment"], event["sha256"])
+                       for each in publishers for event in each.read_events("published"))
     digests = list(dict.fromkeys(digest for _, digest in published))
     expected = digests[digests.index(events[0]["sha256"]):]
     assert len(expected) >= len(events)
@@ -36,8 +37,8 @@ def assert_reports_match_publication(browser, publishers):
 def test_worst_link_skips_nothing_through_kills_a_takeover_and_a_hidden_tab(deployment, site, long_sample_path, kind):
     feed_addresses = [allocate_address(), allocate_address()]
     standby_address = allocate_address()
-    seeders = start_seeders_behind_link(deployment, 7, "--publisher", f"{deployment.publisher_address},{standby_address}",
-                                        loss=0.1, rtt_ms=300)
+    publishers = f"{deployment.publisher_address},{standby_address}"
+    seeders = start_seeders_behind_link(deployment, 7, "--publisher", publishers, loss=0.1, rtt_ms=300)
     primary = deployment.start_publisher(f"udp://{feed_addresses[0]}")
     primary.wait_for_log("publishing with")
     standby = deployment.start_publisher(f"udp://{feed_addresses[1]}", address=standby_address)
