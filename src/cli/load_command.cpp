@@ -87,10 +87,17 @@ class LoadProgress {
 // Shows a recorder all that crosses one viewer's boundary.
 class RecordedViewer : public RecordedNode {
  public:
-  RecordedViewer(NodeOutput& output, RecordCollector& collector, int index, TimePoint start_time, TimePoint end_time)
+  RecordedViewer(NodeOutput& output, RecordCollector& collector, VerifiedPartCache* cache, int index,
+                 TimePoint start_time, TimePoint end_time)
       : RecordedNode(output, start_time),
+        cache_(cache),
         planned_end_time_(end_time - start_time),
         recorder_(collector, {.index = index}, read_true_time()) {}
+
+  // The packet's part may have become complete while the emulated link delayed it.
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    RecordedNode::receive_datagram(now, cache_ ? cache_->share_packet(datagram) : datagram);
+  }
 
  private:
   void record_received(TrueTime time, const Datagram& datagram) override { recorder_.record_received(time, datagram); }
@@ -102,6 +109,7 @@ class RecordedViewer : public RecordedNode {
     }
   }
 
+  VerifiedPartCache* cache_;  // Optional.
   TrueTime planned_end_time_;
   ViewerRecorder recorder_;
 };
@@ -123,17 +131,13 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
     host.handle_event = [&progress, has_started = false](const Event& event) mutable {
       progress.record_event(event, has_started);
     };
-    LinkFactory make_decorator = chain_decorators(options.make_link, [=, &collectors](NodeOutput& output) {
-      return std::make_unique<RecordedViewer>(output, collectors[index % collectors.size()], index, start_time,
-                                              end_time);
-    });
-    if (!options.hashes_all_packets) {
-      const auto share_parts = [&cache = part_caches[index % collectors.size()]](NodeOutput& output) {
-        return std::make_unique<PartSharingNode>(output, cache);
-      };
-      make_decorator = chain_decorators(share_parts, std::move(make_decorator));
-    }
-    host.make_decorator = std::move(make_decorator);
+    VerifiedPartCache* cache = options.hashes_all_packets ? nullptr : &part_caches[index % collectors.size()];
+    LinkFactory share_parts;
+    if (cache) share_parts = [cache](NodeOutput& output) { return std::make_unique<PartSharingNode>(output, *cache); };
+    const auto make_recorder = [=, &collector = collectors[index % collectors.size()]](NodeOutput& output) {
+      return std::make_unique<RecordedViewer>(output, collector, cache, index, start_time, end_time);
+    };
+    host.make_decorator = chain_decorators(share_parts, chain_decorators(options.make_link, make_recorder));
     plans.push_back({start_time + from_seconds(index / options.join_rate), end_time, viewer, std::move(host)});
   }
 
@@ -200,6 +204,8 @@ CommandRunner configure_load_command(CLI::App& parser) {
   parser.add_flag("--expect-refusals", options->expects_refusals,
                   "Viewers that never start count as skipping, but do not fail the run");
   add_socket_options(parser, options->host.socket);
+  parser.add_flag_callback(
+      "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");
   parser.add_flag("--hash-all-packets", options->hashes_all_packets,
                   "Do not compare a packet with a verified copy in place of hashing it");
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });
