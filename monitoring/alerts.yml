@@ -94,14 +94,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
-      # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos.
+      # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos. So does one whose
+      # replies are lost, which all viewers leave without reporting loss.
       - alert: BraidcastSeederUnreachable
         expr: >-
           braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
           and (increase(braidcast_seeder_viewer_hellos_total[1m]) < 0.02 * instance:braidcast_expected_connections:count
-               or max_over_time(braidcast_seeder_viewer_connections[10m]) > 0.5 * instance:braidcast_expected_connections:count
-               and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0)
+               or braidcast_seeder_viewer_connections == 0
+               and max_over_time(braidcast_seeder_viewer_connections[10m])
+                   > 0.5 * instance:braidcast_expected_connections:count
+               and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
+               unless max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02)
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -52,6 +52,8 @@ constexpr double kFastIncrease = 0.05;
 constexpr double kSlowIncrease = 0.003;
 constexpr double kBaselineFallGain = 0.05;
 constexpr double kBaselineRiseGain = 0.02;
+// Per two intervals with too few reports. Viewers avoid a lossy seeder, so none would report the repair of its link.
+constexpr double kUnmeasuredLossFactor = 0.92;
 
 bool is_near(double rate, double reference_rate) { return std::abs(rate - reference_rate) < 0.15 * reference_rate; }
 
@@ -88,6 +90,7 @@ bool CapacityEstimator::update_estimate(TimePoint now, DataSize sent_size, DataR
   } else if (!has_carried_reports_) {
     if (trial_) capacity_ = trial_->previous_capacity;
     trial_.reset();
+    if (!is_loss_verified_) baseline_loss_ *= kUnmeasuredLossFactor;
     smoothed_loss_ = baseline_loss_;
     is_link_rate_confirmed_ = false;
     increase_capacity(send_rate_);
@@ -96,6 +99,7 @@ bool CapacityEstimator::update_estimate(TimePoint now, DataSize sent_size, DataR
   interval_start_ = now;
   interval_start_size_ = sent_size;
   if (!has_carried_reports_) {
+    update_reported_loss();
     report_count_ = 0;
     loss_sum_ = squared_loss_sum_ = 0;
   }
@@ -106,6 +110,11 @@ CapacityEstimator::Measurement CapacityEstimator::summarize_reports(double send_
   const double mean = loss_sum_ / report_count_;
   const double variance = std::max(0.0, squared_loss_sum_ / report_count_ - mean * mean);
   return {send_rate, mean, std::sqrt(variance / report_count_)};
+}
+
+void CapacityEstimator::update_reported_loss() {
+  if (report_count_ < kMinReportCount) reported_loss_ *= kUnmeasuredLossFactor;
+  reported_loss_ = (reported_loss_ * kMinReportCount + loss_sum_) / (kMinReportCount + report_count_);
 }
 
 void CapacityEstimator::process_measurement(TimePoint now, const Measurement& measurement) {

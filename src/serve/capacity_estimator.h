@@ -29,6 +29,8 @@ class CapacityEstimator {
   [[nodiscard]] double get_capacity_fraction() const { return capacity_; }
   [[nodiscard]] bool is_in_trial() const { return trial_.has_value(); }
   [[nodiscard]] double get_excess_loss() const { return std::max(0.0, smoothed_loss_); }
+  // For monitoring. It follows even a few reports, and fades without any.
+  [[nodiscard]] double get_reported_loss() const { return std::max(0.0, reported_loss_); }
 
  private:
   // Rates are fractions of the upload cap.
@@ -44,6 +46,7 @@ class CapacityEstimator {
   };
 
   [[nodiscard]] Measurement summarize_reports(double send_rate) const;
+  void update_reported_loss();
   void process_measurement(TimePoint now, const Measurement& measurement);
   [[nodiscard]] double estimate_link_rate(const Measurement& measurement) const;
   void finish_trial(TimePoint now, const Measurement& measurement);
@@ -65,6 +68,7 @@ class CapacityEstimator {
   bool is_link_rate_confirmed_ = false;
   bool is_loss_verified_ = true;
   double smoothed_loss_ = 0;
+  double reported_loss_ = 0;
   double baseline_loss_ = 0;
   std::optional<Trial> trial_;
   TimePoint next_trial_time_ = kDistantPast;

@@ -110,7 +110,7 @@ ServerStatistics Server::get_statistics() const {
     const int connection_count = shedding_order_.count_connections(token_id);
     if (connection_count >= kMinBusyTokenConnectionCount) statistics.busiest_token = {connection_count, token_id};
   }
-  statistics.excess_loss = estimator_.get_excess_loss();
+  statistics.excess_loss = estimator_.get_reported_loss();
   statistics.sent_size = output_.get_sent_size();
   return statistics;
 }

@@ -18,7 +18,7 @@ struct ServerStatistics {
   int seeder_count = 0;
   DataRate committed_rate;
   DataRate usable_capacity;    // The upload cap, or less if clients' reports show that the link carries less.
-  double excess_loss = 0;      // As in ServerLoad.
+  double excess_loss = 0;      // What clients have lately reported beyond the loss of their other paths.
   double cpu_utilization = 0;  // Of the time that the thread can get, from 0 to 1. Of several threads, the highest.
   DataRate available_rate;     // To new viewers.
   std::pair<int, std::uint64_t> busiest_token;  // Its connection count and its ID, or 0 if no token has many.

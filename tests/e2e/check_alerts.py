@@ -15,13 +15,17 @@ from streams import encode_sample
 from test_monitoring import start_prometheus
 
 SETTLING_DURATION_S = 45
-FAULT_DURATION_S = 75
+SCRAPE_DELAY_S = 10  # Until Prometheus has seen the added seeders.
+FAULT_DURATION_S = 60
 MAX_CLEARING_DURATION_S = 45
 # Each stream has one fault.
 EXPECTED_ALERTS = {
     "enlarged": set(), "lossy": {"SeederLinkLossy"}, "lossy_to_viewers": {"SeederLinkLossy"},
+    "unheard": {"SeederUnreachable"},
     "blocked": {"SeederUnreachable"}, "added_blocked": {"SeederUnreachable"}, "cut_off": {"AudienceDropped"},
     "full": {"ViewersRefused", "SeederNearCap"}, "stopped": {"NothingPublished", "ProcessDown", "AudienceDropped"}}
+# These viewers do skip, but whether they report it in time depends on the phase of the fault.
+OPTIONAL_ALERTS = {("cut_off", "ViewersSkipping"), ("stopped", "ViewersSkipping")}
 FIRST_VIEWER_PORT = 32768  # Viewers use ephemeral ports, and allocate_address does not.
 
 
@@ -59,6 +63,7 @@ def start_faults(streams, added_targets):
     drop_packets(f"udp sport {streams['lossy'].get_port(0)} numgen random mod 100 < 15")
     drop_packets(f"udp sport {streams['lossy_to_viewers'].get_port(0)} udp dport >= {FIRST_VIEWER_PORT} "
                  "numgen random mod 100 < 8")
+    drop_packets(f"udp sport {streams['unheard'].get_port(0)} udp dport >= {FIRST_VIEWER_PORT}")
     for name, target in added_targets.items():
         streams[name].deployment.start_seeder("--metrics", target)
     for name, seeder_index in [("blocked", 0), ("added_blocked", -1), *(("cut_off", index) for index in range(6))]:
@@ -95,8 +100,8 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
 
         start_faults(streams, added_targets)
         extra_viewers = streams["full"].add_viewers(60)
-        observe_alerts(run_query, FAULT_DURATION_S)
-        fault_alerts = set(observe_alerts(run_query, 0))
+        time.sleep(SCRAPE_DELAY_S)
+        fault_alerts = set(observe_alerts(run_query, FAULT_DURATION_S)) - OPTIONAL_ALERTS
         pool = json.loads(run_braidcast("status", "--json", *streams["full"].make_access_arguments()).stdout)
         for name, stream in streams.items():
             print(name, [fetch_metrics(target)["braidcast_seeder_viewer_connections"] for target in stream.targets[1:]])
@@ -104,6 +109,6 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         run_nft("flush chain inet faults input")
         extra_viewers.terminate()
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
-        assert {name for name, _ in observe_alerts(run_query, 0)} == {"stopped"}
+        assert {name for name, _ in set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)

@@ -67,6 +67,19 @@ TEST(CapacityEstimatorTest, FindsTheRateOfAnOverstatedLinkAndRecovers) {
   }
 }
 
+TEST(CapacityEstimatorTest, ForgetsTheLossOfALinkThatAllViewersHaveLeft) {
+  for (const bool loses_probes : {false, true}) {
+    CapacityEstimator estimator;
+    run_estimator(estimator, {.random_loss = 0.08});
+    EXPECT_NEAR(estimator.get_reported_loss(), 0.08, 0.01);
+    estimator.set_loss_verified(loses_probes);
+    for (TimePoint now{121s}; now <= TimePoint{160s}; now += 1s)
+      estimator.update_estimate(now, {}, DataRate::from_mbps(300));
+    EXPECT_LT(estimator.get_reported_loss(), 0.02);
+    EXPECT_EQ(estimator.get_excess_loss() > 0.02, loses_probes);
+  }
+}
+
 TEST(CapacityEstimatorTest, FindsCongestionOnASeederThatIsCleanerThanTheOthers) {
   CapacityEstimator estimator;
   EXPECT_LT(run_estimator(estimator, {.link_rate = 0.5, .other_paths_loss = 0.04}).congestion_loss, 0.02);
