@@ -97,6 +97,10 @@ Duration select_poll_interval(const Scenario& scenario, int host_count) {
 
 int run_lab_command(LabOptions& options) {
   const Scenario scenario = options.scenario.load_scenario();
+  const auto has_cpu_limit = [](const SeederGroup& group) { return group.cpu.cores.has_value(); };
+  if (scenario.publisher_cpu.cores || std::ranges::any_of(scenario.seeders, has_cpu_limit)) {
+    log_warning("lab uses real CPUs, so it ignores cpu_cores, the keys that require it, and set_cpu faults");
+  }
   const std::filesystem::path scenario_path = options.scenario.get_scenario_path();
   LabPlan plan{.scenario_name = scenario.name,
                .scenario_text = read_file(scenario_path),
