@@ -27,13 +27,16 @@ def run_takeovers(deployment, injector, transport, keyframe_interval_s):
         site = names + sites[names[0]]
         return injector.split_servers(site, [name for name in [*sites, *seeders] if name not in site])
 
+    def split_standby_site(names):
+        return split_site([name for name in sites if name not in names])
+
     def kill_site(names):
         return injector.kill_nodes(names + sites[names[0]])
 
     faults = [injector.kill_nodes, injector.terminate_nodes, injector.pause_nodes, injector.isolate_nodes,
-              injector.lose_feeds, split_site, kill_site]
+              injector.lose_feeds, split_site, split_standby_site, kill_site]
     injector.sleep_for(WARM_UP_S)
-    for fault in injector.generator.sample(faults, len(faults)) + injector.generator.sample(faults, 2):
+    for fault in injector.generator.sample(faults, len(faults)) + injector.generator.sample(faults, 1):
         with injector.fail_active_publisher(fault):
             injector.sleep_for(FAILURE_DURATION_S)
         injector.sleep_for(WARM_UP_S)

@@ -1,0 +1,79 @@
+# Judging runs by the encoder's bytes
+
+## Problem
+
+At f2dcd1d the checker, `load` and the audit counted segment numbers. A number does not always stand for media:
+
+- Media that reached no running publisher had no number. `load` counted 8.0 skipped segments per viewer in an audit run
+  in which each recorded viewer lost about 36 s.
+- In a split network each second of media has two numbers. `load` counted 20.4 skips per viewer where recorded viewers
+  lost at most 2 s.
+- A standby that continues at the next byte publishes parts of segments, and numbers them seconds after their ingest.
+  The checker paired each number with the last segment handed to the publisher, so it could not have judged that.
+- A viewer that never started broke no promise, so a run in which nobody played could pass.
+
+## How the checker finds a segment's media
+
+| option | result |
+| --- | --- |
+| Trust the signed position | The position is what is under test. Only `load` does this, because it has no source. |
+| A table of the source segments' hashes | Cannot place a partial segment. Each `lab` process would hash the whole stream, 2.7 GB for a match, before it starts. |
+| Search a copy of the stream | The audit does this on real MPEG-TS, where a run is 74 MB. |
+| Let every 8 bytes encode their own offset | Chosen for scenarios. One multiplication locates any range, and regenerating it proves that it has no hole. |
+
+The first two were rejected on paper and not built. Each publisher's recorder decrypts the first part that leaves the
+process, so unpublished segments have a position too. Segment sizes and all other draws of a seed are unchanged.
+
+The audit's first search took the first match. A feed that dies while the segmenter holds packets leaves a segment of
+564 bytes of tables, which matched 27 s earlier and was reported as repeated media. The search now starts at the end
+of the previous segment.
+
+## Counts and verdicts
+
+**What the encoder produced.** `every_fault` kills its only publisher for 3 s. It counted the one open segment; it now
+counts four, 400 of 14,883 viewer-segments, which is above that file's `max_skip_ratio` of 0.015 for any protocol.
+Raising the limit would have changed the verdict of users' stored scenarios in the same way. Instead `skip_ratio` counts
+everything, and the limit leaves out exactly the segments that the faults withheld from every publisher.
+
+**Unstarted viewers** fail a run unless refusals are expected. Stored overload scenarios have no such key, and say it
+with a `max_skip_ratio` of 0.9, so a limit of 0.5 or more implies it. Allowing the same share of unstarted viewers as
+of skips was rejected: a limit of 0.015 would have passed one unstarted viewer in 100.
+
+**Stalls** were measured against the signed ingest time, which moves with a standby's later feed. They are now measured
+in media time. On real processes at f2dcd1d, a takeover by a standby whose feed is 300 ms later stalls players for 100 ms.
+
+**Serving.** A sender now counts as serving a viewer for 2.5 s after its last media, not 1.5 s, so that `recovery` also
+applies to senders that take turns. This can only add violations.
+
+## The false `replication` report of search seed 7710165
+
+At f2dcd1d with `early_fetch=on`, a segment "was published with 2 holders", although three seeders had stored it 4 ms
+earlier. The checker's own client had voided one claim. That seeder is paused for 2.43 s of every 4.13 s. The client
+reconnects after each pause, and sent its request only at its next attempt, 1 s after the Hello. A trace showed three
+attempts without any request: an unanswered Hello at the end of a pause, an answered one 1 s later, and a new Hello
+after the next pause.
+
+The request now follows the Welcome at once. Unanswered Hellos still count as attempts, so a seeder that accepts no
+client still trips the check. With only this change, f2dcd1d passes the seed. A test with a seeder that runs for 0.6 s
+between pauses had five refuted claims before, and has none.
+
+## The audit at f2dcd1d
+
+Real processes on one machine, `tests/audit/run_audit.py --seed 1`. Every scenario below fails.
+
+| scenario | what it found |
+| --- | --- |
+| `takeovers_*`: 54 takeovers | Each cost each of the six recorded viewers media: 324 gaps. In 252 places the reports differed from the missing media. |
+| `independent_encoders` | Gaps of up to 2.7 s with a 2 s keyframe interval; 216 frame violations in three viewers. |
+| `killed_encoder` | All viewers exit with status 0 while the standby publishes. |
+| `late_standby` | 1.0 s is played twice, and the stream is then 3.1 s late. |
+| `long_pause_udp` | Media that is 13.6 s old is published as live; segments have holes; a 17 s gap is reported as two segments. |
+| `publisher_faults` | A lost feed of 5.2 s is not reported. |
+| `missed_takeovers` | Cut-off viewers never report published segments. |
+| `split_network` | Played media is reported as skipped. |
+| `null_packet_feed` | No takeover: 12.3 s are lost without a report. |
+| `end_during_takeover`, `end_during_outage` | Viewers do not exit. |
+| `file_without_quorum` | 10.5 of 13.1 MB are published, with exit status 0. |
+| `clock_regression` | Viewers play nothing after the restart. |
+
+That version's reports have no duration, so the audit takes 1 s for each.
