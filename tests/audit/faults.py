@@ -127,6 +127,9 @@ class FaultInjector:
             feed.state = "media"
         self.log_fault("restore the feed")
 
+    def list_publisher_faults(self):
+        return [self.kill_nodes, self.terminate_nodes, self.pause_nodes, self.isolate_nodes, self.lose_feeds]
+
     @contextlib.contextmanager
     def fail_active_publisher(self, fault):
         name = self.find_active_publisher()

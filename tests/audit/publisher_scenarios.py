@@ -33,8 +33,7 @@ def run_takeovers(deployment, injector, transport, keyframe_interval_s):
     def kill_site(names):
         return injector.kill_nodes(names + sites[names[0]])
 
-    faults = [injector.kill_nodes, injector.terminate_nodes, injector.pause_nodes, injector.isolate_nodes,
-              injector.lose_feeds, split_site, split_standby_site, kill_site]
+    faults = [*injector.list_publisher_faults(), split_site, split_standby_site, kill_site]
     injector.sleep_for(WARM_UP_S)
     for fault in injector.generator.sample(faults, len(faults)) + injector.generator.sample(faults, 1):
         with injector.fail_active_publisher(fault):
@@ -42,13 +41,22 @@ def run_takeovers(deployment, injector, transport, keyframe_interval_s):
         injector.sleep_for(WARM_UP_S)
 
 
+def run_short_failures(deployment, injector, transport):
+    """The active publisher or its feed returns within 1 s, and competes with the standby. No skip is permitted."""
+    start_stream(deployment, has_standby=True, transport=transport, feed_lag_s=FEED_LAG_S)
+    faults = 2 * injector.list_publisher_faults()
+    for fault in injector.generator.sample(faults, len(faults)):
+        injector.sleep_for(WARM_UP_S + 2)
+        with injector.fail_active_publisher(fault):
+            injector.sleep_for(0)
+
+
 def run_independent_encoders(deployment, injector):
     """Each publisher has its own encoder. A switch may cost one keyframe interval, and may corrupt no frame."""
     deployment.select_source("keyframes_2s", "independent_2s")
     start_stream(deployment, has_standby=True, viewer_count=3, encoder_index=1)
     injector.sleep_for(WARM_UP_S)
-    faults = [injector.kill_nodes, injector.terminate_nodes, injector.pause_nodes, injector.isolate_nodes,
-              injector.lose_feeds]
+    faults = injector.list_publisher_faults()
     for fault in injector.generator.sample(faults, len(faults)) + injector.generator.sample(faults, 3):
         with injector.permit_gap(max_duration_s=2.1), injector.fail_active_publisher(fault):
             injector.sleep_for(FAILURE_DURATION_S)
@@ -233,8 +241,8 @@ PUBLISHER_SCENARIOS = {
     **{f"takeovers_{transport}_{interval_s}s":
        functools.partial(run_takeovers, transport=transport, keyframe_interval_s=interval_s)
        for transport in ("udp", "srt", "pipe") for interval_s in (1, 2)},
-    **{f"long_pause_{transport}": functools.partial(run_long_pause, transport=transport)
-       for transport in ("udp", "srt", "pipe")},
+    **{f"{function.__name__.removeprefix('run_')}_{transport}": functools.partial(function, transport=transport)
+       for function in (run_short_failures, run_long_pause) for transport in ("udp", "srt", "pipe")},
     **{function.__name__.removeprefix("run_"): function for function in [
         run_independent_encoders, run_publisher_faults, run_standby_takeover, run_split_network, run_split_audience,
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
