@@ -6,7 +6,7 @@
 #include <bit>
 
 #include "fetch/backfill_sources.h"
-#include "fetch/job_monitor.h"
+#include "fetch/job_timeouts.h"
 #include "fetch/origin_preference.h"
 
 namespace braidcast {
@@ -148,7 +148,7 @@ bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJ
   const PacketMask packets = job.packets & make_position_mask(job.part_index, download.get_packet_count());
   if (job.sent_report_time != kNever) {
     const int lost_count = std::popcount(packets & ~job.received);
-    if (lost_count > 0 && now < job.sent_report_time + JobMonitor::kReorderingWindow) return false;
+    if (lost_count > 0 && now < job.sent_report_time + kReorderingWindow) return false;
     // A job for a guessed part may have selected nothing.
     if (download.has_end() || job.received != 0) {
       path.get_estimates().add_packets(now, std::popcount(packets), lost_count);

@@ -15,6 +15,9 @@ constexpr double kNeutralEvidence = -0.01;  // Lets old evidence expire.
 constexpr double kShrinkThreshold = 4.5;
 constexpr double kMaxOverflowEvidence = 16;
 
+constexpr int kCertainTailLossCount = 5;
+constexpr int kEndPacketCount = 3;
+constexpr int kStartupProbeCount = 3;  // Until the first overflow, so that a join costs its seeders few messages.
 constexpr int kMinProbeCount = 8;
 constexpr Duration kFastGrowthInterval = 900ms;
 constexpr Duration kSlowGrowthInterval = 5s;
@@ -29,8 +32,12 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
   // Scattered packets are repairs, which may be in two jobs of one sender, so that a loss is charged to the wrong one.
   const PacketMask lowest_packet = requested & -requested;
   if (packet_count < 3 || ((requested + lowest_packet) & requested) != 0) return;
-  const bool has_first = (sample.received & lowest_packet) != 0;
-  const bool has_last = (sample.received & std::bit_floor(requested)) != 0;
+  // A queue drains while the burst arrives, so one packet of a lost tail may pass.
+  const int end_count = packet_count >= 3 * kEndPacketCount ? kEndPacketCount : 1;
+  const bool has_first = 2 * std::popcount(sample.received & select_lowest_packets(requested, end_count)) > end_count;
+  const bool has_last =
+      2 * std::popcount(sample.received & requested & ~select_lowest_packets(requested, packet_count - end_count)) >
+      end_count;
   const double evidence = has_first == has_last ? kNeutralEvidence : has_first ? kTailEvidence : kHeadEvidence;
   if (change_time_ == kDistantPast) change_time_ = now;
   if (3 * (packet_count + sample.burst_offset) >= 2 * max_burst_size_) ++probe_count_;
@@ -40,20 +47,29 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
   } else if (requested == sample.requested) {
     overflow_evidence_ = std::clamp(overflow_evidence_ + evidence, 0.0, kMaxOverflowEvidence);
   }
+  // Random loss rarely takes the tails of successive bursts, and an overflow always does.
+  tail_loss_count_ = has_last ? 0 : tail_loss_count_ + (has_first ? 1 : 0);
+  const bool is_certain = tail_loss_count_ >= kCertainTailLossCount;
   shrink_evidence_ = std::max(shrink_evidence_ + evidence, 0.0);
 
-  if (shrink_evidence_ > kShrinkThreshold) {
+  if (shrink_evidence_ > kShrinkThreshold || is_certain) {
+    tail_loss_count_ = 0;
     overflow_size_ = std::min(max_burst_size_, std::max(packet_count + sample.burst_offset, max_burst_size_ / 2));
     // What the burst delivered before its tail is an estimate of what fits.
     const int delivered_count = std::popcount(sample.received & requested) + sample.burst_offset;
-    max_burst_size_ = std::max(std::clamp(delivered_count, overflow_size_ / 2, overflow_size_ * 3 / 4), kMinBurstSize);
+    max_burst_size_ = std::max(std::clamp(delivered_count, is_certain ? 0 : overflow_size_ / 2, overflow_size_ * 3 / 4),
+                               kMinBurstSize);
     shrink_evidence_ = 0;
     probe_count_ = 0;
     has_shrunk_twice_ = now - shrink_time_ < kShrinkMemory;
     change_time_ = shrink_time_ = now;
     return;
   }
-  if (max_burst_size_ > overflow_size_ * 5 / 4 + 1) overflow_size_ = kPacketsPerPart;
+  if (max_burst_size_ >= std::min(2 * overflow_size_, kMaxBurstPacketCount)) overflow_size_ = kPacketsPerPart;
+  if (shrink_time_ == kDistantPast && shrink_evidence_ == 0 && probe_count_ >= kStartupProbeCount) {
+    probe_count_ = 0;
+    max_burst_size_ = std::min(2 * max_burst_size_, kMaxBurstPacketCount);
+  }
   const bool is_near_overflow = max_burst_size_ * 3 / 2 >= overflow_size_;
   if (now - change_time_ < (is_near_overflow ? kSlowGrowthInterval : kFastGrowthInterval)) return;
   // A limit takes effect with the next segment, so it rises only once bursts of about its size have arrived.

@@ -9,7 +9,7 @@ namespace braidcast {
 class BurstSizer {
  public:
   static constexpr int kMinBurstSize = 4;
-  static constexpr int kInitialBurstSize = 10;
+  static constexpr int kInitialBurstSize = 16;
 
   void add_burst(TimePoint now, const BurstSample& sample);
 
@@ -22,6 +22,12 @@ class BurstSizer {
   }
   // Whether even the smallest bursts have recently overflowed, beyond reasonable doubt.
   [[nodiscard]] bool is_overflowing() const { return overflow_evidence_ > kOverflowThreshold; }
+  // For an overflow that the ends of bursts cannot show, because the senders split them.
+  void shrink_to_minimum(TimePoint now) {
+    max_burst_size_ = kMinBurstSize;
+    overflow_size_ = kMinBurstSize + 1;
+    change_time_ = shrink_time_ = now;
+  }
   // Discards the evidence of an overflow, once the rate that caused it has been lowered.
   void clear_overflow() { overflow_evidence_ = 0; }
   // Whether a second overflow has confirmed the limit. Random loss causes one for about one viewer in a hundred.
@@ -34,6 +40,7 @@ class BurstSizer {
   int max_burst_size_ = kInitialBurstSize;
   int overflow_size_ = kPacketsPerPart;  // The size that last overflowed.
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
+  int tail_loss_count_ = 0;              // Bursts in succession.
   TimePoint shrink_time_ = kDistantPast;
   bool has_shrunk_twice_ = false;  // In close succession, the last time.
   double shrink_evidence_ = 0;

@@ -42,6 +42,7 @@ class CongestionDetector {
   [[nodiscard]] Duration get_queue_delay() const {
     return std::min(from_milliseconds(mean_delay_ms_), 2 * common_delay_);
   }
+  [[nodiscard]] double get_random_loss() const { return estimate_max_random_loss(1); }
   // Whether the recent loss is clearly above the baseline.
   [[nodiscard]] bool has_unexplained_loss() const;
   // The probability that a loss is due to congestion.

@@ -5,6 +5,14 @@
 
 namespace braidcast {
 
+PacketMask PartDownload::find_packets_of_sender(PacketMask packets, PathId sender) const {
+  PacketMask result = 0;
+  for (; packets != 0; packets &= packets - 1) {
+    if (senders[std::countr_zero(packets)] == sender) result |= packets & -packets;
+  }
+  return result;
+}
+
 void Download::mark_known(TimePoint now, int part_index) {
   for (; known_part_count_ <= part_index; ++known_part_count_) get_part(known_part_count_).known_time = now;
 }
@@ -44,8 +52,14 @@ bool Download::has_all_parts() const {
 PacketMask Download::get_missing_packets(int part_index) const {
   if (part_index >= known_part_count_) return 0;
   const PartDownload& part = parts_[part_index];
-  return make_position_mask(part_index, std::min(planned_count, packet_count_)) & ~part.get_stored_mask() &
-         ~part.pending;
+  return make_position_mask(part_index, packet_count_) & ~part.get_stored_mask() & ~part.pending;
+}
+
+bool Download::has_lost_packets() const {
+  for (int part_index = 0; part_index < known_part_count_; ++part_index) {
+    if ((get_missing_packets(part_index) & parts_[part_index].requested) != 0) return true;
+  }
+  return false;
 }
 
 int Download::get_missing_count() const {

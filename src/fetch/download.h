@@ -27,6 +27,8 @@ struct PartDownload {
   std::array<PathId, kPacketsPerPart> senders{};
   bool is_supplied = false;  // The owner has it from elsewhere.
 
+  // Those of `packets` whose entry in `senders` is `sender`.
+  [[nodiscard]] PacketMask find_packets_of_sender(PacketMask packets, PathId sender) const;
   [[nodiscard]] PacketMask get_stored_mask() const {
     return is_supplied ? ~PacketMask{0} : assembler.get_stored_mask();
   }
@@ -64,23 +66,26 @@ class Download {
   [[nodiscard]] bool has_verified_end() const { return is_end_verified_; }
   // The segment's packet count, or kMaxPacketCount while its end is unknown.
   [[nodiscard]] int get_packet_count() const { return packet_count_; }
+  // When the last part was first known to exist, or kNever.
+  [[nodiscard]] TimePoint get_end_known_time() const {
+    return has_end_ ? get_known_time((packet_count_ - 1) / kPacketsPerPart) : kNever;
+  }
   [[nodiscard]] bool has_all_parts() const;
-  // The packets that exist, were planned, and are neither stored nor pending.
+  // The packets that are known to exist, and are neither stored nor pending.
   [[nodiscard]] PacketMask get_missing_packets(int part_index) const;
   [[nodiscard]] int get_missing_count() const;
+  // Whether one of them was requested before.
+  [[nodiscard]] bool has_lost_packets() const;
 
   TimePoint ingest_time{};  // Of the first byte; a prediction until the segment exists.
   TimePoint deadline{};
-  int planned_count = 0;      // Positions below this have been given to senders at least once.
-  int predicted_count = 0;    // The LinkPacer expects the senders to hold the positions below this.
-  int refused_count = 0;      // Missing packets that the last repair could not request within the rate limits.
-  int repeated_count = 0;     // Requests for a packet after its first.
-  bool is_backlog = false;    // Its fetch began late, so that a failure says nothing about congestion.
-  bool is_abandoned = false;  // It cannot arrive in time.
+  int sent_count = 0;         // Packets that senders have sent, lost ones and copies included.
+  bool is_abandoned = false;  // It cannot arrive in time at the present rate.
   SkipReason abandonment_reason = SkipReason::kLate;
   bool is_backfill = false;  // The BackfillScheduler requests its packets.
-  bool has_final_requests = false;
-  TimePoint repair_time = kNever;
+  TimePoint first_request_time = kNever;
+  TimePoint loss_time = kNever;  // Since when a packet that was requested has been missing.
+  int commit_request_count = 0;
   TimePoint commit_request_time = kDistantPast;
 
  private:

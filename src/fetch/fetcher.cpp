@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fetch/client_report.h"
+#include "fetch/job_timeouts.h"
 
 namespace braidcast {
 namespace {
@@ -17,6 +18,10 @@ constexpr Duration kMaxReplicationDelay = 400ms;
 // A timeout that is overdue by this much means that the process was paused. Shorter delays are measured as jitter.
 constexpr Duration kPauseThreshold = 400ms;
 
+// A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
+constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
+constexpr Duration kRequestSpacing = 2500us;  // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
+
 }  // namespace
 
 Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
@@ -28,10 +33,9 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       credential_(config.credential),
       handshaker_(config.credential, config.entropy, output),
       former_senders_(output),
-      job_monitor_(state_, output),
-      range_allocator_(state_, load_shedder_),
-      repair_planner_(state_),
-      link_pacer_(state_) {}
+      jobs_(state_, output),
+      request_scheduler_(state_, jobs_, Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
+      replica_scheduler_(state_, jobs_, derive_random_seed(config.entropy, "sources")) {}
 
 Path* Fetcher::find_path(const Endpoint& endpoint) const {
   for (const auto& path : state_.paths) {
@@ -45,7 +49,8 @@ void Fetcher::add_sender(TimePoint now, const Endpoint& endpoint, DataRate desir
     const auto is_in_use = [&](const auto& path) { return path->get_id() == last_path_id_; };
     while (++last_path_id_ == 0 || std::ranges::any_of(state_.paths, is_in_use)) continue;
     const RequestBudget budget = former_senders_.get_budget(endpoint);
-    state_.paths.push_back(std::make_unique<Path>(now, last_path_id_, endpoint, is_origin, budget));
+    state_.paths.push_back(std::make_unique<Path>(now, last_path_id_, endpoint, is_origin, budget,
+                                                  state_.is_replica ? PollIntervals{} : kViewerPollIntervals));
     schedule_timeout(now);
   }
   find_path(endpoint)->set_desired_rate(desired_rate);
@@ -58,7 +63,7 @@ void Fetcher::add_sender(TimePoint now, const Ticket& ticket, DataRate desired_r
 
 void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
   if (path.has_connection()) return;
-  job_monitor_.reassign_jobs(now, path);
+  jobs_.release_jobs(path);
   path.open_connection(now, ticket, credential_);
   clock_.add_reading(ticket.hello_time + ticket.rtt, ticket.endpoint, ticket.clock, ticket.hello_time, 0ms);
   schedule_timeout(now);
@@ -67,7 +72,7 @@ void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
 void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
   Path* path = find_path(endpoint);
   if (path == nullptr) return;
-  job_monitor_.reassign_jobs(now, *path);
+  jobs_.release_jobs(*path);
   former_senders_.add_sender(now, *path);
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
   state_.update_senders();
@@ -97,15 +102,14 @@ void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadli
   }
   download->is_backfill = false;
   if (download->deadline <= now && deadline > now) schedule_timeout(now);
-  if (!state_.is_replica && download->planned_count > 0 && download->get_known_time(0) == kNever &&
+  if (!state_.is_replica && download->first_request_time != kNever && download->get_known_time(0) == kNever &&
       deadline - download->deadline > state_.profile.get_segment_duration() / 2) {
     // The segment begins much later than predicted, so its jobs would expire before it exists.
-    state_.drop_jobs(now, segment);
+    jobs_.drop_jobs(now, segment);
     *download = Download(segment);
     schedule_timeout(now);
   }
-  // The deadline of a predicted segment moves while the encoder stalls.
-  if (deadline - download->deadline > kDeadlineTolerance) download->has_final_requests = download->is_abandoned = false;
+  if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance && !state_.is_replica) schedule_timeout(now);
   download->deadline = deadline;
   download->ingest_time = ingest_time;
 }
@@ -119,7 +123,7 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;
   if (!state_.is_replica) state_.record_outcome(now, *download);
-  if (state_.drop_jobs(now, segment)) schedule_timeout(now);
+  if (jobs_.drop_jobs(now, segment)) schedule_timeout(now);
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
 }
 
@@ -129,6 +133,7 @@ void Fetcher::set_backfill_segments(TimePoint now, std::vector<BackfillSegment> 
 
 void Fetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
+  state_.has_played = state_.has_played || is_played;
   std::uint8_t& count = is_played ? unsent_report_.played_count : unsent_report_.skipped_count;
   if (count < UINT8_MAX) ++count;
 }
@@ -184,7 +189,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
   const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
   if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
   // One pass after the burst's reordered packets then handles all of it.
-  schedule_timeout(std::min(now + JobMonitor::kReorderingWindow, path.get_next_send_time()));
+  schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));
 }
 
 // A sender that was removed for its delay may still be the only one to tell of a segment.
@@ -262,49 +267,49 @@ void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
   detect_pause(now);
   is_playing_ = is_playing_ || (!state_.is_replica && has_granted_stream(state_));
-  state_.rate_controller.update_rates(now, state_.paths, state_.profile.get_rate());
-  job_monitor_.finish_jobs(now);
-  if (!state_.is_replica && state_.policy.whole_skips) load_shedder_.shed_downloads(now);
-  const bool needs_windows = window_selector_.select_windows(now);
-  link_pacer_.update_mode(now, packet_receiver_.get_counts().received);
-  window_allocator_.update_mode(needs_windows);
-  next_timeout_ = state_.is_paced || state_.is_windowed ? kNever : range_allocator_.allocate_downloads(now);
-  if (state_.is_windowed) schedule_timeout(window_allocator_.allocate_downloads(now));
+  state_.link.update_rates(now, state_.paths, state_.profile.get_rate());
+  next_timeout_ = state_.is_replica ? kNever : outage_detector_.check_senders(now, state_);
+  jobs_.finish_jobs(now);
   schedule_timeout(backfill_scheduler_.update_jobs(now));
-  schedule_timeout(repair_planner_.request_repairs(now));
-  if (state_.is_paced) schedule_timeout(link_pacer_.request_packets(now));
-  schedule_timeout(link_prober_.request_probe(now));
+  schedule_timeout(state_.is_replica ? replica_scheduler_.schedule_jobs(now) : request_scheduler_.schedule_jobs(now));
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
-  schedule_timeout(job_monitor_.get_next_timeout());
+  schedule_timeout(find_next_job_timeout(state_));
   next_timeout_ = std::max(next_timeout_, now + 1us);
 }
 
 void Fetcher::send_requests(TimePoint now) {
   // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
   // sender, the home link is the likelier cause.
-  const TimePoint overdue_time = state_.senders.empty() ? kNever : get_commit_due_time();
-  const TimePoint announcement_time = std::min(packet_receiver_.get_last_packet_time() + kIdleDuration, overdue_time);
-  const bool needs_announcements = state_.is_replica || state_.is_paced || now > announcement_time;
+  const TimePoint announcement_time =
+      state_.senders.empty() ? kNever
+                             : std::min(packet_receiver_.get_last_packet_time() + kIdleDuration, get_commit_due_time());
+  const bool needs_announcements = state_.is_replica || now > announcement_time;
   if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
   // Jobs that wait for a part would otherwise leave together when it arrives.
-  const DataRate pacing_rate =
-      state_.rate_controller.has_shallow_queue() && !state_.is_paced ? state_.profile.get_rate() * 0.6 : DataRate{};
+  const DataRate pacing_rate = state_.is_replica ? DataRate{} : state_.link.get_pacing_rate();
+  const bool has_exact_timing = state_.link.has_shallow_queue();
+  PathList paths;
   for (const auto& path : state_.paths) {
     if (needs_announcements && !path->has_announcements()) path->schedule_request();
+    if (now >= path->get_next_send_time() && now >= uplink_idle_time_) paths.push_back(path.get());
   }
-  for (Path* path : link_pacer_.select_requesting_paths(now)) {
+  if (has_exact_timing && !paths.empty()) {
+    // The uplink's queue may be as shallow as the downlink's.
+    uplink_idle_time_ = now + kRequestSpacing;
+    paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
+  }
+  for (Path* path : paths) {
     const ClientState client_state{.pacing_rate = pacing_rate,
                                    .needs_announcements = needs_announcements,
                                    .is_playing = is_playing_,
-                                   .has_exact_timing = state_.is_paced,
+                                   .has_exact_timing = has_exact_timing,
                                    .report = make_client_report(*path, state_.senders, unsent_report_),
                                    .known_segment = edge_verifier_.get_known_segment()};
     if (path->has_connection()) unsent_report_ = {};
     path->send_message(now, client_state, handshaker_, output_);
   }
-  for (const auto& path : state_.paths)
-    schedule_timeout(std::max(path->get_next_send_time(), link_pacer_.get_uplink_idle_time()));
+  for (const auto& path : state_.paths) schedule_timeout(std::max(path->get_next_send_time(), uplink_idle_time_));
 }
 
 }  // namespace braidcast

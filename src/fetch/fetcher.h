@@ -4,14 +4,10 @@
 #include "fetch/clock_estimator.h"
 #include "fetch/edge_verifier.h"
 #include "fetch/former_senders.h"
-#include "fetch/job_monitor.h"
-#include "fetch/link_pacer.h"
-#include "fetch/link_prober.h"
+#include "fetch/outage_detector.h"
 #include "fetch/packet_receiver.h"
-#include "fetch/range_allocator.h"
-#include "fetch/repair_planner.h"
-#include "fetch/window_allocator.h"
-#include "fetch/window_selector.h"
+#include "fetch/replica_scheduler.h"
+#include "fetch/schedule/request_scheduler.h"
 
 namespace braidcast {
 
@@ -128,20 +124,17 @@ class Fetcher {
   ClockEstimator clock_;
   EdgeVerifier edge_verifier_;
   PacketReceiver packet_receiver_{state_, verifier_};
-  JobMonitor job_monitor_;
-  LoadShedder load_shedder_{state_};
-  RangeAllocator range_allocator_;
-  RepairPlanner repair_planner_;
-  LinkPacer link_pacer_;
-  LinkProber link_prober_{state_};
-  WindowSelector window_selector_{state_};
-  WindowAllocator window_allocator_{state_, load_shedder_};
+  JobTable jobs_;
+  OutageDetector outage_detector_;
+  RequestScheduler request_scheduler_;
+  ReplicaScheduler replica_scheduler_;
   BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};
   PathId last_path_id_ = 0;
   TimePoint last_call_time_ = kNever;
+  TimePoint uplink_idle_time_ = kDistantPast;
   TimePoint resume_time_ = kDistantPast;
   bool is_playing_ = false;
   ClientReport unsent_report_;

@@ -20,15 +20,18 @@ void LinkCapacityEstimator::add_sample(TimePoint now, DataRate arrival_rate) {
   if (now - sample_time_ > kSampleLifetime) *this = {};
   sample_time_ = now;
   samples_[sample_count_++ % kSampleCount] = static_cast<float>(arrival_rate.bytes_per_second);
-  if (sample_count_ % kUpdateSampleCount != 0) return;
+  if (sample_count_ < 2 || (sample_count_ > kUpdateSampleCount && sample_count_ % kUpdateSampleCount != 0)) return;
   std::array sorted_samples = samples_;
   const auto count = std::min<std::int64_t>(sample_count_, kSampleCount);
   std::sort(sorted_samples.begin(), sorted_samples.begin() + count);
   // A bottleneck gives rates that agree but for timing noise, which the maximum would follow. Jitter stretches bursts
   // by random amounts, and then only the fastest says anything.
   const float upper_quartile = sorted_samples[count * 3 / 4];
+  median_rate_ = DataRate{sorted_samples[(count - 1) / 2]};
   is_consistent_ = upper_quartile < sorted_samples[count / 4] * kMaxQuartileRatio;
-  capacity_ = DataRate{is_consistent_ ? upper_quartile : sorted_samples[count - 1]};
+  // The first bursts may agree by chance.
+  if (count < kUpdateSampleCount) return;
+  capacity_ = DataRate{is_consistent_ ? sorted_samples[count / 2] : sorted_samples[count - 1]};
 }
 
 void LinkCapacityEstimator::add_saturated_interval(TimePoint now, DataRate delivery_rate) {

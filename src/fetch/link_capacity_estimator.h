@@ -16,6 +16,8 @@ class LinkCapacityEstimator {
   // Reports traffic that yields no samples. An estimate expires only so that an idle viewer tries again.
   void renew_estimate(TimePoint now);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
+  // Jitter makes most bursts slower than the link, so this is a rate that it probably has.
+  [[nodiscard]] DataRate get_median_rate() const { return median_rate_; }
   // Whether the bursts' rates agree, as they do behind a bottleneck without jitter.
   [[nodiscard]] bool is_consistent() const { return is_consistent_; }
 
@@ -26,6 +28,7 @@ class LinkCapacityEstimator {
   std::int64_t sample_count_ = 0;
   TimePoint sample_time_ = kDistantPast;
   std::optional<DataRate> capacity_;
+  DataRate median_rate_;
   bool is_consistent_ = false;
   std::optional<DataRate> saturated_rate_;
   TimePoint saturation_time_ = kDistantPast;

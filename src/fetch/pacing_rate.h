@@ -1,41 +1,38 @@
 #pragma once
 
-#include <vector>
-
-#include "fetch/fetch_state.h"
+#include "fetch/path_estimates.h"
 
 namespace braidcast {
 
-// Sets the rate of the LinkPacer's schedule.
-//
-// Bursts measure most links exactly. Behind a policer, jitter or a queue of a few packets they do not, and the rate
-// follows the highest at which packets have arrived. It exceeds that only while the deadlines need more and the link
-// has shown no overload.
+// The rate at which a backlog may be requested on a link whose capacity bursts cannot measure: behind a policer, with
+// jitter, or from senders that are slower than the link. It rises while it is used, and falls to the delivery rate when
+// that causes loss or a queue.
 class PacingRate {
  public:
-  explicit PacingRate(const FetchState& state) : state_(state) {}
+  // `demand` is the rate of the stream and its repairs, and `random_loss` the loss ratio that no rate avoids.
+  void add_burst(TimePoint now, const BurstSample& sample, DataRate demand, double random_loss);
+  // Forgets the rate, when bursts turn out to overflow the link.
+  void restart_search(TimePoint now);
 
-  // `received_count` is the number of media packets that have arrived so far.
-  void add_arrivals(TimePoint now, std::int64_t received_count);
-  // Of all packets, repairs and lost ones included, for a round that starts at `send_time`.
-  [[nodiscard]] DataRate compute_rate(TimePoint send_time) const;
-  // The share of that rate that arrives.
-  [[nodiscard]] double estimate_delivery_ratio() const;
+  // `expected_rate` is presumed to pass unless the link has recently been overloaded.
+  [[nodiscard]] DataRate get_rate(TimePoint now, DataRate demand, DataRate expected_rate) const;
+  // The part of the queueing delay that the viewer has caused itself.
+  [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
 
  private:
-  struct Reading {
-    TimePoint time;
-    std::int64_t received_count = 0;
+  struct Window {
+    TimePoint start_time = kNever;  // When the burst before its first one ended.
+    TimePoint first_send_time = kNever;
+    int packet_count = 0;
+    int received_count = 0;
+    Duration min_queue_delay = Duration::max();
+    Duration max_queue_delay{};
   };
 
-  // The delivery rate at which all missing packets leave time for their repairs.
-  [[nodiscard]] DataRate compute_needed_rate(TimePoint send_time) const;
-
-  const FetchState& state_;
-  std::vector<Reading> readings_;  // Oldest first. They span one window.
-  DataRate proven_rate_;
+  Window window_;
+  DataRate rate_;
   Duration lasting_delay_{};  // The part of the queueing delay that is other flows', or a longer route's.
-  Duration own_delay_{};      // The rest of it.
+  Duration own_delay_{};
   TimePoint overload_time_ = kDistantPast;
 };
 

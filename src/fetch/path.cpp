@@ -6,10 +6,6 @@
 namespace braidcast {
 namespace {
 
-// Longer than a segment, so that a playing viewer's requests are its only keep-alives.
-constexpr Duration kKeepAliveInterval = 1300ms;
-constexpr Duration kMinPollInterval = 60ms;
-constexpr Duration kMaxPollInterval = 300ms;
 // A change of the desired rate below this ratio is not sent, so that the sender's answer stays comparable.
 constexpr double kRateTolerance = 0.03;
 constexpr double kUrgentRateChange = 0.15;
@@ -20,15 +16,22 @@ Duration compute_job_delay(TimePoint now, TimePoint time) {
   return std::clamp<Duration>(std::chrono::round<std::chrono::milliseconds>(time - now), 0ms, 60s);
 }
 
+bool is_one_range(PacketMask packets, PacketMask next_part_packets) {
+  return std::countl_one(packets) > 0 && std::countr_one(next_part_packets) > 0 &&
+         std::popcount(packets) + std::popcount(next_part_packets) <= kMaxBurstPacketCount;
+}
+
 }  // namespace
 
-Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, const RequestBudget& budget)
+Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, const RequestBudget& budget,
+           const PollIntervals& poll_intervals)
     : endpoint_(endpoint),
       id_(id),
       is_origin_(is_origin),
       last_receive_time_(now),
       creation_time_(now),
-      budget_(budget) {}
+      budget_(budget),
+      poll_intervals_(poll_intervals) {}
 
 std::uint64_t Path::get_announced_parts(SegmentNumber segment) const {
   if (announces_segment(segment)) return UINT64_MAX;
@@ -74,6 +77,9 @@ void Path::add_job(PendingJob job, int request_copy_count) {
         (other.packets & ~other.received & job.packets) != 0)
       other.is_ambiguous = job.is_ambiguous = true;
   }
+  if (!jobs_.empty() && jobs_.back().segment == job.segment && jobs_.back().part_index + 1 == job.part_index &&
+      jobs_.back().send_time == job.send_time)
+    jobs_.back().awaits_next_part = is_one_range(jobs_.back().packets, job.packets);
   jobs_.push_back(job);
   request_copy_count_ = std::max(request_copy_count_, request_copy_count);
 }
@@ -105,6 +111,7 @@ void Path::record_receipt(TimePoint now) {
   last_receive_time_ = now;
   unanswered_time_ = kNever;
   silent_packet_count_ = 0;
+  lost_request_sequence_ = 0;
   is_suspected_ = false;
 }
 
@@ -230,6 +237,13 @@ void Path::add_corrupt_packet(TimePoint now) {
   last_corruption_time_ = now;
 }
 
+void Path::restart_polls(TimePoint now) {
+  overdue_count_ = 0;
+  if (unanswered_time_ == kNever) return;
+  unanswered_time_ = now;
+  needs_poll_ = true;
+}
+
 void Path::record_pause(TimePoint now) {
   resume_time_ = now;
   if (unanswered_time_ != kNever) unanswered_time_ = now;
@@ -239,14 +253,17 @@ void Path::record_pause(TimePoint now) {
 TimePoint Path::get_poll_time() const {
   if (needs_poll_) return kDistantPast;
   if (unanswered_time_ != kNever) {
-    return last_send_time_ + std::clamp((last_send_time_ - unanswered_time_) / 4, kMinPollInterval, kMaxPollInterval) +
-           (is_suspected_ ? 0ms : get_rtt() / 4);
+    return last_send_time_ +
+           std::clamp(scale_duration(last_send_time_ - unanswered_time_, poll_intervals_.silence_fraction),
+                      poll_intervals_.min_retry, poll_intervals_.max_retry) +
+           (is_suspected_ ? 0ms : scale_duration(get_rtt(), poll_intervals_.silence_fraction));
   }
   if (is_suspected_ || !is_open()) return kDistantPast;
   // The sender closes an idle connection, so a request that it has not acknowledged does not count.
-  const TimePoint unconfirmed_time = acknowledged_request_time_ + kKeepAliveInterval + get_rtt() + kMaxPollInterval;
-  return std::min(last_send_time_ + (is_lagging_ ? kMaxPollInterval : kKeepAliveInterval),
-                  std::max(unconfirmed_time, last_send_time_ + kMinPollInterval));
+  const TimePoint unconfirmed_time =
+      acknowledged_request_time_ + poll_intervals_.keep_alive + get_rtt() + poll_intervals_.max_retry;
+  return std::min(last_send_time_ + (is_lagging_ ? poll_intervals_.max_retry : poll_intervals_.keep_alive),
+                  std::max(unconfirmed_time, last_send_time_ + poll_intervals_.min_retry));
 }
 
 TimePoint Path::get_next_send_time() const {
@@ -274,10 +291,12 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .is_playing = state.is_playing,
                   .report = state.report,
                   .canceled_jobs = canceled_jobs_,
-                  .known_segment = state.known_segment};
+                  .known_segment = state.known_segment,
+                  .session_age = handshaker.get_session_age(now)};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
-  if (state.has_exact_timing) request.timing = {.origin_time_us = estimates_.predict_request_arrival_us(now)};
+  if (state.has_exact_timing)
+    request.timing = RequestTiming{.origin_time_us = estimates_.predict_request_arrival_us(now)};
   for (const PendingJob& job : jobs_) {
     if (job.is_acknowledged) continue;
     if (request.timing && job.train_interval > 0us) request.timing->train_interval = job.train_interval;

@@ -28,8 +28,9 @@ struct PendingJob {
   JobId id = 0;
   std::uint32_t request_sequence = 0;  // Of the first request that carries it.
   bool is_acknowledged = false;
-  bool spans_pause = false;  // Of the client, so its timing and loss say nothing about the path.
-  bool is_split = false;     // It left in several bursts.
+  bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
+  bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.
+  bool is_split = false;          // It left in several bursts.
   // Another job at this sender has some of its packets, so an arrival may be credited to the wrong one of them.
   bool is_ambiguous = false;
   PacketMask received = 0;
@@ -51,10 +52,19 @@ struct ClientState {
   SegmentNumber known_segment = 0;
 };
 
+// An unanswered poll is repeated at an interval that grows with the silence. The defaults are a seeder's.
+struct PollIntervals {
+  Duration keep_alive = 1300ms;
+  Duration min_retry = 60ms;
+  Duration max_retry = 300ms;
+  double silence_fraction = 0.25;
+};
+
 // One sender: its connection, its pending jobs, its measurements and the limits on what it may be asked.
 class Path {
  public:
-  Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, const RequestBudget& budget);
+  Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, const RequestBudget& budget,
+       const PollIntervals& poll_intervals = {});
 
   [[nodiscard]] PathId get_id() const { return id_; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
@@ -176,6 +186,17 @@ class Path {
     is_suspected_ = true;
     overdue_count_ += overdue_count;
   }
+  // Records that the request for `job` may not have arrived. That lasts until the sender is heard.
+  void record_lost_request(const PendingJob& job) {
+    lost_request_sequence_ = std::max(lost_request_sequence_, job.request_sequence);
+    needs_poll_ = needs_poll_ || unanswered_time_ == kNever;
+  }
+  [[nodiscard]] bool has_lost_request() const { return lost_request_sequence_ > 0; }
+  [[nodiscard]] bool is_in_lost_request(const PendingJob& job) const {
+    return !job.is_acknowledged && job.received == 0 && job.request_sequence <= lost_request_sequence_;
+  }
+  // After a silence of all senders, which says nothing about this one.
+  void restart_polls(TimePoint now);
   // Returns the overdue packets of a sender that has answered since, and forgets them.
   int take_late_count() { return is_suspected_ ? 0 : std::exchange(overdue_count_, 0); }
   void add_corrupt_packet(TimePoint now);
@@ -218,6 +239,7 @@ class Path {
   bool has_announcements_ = false;
   bool needs_poll_ = false;
   int silent_packet_count_ = 0;
+  std::uint32_t lost_request_sequence_ = 0;
   int overdue_count_ = 0;
   int request_copy_count_ = 0;
   float failed_job_ratio_ = 0;
@@ -245,6 +267,7 @@ class Path {
   PathEstimates estimates_;
   TfrcFlow flow_;
   RequestBudget budget_;
+  PollIntervals poll_intervals_;
   Status status_;
   std::optional<ClientConnection> connection_;
 };

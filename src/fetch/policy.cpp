@@ -23,7 +23,7 @@ Value find_choice(const std::map<std::string, Value>& choices, const std::string
 
 // The plain receiver-driven algorithm, with none of the remedies.
 constexpr FetchPolicy kTfrcPolicy{.rate_control = FetchPolicy::RateControl::kTfrc,
-                                  .early_fetch = FetchPolicy::EarlyFetch::kOff,
+                                  .early_fetch = false,
                                   .whole_skips = false,
                                   .grants = false,
                                   .hysteresis = false,
@@ -37,9 +37,8 @@ constexpr FetchPolicy kTfrcPolicy{.rate_control = FetchPolicy::RateControl::kTfr
 
 void apply_switch(FetchPolicy& policy, const std::string& name, const std::string& value) {
   using enum FetchPolicy::RateControl;
-  using enum FetchPolicy::EarlyFetch;
   const auto flag = find_choice<bool FetchPolicy::*>({{"rate_control", nullptr},
-                                                      {"early_fetch", nullptr},
+                                                      {"early_fetch", &FetchPolicy::early_fetch},
                                                       {"whole_skips", &FetchPolicy::whole_skips},
                                                       {"grants", &FetchPolicy::grants},
                                                       {"hysteresis", &FetchPolicy::hysteresis},
@@ -52,13 +51,12 @@ void apply_switch(FetchPolicy& policy, const std::string& name, const std::strin
                                                       {"fast_failover", &FetchPolicy::fast_failover}},
                                                      name, "a policy switch");
   if (flag != nullptr) {
-    policy.*flag = find_choice<bool>({{"on", true}, {"off", false}}, value, name);
-  } else if (name == "rate_control") {
+    std::map<std::string, bool> values{{"on", true}, {"off", false}};
+    if (flag == &FetchPolicy::early_fetch) values["auto"] = true;  // Stored configurations may have it.
+    policy.*flag = find_choice(values, value, name);
+  } else {
     policy.rate_control = find_choice<FetchPolicy::RateControl>(
         {{"tfrc", kTfrc}, {"excess_loss", kExcessLoss}, {"flow_count", kFlowCount}}, value, name);
-  } else {
-    policy.early_fetch =
-        find_choice<FetchPolicy::EarlyFetch>({{"off", kOff}, {"on", kOn}, {"auto", kAuto}}, value, name);
   }
 }
 

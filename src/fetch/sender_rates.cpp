@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "fetch/sender_trial.h"
-
 namespace braidcast {
 namespace {
 
-constexpr double kFirstTransmissionShare = 0.85;       // Of a path's limit. The rest is kept for repairs.
 constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite.
 
 // Multiples of the committed rate. Few viewers exceed their grants at once, so each may take more than its share of the
@@ -21,9 +18,20 @@ constexpr double kMaxPartialGrantFactor = 2.2;
 constexpr Duration kLowBacklog = 50ms;
 constexpr Duration kHighBacklog = 200ms;
 
-constexpr double kMinWeight = 0.25;  // Of a sender with a long backlog, which needs bursts to show that it has ended.
+constexpr double kSmallCapRatio = 3.5;  // Of the stream's rate. A larger sender averages over enough viewers.
 
-double get_delivery_ratio(const FetchState& state) { return std::max(1 - state.rate_controller.get_link_loss(), 0.75); }
+// A range takes at most this long of a sender's uncommitted capacity, or else of its grant.
+constexpr Duration kMaxRangeDuration = 150ms;
+constexpr double kMinUncommittedFraction = 0.1;
+
+// A seeder's own figures make it attractive, and each viewer must find out by itself whether it delivers. A new
+// sender's weight therefore starts low, and grows with the packets that it has delivered.
+constexpr double kInitialWeight = 0.125;
+constexpr double kDistrustedWeight = 1.0 / 32;  // A few packets of each segment show whether the fault has ended.
+// Of the demand: what the other senders must be able to deliver, so that a low weight costs no margin for a failure.
+constexpr double kMinEstablishedRateFactor = 1.5;
+
+double get_delivery_ratio(const FetchState& state) { return 1 - std::min(state.link.get_loss(), kMaxRandomLoss); }
 
 // Repairs included.
 DataRate compute_sustainable_rate(const Path& path) {
@@ -40,12 +48,32 @@ DataRate compute_sustainable_rate(const Path& path) {
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
-  const DataRate usable_rate = path.get_usable_rate() * std::min(kFirstTransmissionShare, get_delivery_ratio(state));
-  return state.policy.grants ? std::min(usable_rate, compute_sustainable_rate(path) * get_delivery_ratio(state))
-                             : usable_rate;
+  return std::max(
+      std::min(path.get_usable_rate(), state.policy.grants ? compute_sustainable_rate(path) : kUnlimitedRate),
+      kMinRate);
 }
 
-}  // namespace
+double compute_weight(const FetchState& state, const Path& path) {
+  if (path.is_distrusted()) return kDistrustedWeight;
+  const LossEstimator& packets = path.get_estimates().get_long_term_loss();
+  const double delivered_count = packets.get_packet_count() * (1 - packets.get_loss());
+  return std::clamp(delivered_count * static_cast<double>(state.senders.size()) / state.profile.get_mean_packet_count(),
+                    kInitialWeight, 1.0);
+}
+
+int compute_max_range_size(const Path& path) {
+  const double free_fraction = std::max<double>(1 - path.get_status().load.utilization, kMinUncommittedFraction);
+  const DataRate rate = std::max(path.get_upload_cap() * free_fraction * 0.6, path.get_committed_rate());
+  return static_cast<int>(
+      std::clamp<double>(rate * kMaxRangeDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, kMaxPacketCount));
+}
+
+// The wait in the sender's queue counts as part of the round trip.
+double compute_loss_per_bandwidth(const FetchState& state, const Path& path) {
+  const double loss = std::min(state.estimate_loss(path) + kLossFloor, 1.0);
+  const Duration delay = path.get_rtt() + path.get_backlog() + path.get_estimates().get_timeout_margin();
+  return loss / compute_tcp_friendly_rate(kMaxIpPacketSize, delay, loss).bytes_per_second;
+}
 
 DataRate sum_committed_rates(const FetchState& state) {
   DataRate total_rate;
@@ -53,61 +81,63 @@ DataRate sum_committed_rates(const FetchState& state) {
   return total_rate;
 }
 
-DataRate compute_max_link_rate(const FetchState& state) {
-  constexpr double kMaxLinkShare = 0.94;
-  return std::max(state.rate_controller.get_link_rate() * std::min(get_delivery_ratio(state), kMaxLinkShare), kMinRate);
+}  // namespace
+
+RateAllocation allocate_rates(const FetchState& state) {
+  absl::InlinedVector<std::pair<double, Path*>, 12> order;
+  DataRate established_rate;
+  for (Path* path : state.senders) {
+    const double weight = compute_weight(state, *path);
+    order.emplace_back(path->is_open() ? compute_loss_per_bandwidth(state, *path) / weight : HUGE_VAL, path);
+    if (weight >= 1) established_rate += compute_max_path_rate(state, *path);
+  }
+  std::ranges::stable_sort(order, {}, &std::pair<double, Path*>::first);
+
+  const DataRate demand = compute_wire_rate(state);
+  RateAllocation senders;
+  DataRate total_rate;
+  for (const auto& [score, path] : order) {
+    const double weight = established_rate >= demand * kMinEstablishedRateFactor ? compute_weight(state, *path) : 1;
+    const DataRate max_rate = compute_max_path_rate(state, *path);
+    const DataRate granted_rate =
+        state.policy.grants ? std::min(path->get_committed_rate(), path->get_desired_rate()) : demand;
+    const DataRate share_rate = std::max(std::min(granted_rate, max_rate) * weight, kMinRate);
+    senders.push_back({path, share_rate, weight < 1 ? share_rate : max_rate, compute_max_range_size(*path)});
+    total_rate += share_rate;
+  }
+  // The shares follow the grants, also when those add up to more or less than the demand.
+  for (SenderRate& sender : senders)
+    sender.share_rate = std::min(sender.share_rate * (demand / total_rate), sender.max_rate);
+  return senders;
 }
 
-DataRate compute_max_sender_rate(const FetchState& state) {
-  DataRate total_rate;
-  for (const Path* path : state.senders) total_rate += compute_max_path_rate(state, *path);
-  // A suspected sender soon answers or is replaced. No segment is given up for that moment.
-  for (const auto& path : state.paths) {
-    if (!path->is_suspected() || !path->is_open() || path->is_retiring()) continue;
-    total_rate += std::min(compute_max_path_rate(state, *path), path->get_committed_rate() * get_delivery_ratio(state));
-  }
-  return std::max(total_rate, kMinRate);
+DataRate compute_wire_rate(const FetchState& state) { return state.profile.get_rate() / get_delivery_ratio(state); }
+
+double compute_link_headroom(const FetchState& state) {
+  DataRate allowed_rate;
+  for (const Path* path : state.senders) allowed_rate += path->get_allowed_rate();
+  const DataRate link_rate = state.link.has_shallow_queue() ? state.link.get_pacing_rate() : state.link.get_link_rate();
+  return std::min(allowed_rate, link_rate) / compute_wire_rate(state);
 }
 
 DataRate compute_max_fetch_rate(const FetchState& state) {
-  return std::min(compute_max_sender_rate(state), compute_max_link_rate(state));
+  DataRate total_rate = kMinRate;
+  for (const auto& path : state.paths) {
+    const DataRate max_rate = compute_max_path_rate(state, *path);
+    if (std::ranges::count(state.senders, path.get()) > 0) {
+      total_rate += max_rate;
+    } else if (!path->is_retiring()) {
+      // It soon answers or is replaced. No segment is given up for that moment.
+      total_rate += std::min(max_rate, path->get_committed_rate());
+    }
+  }
+  return std::min(total_rate, state.link.get_expected_rate()) * get_delivery_ratio(state);
 }
 
-DataRate compute_fair_fetch_rate(const FetchState& state, double min_utilization) {
-  DataRate total_rate;
-  for (const Path* path : state.senders) {
-    const double utilization = std::clamp(std::max<double>(path->get_status().load.utilization, min_utilization), 0.01,
-                                          kMaxGrantedUtilization);
-    total_rate += path->get_committed_rate() * (kMaxGrantedUtilization / utilization);
-  }
-  return std::clamp(total_rate * get_delivery_ratio(state), kMinRate, compute_max_fetch_rate(state));
-}
-
-SenderRates divide_fetch_rate(const FetchState& state, DataRate rate) {
-  SenderRates max_rates;
-  for (const Path* path : state.senders) max_rates.push_back(compute_max_path_rate(state, *path));
-  limit_trial_rates(state, rate, max_rates);
-  SenderRates rates;
-  SenderRates spare_rates;
-  DataRate total_spare_rate;
-  for (const Path* path : state.senders) {
-    const DataRate max_rate = max_rates[rates.size()];
-    const DataRate granted_rate =
-        std::min(path->get_committed_rate(), path->get_desired_rate()) * get_delivery_ratio(state);
-    rates.push_back(state.policy.grants ? std::min(granted_rate, max_rate) : max_rate);
-    rate -= rates.back();
-    total_spare_rate += spare_rates.emplace_back(max_rate - rates.back());
-  }
-  const double spare_fraction = total_spare_rate > DataRate{} ? std::clamp(rate / total_spare_rate, 0.0, 1.0) : 0;
-  Duration min_backlog = Duration::max();
-  for (const Path* path : state.senders) min_backlog = std::min(min_backlog, path->get_backlog());
-  for (std::size_t index = 0; index < rates.size(); ++index) {
-    // A backlog beyond the other senders' drains within one segment.
-    const Duration excess_backlog = state.senders[index]->get_backlog() - min_backlog - kTolerableBacklog;
-    const double weight = 1 - to_seconds(excess_backlog) / to_seconds(state.profile.get_segment_duration());
-    rates[index] = (rates[index] + spare_rates[index] * spare_fraction) * std::clamp(weight, kMinWeight, 1.0);
-  }
-  return rates;
+bool has_small_senders(const FetchState& state) {
+  DataRate total_cap;
+  for (const auto& path : state.paths) total_cap += path->get_upload_cap();
+  return total_cap < state.profile.get_rate() * kSmallCapRatio * static_cast<double>(state.paths.size());
 }
 
 bool has_ample_spare_capacity(const FetchState& state) {
@@ -121,11 +151,6 @@ bool has_ample_spare_capacity(const FetchState& state) {
 bool has_granted_stream(const FetchState& state) {
   return state.profile.has_samples() && std::ranges::all_of(state.senders, &Path::is_open) &&
          sum_committed_rates(state) >= state.profile.get_rate();
-}
-
-bool has_insufficient_grants(const FetchState& state) {
-  return sum_committed_rates(state) < state.profile.get_rate() * kSufficientGrantRatio &&
-         std::ranges::any_of(state.senders, &Path::is_grant_partial);
 }
 
 }  // namespace braidcast

@@ -13,23 +13,32 @@ inline constexpr double kSufficientGrantRatio = 0.97;
 
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
-[[nodiscard]] DataRate sum_committed_rates(const FetchState& state);
-// The highest rates of first transmissions that leave room for their repairs: on the home link, at the senders,
-// and on both. Above 0.
-[[nodiscard]] DataRate compute_max_link_rate(const FetchState& state);
-[[nodiscard]] DataRate compute_max_sender_rate(const FetchState& state);
+// What a viewer takes from one sender, repairs included.
+struct SenderRate {
+  Path* path = nullptr;
+  DataRate share_rate;     // Its part of the demand.
+  DataRate max_rate;       // While there is a backlog.
+  int max_range_size = 0;  // The most packets that it is given at once.
+};
+
+using RateAllocation = absl::InlinedVector<SenderRate, 12>;
+
+// Orders `state.senders` by loss per unit of bandwidth, and divides the demand among them. Each rate is above 0, and
+// within what the TCP-friendly equation and the sender's grant allow.
+[[nodiscard]] RateAllocation allocate_rates(const FetchState& state);
+
+// The rate of the stream and of the repairs of its random loss.
+[[nodiscard]] DataRate compute_wire_rate(const FetchState& state);
+// What the home link and the equation allow, as a multiple of that.
+[[nodiscard]] double compute_link_headroom(const FetchState& state);
+// The highest rate at which a backlog arrives. Above 0.
 [[nodiscard]] DataRate compute_max_fetch_rate(const FetchState& state);
-// The rate of first transmissions if all viewers of the senders want more than their grants, and each sender has
-// at least `min_utilization`.
-[[nodiscard]] DataRate compute_fair_fetch_rate(const FetchState& state, double min_utilization);
-// The weights of `state.senders` in a first transmission at `rate`. What exceeds the grants goes to those with spare
-// capacity.
-[[nodiscard]] SenderRates divide_fetch_rate(const FetchState& state, DataRate rate);
+
+// Whether the senders' caps are near or below the stream's rate.
+[[nodiscard]] bool has_small_senders(const FetchState& state);
 // Whether the senders that are far from their capacity could carry the stream by themselves.
 [[nodiscard]] bool has_ample_spare_capacity(const FetchState& state);
 // Whether the senders have confirmed grants for the whole of a running stream.
 [[nodiscard]] bool has_granted_stream(const FetchState& state);
-// Whether the senders are full, and have committed less than the stream's rate.
-[[nodiscard]] bool has_insufficient_grants(const FetchState& state);
 
 }  // namespace braidcast

@@ -13,6 +13,9 @@ class StreamProfile {
   // The mean rate on the wire without repairs. Before the first commit, that of a typical stream.
   [[nodiscard]] DataRate get_rate() const { return rate_; }
   [[nodiscard]] Duration get_segment_duration() const { return segment_duration_; }
+  [[nodiscard]] int get_mean_packet_count() const {
+    return static_cast<int>(rate_ * segment_duration_ / kMaxIpPacketSize) + 1;
+  }
   // A packet count that the next segment is unlikely to exceed.
   [[nodiscard]] int get_high_packet_count() const { return high_packet_count_; }
 

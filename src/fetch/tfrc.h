@@ -7,6 +7,9 @@
 
 namespace braidcast {
 
+// Added to a measured loss ratio. Smaller differences are not measurable in a minute, and the equation diverges at 0.
+inline constexpr double kLossFloor = 0.005;
+
 // Evaluates the throughput equation of RFC 5348, Section 3.1, with b = 1 and t_RTO = 4 * R. `packet_size` is s and
 // `rtt` is R. `loss_event_rate` is p: loss events per packet, not the packet loss ratio. Requires 0 < p <= 1.
 DataRate compute_tcp_friendly_rate(DataSize packet_size, Duration rtt, double loss_event_rate);

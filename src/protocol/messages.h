@@ -155,7 +155,7 @@ struct ClientReport {
   bool has_corrupt_packet = false;  // A packet of this path failed verification. Only a closing request carries it.
 };
 
-inline constexpr Duration kConnectionIdleTimeout = 3s;
+inline constexpr Duration kConnectionIdleTimeout = 5s;
 
 // Authenticated with the connection key. The server ignores a sequence number that it has seen or that is more than 32
 // behind. It applies rates, flags and the report only from the newest request.

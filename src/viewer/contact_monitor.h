@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/silence_detector.h"
+#include "fetch/outage_detector.h"
 
 namespace braidcast {
 

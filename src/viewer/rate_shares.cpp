@@ -26,7 +26,7 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 
 DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.profile.get_rate();
-  const double loss = state.rate_controller.get_link_loss();
+  const double loss = state.link.get_loss();
   // In a saturated pool, a margin would take the grants that other viewers lack.
   const double factor = state.is_pool_saturated()
                             ? 1 / (1 - std::min(loss, kMaxReservedLoss))

@@ -5,8 +5,6 @@
 namespace braidcast {
 namespace {
 
-// Differences below this are not measurable in a minute, and the equation diverges at 0.
-constexpr double kLossFloor = 0.005;
 // The largest ratio between the losses that an overflowing home link causes on two paths.
 constexpr double kMaxLossSpread = 1.5;
 

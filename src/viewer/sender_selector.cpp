@@ -22,12 +22,10 @@ constexpr Duration kMeanChangeInterval = 40s;
 // After a failure or an overload, a candidate may be dead or full whatever its Welcome said, so no working sender goes.
 constexpr Duration kSettlingDuration = 3s;
 
-// A sender takes a bounded number of bursts per segment, so the smallest bursts need more senders.
+// A policer hides other flows, because it has no queue. The viewer presumes them, and spreads its rate as under
+// contention.
 std::size_t compute_min_sender_count(const FetchState& state) {
-  if (!state.rate_controller.has_shallow_queue()) return kMinSenderCount;
-  const int sender_packet_count = RangeAllocator::kMaxRoundCount * state.rate_controller.get_max_burst_size();
-  return std::clamp<std::size_t>(state.profile.get_high_packet_count() / sender_packet_count + 1, kMinSenderCount,
-                                 kMaxSenderCount);
+  return state.link.is_policed() ? kMaxSenderCount : kMinSenderCount;
 }
 
 }  // namespace

@@ -55,13 +55,15 @@ SenderCapacity SenderSet::compute_capacity(const Path* excluded_path) const {
 bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
   const PathList paths = list_active_paths();
   // While all senders are silent, the fetcher suspects only the first of them.
-  const bool has_suspect = std::ranges::any_of(paths, &Path::is_suspected);
+  const auto is_unheard = [&](const Path* path) {
+    return path->is_open() && path->get_silence(now) > path->get_rtt() + kPollTimeout;
+  };
+  if (std::ranges::any_of(paths, &Path::is_suspected) && std::ranges::all_of(paths, is_unheard)) return true;
   DataRate offered_rate;
   int sender_count = 0;
   bool is_lossy = false;
   for (const Path* path : paths) {
-    const bool is_stalled = has_suspect && path->get_silence(now) > path->get_rtt() + kPollTimeout;
-    if (path == excluded_path || is_stalled || is_doubtful(now, *path)) continue;
+    if (path == excluded_path || is_doubtful(now, *path)) continue;
     // A full sender's burst limit is not capacity that it has.
     offered_rate += path->is_grant_partial() && path->is_near_capacity()
                         ? path->get_committed_rate() * kRequiredBurstFactor
@@ -80,7 +82,7 @@ bool SenderSet::lacks_grants() const {
 }
 
 bool SenderSet::lacks_headroom() const {
-  return get_state().has_small_senders &&
+  return has_small_senders(get_state()) &&
          compute_capacity().headroom < compute_demand(get_state()) * kRequiredHeadroomFactor;
 }
 

@@ -4,7 +4,7 @@
 #include "fetch/burst_sizer.h"
 #include "fetch/congestion_detector.h"
 #include "fetch/link_capacity_estimator.h"
-#include "fetch/repair_planner.h"
+#include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
 namespace {

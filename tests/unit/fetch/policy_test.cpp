@@ -15,7 +15,7 @@ TEST(PolicyTest, SwitchesOverrideNamedPolicy) {
   EXPECT_EQ(policy.rate_control, FetchPolicy::RateControl::kTfrc);
   EXPECT_TRUE(policy.repair_copies);
   EXPECT_FALSE(policy.request_copies);
-  EXPECT_EQ(policy.early_fetch, FetchPolicy::EarlyFetch::kAuto);
+  EXPECT_TRUE(policy.early_fetch);
 }
 
 TEST(PolicyTest, ErrorNamesValueAndChoices) {

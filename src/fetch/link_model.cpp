@@ -1,4 +1,4 @@
-#include "fetch/rate_controller.h"
+#include "fetch/link_model.h"
 
 #include <algorithm>
 #include <bit>
@@ -24,20 +24,20 @@ constexpr double kSevereLoss = 0.35;
 constexpr int kSevereIntervalCount = 3;
 constexpr double kUnrecoveredFraction = 0.2;
 // Bursts for this long after a new limit were planned under the old one.
-constexpr Duration kPlanningHorizon = 1200ms;
+constexpr Duration kPlanningHorizon = 200ms;
 // After an overflow the limit rises by the stream's rate in this time, slowly at first. Each new overflow lengthens it.
 constexpr Duration kMinRecoveryDuration = 6s;
 constexpr Duration kMaxRecoveryDuration = 120s;
 constexpr Duration kIdleDuration = 1s;
 
-// A segment loses a few packets at the lower ratio. At the higher, one round of copies cannot replace them all.
-constexpr double kOneRoundLoss = 0.005;
-constexpr double kTwoRoundLoss = 0.05;
-
-// In standard errors of independent loss. Runs of four packets make the true error 2.6 times as large.
-constexpr double kHeavyLossErrorCount = 7;
-constexpr Duration kUnpacedJobDuration = 100ms;  // What is left of a plan when pacing begins.
-constexpr Duration kTrainHoldDuration = 30s;     // Trains remove the evidence for them.
+// Multiples of the stream's rate, for a backlog.
+constexpr double kMaxPacingFactor = 6;
+constexpr double kInexactPacingFactor = 4;
+constexpr double kShallowPacingFactor = 2;
+// The pacing rate falls so that the viewer's own queue drains in this time, before CoDel or the detector reacts to it.
+constexpr Duration kDrainDuration = 400ms;
+constexpr double kMaxDrainShare = 0.15;
+constexpr int kMinPacedBurstSize = 8;
 
 constexpr Duration kBreakerQueueDelay = 60ms;
 constexpr Duration kBreakerMemory = 5s;
@@ -47,35 +47,25 @@ constexpr double kBreakerGrowth = 1.1;      // Per complete segment, and per idl
 
 }  // namespace
 
-int RateController::get_max_burst_size() const {
-  return algorithm_ == kTfrc ? kMaxBurstPacketCount : burst_sizer_.get_max_burst_size();
+// Two thirds of a limit leave room for timing errors, and still let it grow.
+int LinkModel::get_burst_size() const {
+  const int limit = burst_sizer_.get_max_burst_size();
+  if (algorithm_ == kTfrc) return kMaxBurstPacketCount;
+  return has_shallow_queue() ? std::max((2 * limit + 2) / 3, BurstSizer::kMinBurstSize) : limit;
 }
 
-int RateController::compute_min_repair_round_count() const {
-  return get_link_loss() > kTwoRoundLoss ? 2 : get_link_loss() > kOneRoundLoss ? 1 : 0;
+bool LinkModel::needs_trains() const {
+  return algorithm_ != kTfrc && burst_sizer_.get_max_burst_size() < kMinPacedBurstSize;
 }
 
-bool RateController::has_heavy_loss() const {
-  const double margin = kHeavyLossErrorCount * link_loss_.get_standard_error(kMaxRandomLoss);
-  return algorithm_ != kTfrc && link_loss_.get_loss() > kMaxRandomLoss + margin;
+DataRate LinkModel::get_expected_rate() const {
+  return link_loss_.get_packet_count() < kPacketsPerPart && overflow_time_ == kDistantPast &&
+                 relief_time_ == kDistantPast && !is_constrained_
+             ? std::min(stream_rate_ * kInexactPacingFactor, link_rate_)
+             : expected_rate_;
 }
 
-bool RateController::needs_trains(TimePoint now) const {
-  return get_max_burst_size() < BurstSizer::kInitialBurstSize || now - burst_risk_time_ < kTrainHoldDuration;
-}
-
-// The loss of unpaced bursts says nothing about paced ones, and would call for copies that the link has no room for.
-void RateController::set_paced(TimePoint now, bool is_paced) {
-  if (std::exchange(is_paced_, is_paced) || !is_paced || detector_.is_contended()) return;
-  if (has_heavy_loss() || !has_capacity_) burst_risk_time_ = now;
-  pacing_time_ = now + kUnpacedJobDuration;
-  link_loss_.clear_packets();
-  run_loss_.clear_packets();
-  detector_.discard_evidence(now + kPlanningHorizon / 2);
-  severe_interval_count_ = 0;
-}
-
-void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sample) {
+void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) {
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
@@ -87,12 +77,30 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
   if (sample.is_train) {
     capacity_.renew_estimate(now);
   } else {
+    const bool was_shallow = has_shallow_queue();
+    const bool needed_trains = needs_trains();
     // A split probe would let the limit grow beyond what any burst has tested.
-    if (!is_paced_ || !sample.is_split) burst_sizer_.add_burst(now, sample);
-    if (sample.arrival_rate) capacity_.add_sample(now, *sample.arrival_rate);
+    if (!was_shallow || !sample.is_split) burst_sizer_.add_burst(now, sample);
+    const bool has_heavy_loss =
+        link_loss_.get_loss() > get_random_loss() + 0.08 + 4 * link_loss_.get_standard_error(kMaxRandomLoss);
+    if (sample.is_split && has_heavy_loss && path.get_upload_cap() < stream_rate_ * 6 && !needed_trains)
+      burst_sizer_.shrink_to_minimum(now);
+    if ((has_shallow_queue() > was_shallow || needs_trains() > needed_trains) && !detector_.is_contended()) {
+      // The loss of oversized bursts says nothing about smaller ones, and would call for needless copies.
+      link_loss_.clear_packets();
+      run_loss_.clear_packets();
+      detector_.discard_evidence(now + path.get_rtt());
+      pacing_search_.restart_search(now);
+      evidence_time_ = now + kPlanningHorizon;
+    }
+    // A packet that is lost at random has taken its time on the link.
+    const double random_loss = std::min(static_cast<double>(lost_count) / packet_count, get_random_loss());
+    if (sample.arrival_rate)
+      capacity_.add_sample(now, *sample.arrival_rate / (has_shallow_queue() ? 1 : 1 - random_loss));
   }
   // A burst among trains is a probe, which is expected to overflow.
-  if (sample.send_time < pacing_time_ || (is_paced_ && !sample.is_train && needs_trains(now))) return;
+  if (sample.send_time < evidence_time_ || (!sample.is_train && needs_trains())) return;
+  pacing_search_.add_burst(now, sample, get_demand(), get_random_loss());
   link_loss_.add_packets(packet_count, lost_count);
   const PacketMask lost = sample.requested & ~sample.received;
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));
@@ -108,11 +116,11 @@ void RateController::add_burst(TimePoint now, Path& path, const BurstSample& sam
   path.get_flow().add_burst(sample.send_time, path.get_rtt(), packet_count, received_count, has_counted_loss);
 }
 
-bool RateController::is_limited() const {
+bool LinkModel::is_limited() const {
   return algorithm_ == kExcessLoss && (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
 }
 
-void RateController::clear_limits(TimePoint now) {
+void LinkModel::clear_limits(TimePoint now) {
   relief_time_ = now;
   detector_.clear_verdict();
   overflow_time_ = kDistantPast;
@@ -123,32 +131,31 @@ void RateController::clear_limits(TimePoint now) {
   link_loss_.clear_packets();
 }
 
-void RateController::finish_interval(TimePoint now) {
+void LinkModel::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
-  has_measured_link_ = true;
-  if (is_paced_ && detector_.has_unexplained_loss()) burst_risk_time_ = now;
   const double excess_loss = detector_.get_interval_excess_loss();
   // Loss from oversized bursts ends without a lower rate.
-  const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2 * kPlanningHorizon);
+  const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2s);
   severe_interval_count_ = is_severe ? severe_interval_count_ + 1 : 0;
   const bool was_lossy = std::exchange(is_lossy_, excess_loss > kMinOverflowLoss);
   const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
   if (detector_.get_queue_delay() > kSaturationQueueDelay && delivery_rate_ > stream_rate_ * kMinSaturatedRateFactor) {
-    capacity_.add_saturated_interval(now, delivery_rate_ / (1 - std::min(get_link_loss(), kMaxRandomLoss)));
+    capacity_.add_saturated_interval(now, delivery_rate_ / (1 - std::min(get_loss(), kMaxRandomLoss)));
   }
   const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
   peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
-  const bool is_overloaded =
-      (burst_sizer_.is_overflowing() && was_lossy && is_lossy_) || severe_interval_count_ >= kSevereIntervalCount;
+  const bool is_overloaded = ((burst_sizer_.is_overflowing() || (has_shallow_queue() && mean_rate < stream_rate_)) &&
+                              was_lossy && is_lossy_) ||
+                             severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
   // What a policer delivers under overload is its rate. An overload that survives that limit is other flows' too, even
   // if their queue has been full for so long that it looks like the path's base delay.
   const double recovery = get_overflow_recovery(now);
   // Paced packets overflow a link that carries the stream only while they catch up.
-  const bool is_displaced = is_paced_ && recovery < 2 && mean_rate < stream_rate_ * kMinSaturatedRateFactor;
-  if (is_displaced || recovery < kUnrecoveredFraction || now - overflow_time_ < kPlanningHorizon + 1500ms)
-    detector_.mark_contended();
+  const bool is_displaced =
+      mean_rate > stream_rate_ * 0.8 && recovery < 2 && mean_rate < stream_rate_ * kMinSaturatedRateFactor;
+  if (is_displaced || recovery < kUnrecoveredFraction || now - overflow_time_ < 2s) detector_.mark_contended();
   recovery_duration_ = recovery < 2 ? std::min(recovery_duration_ * 4, kMaxRecoveryDuration) : kMinRecoveryDuration;
   severe_interval_count_ = 0;
   is_lossy_ = false;
@@ -164,7 +171,7 @@ void RateController::finish_interval(TimePoint now) {
 
 // A deep queue can make segments late without dropping a packet, which the equation never sees. As a circuit breaker
 // in the sense of RFC 8084, segments that fail in succession behind such a queue lower the rate.
-void RateController::add_segment(TimePoint now, bool is_complete, Duration lateness) {
+void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) {
   if (!is_complete && now - relief_time_ < kBreakerMemory) return;  // The segment began under the old limits.
   backlog_ = std::max(detector_.get_queue_delay(), lateness / 4);
   if (is_complete) {
@@ -176,31 +183,39 @@ void RateController::add_segment(TimePoint now, bool is_complete, Duration laten
   }
 }
 
-void RateController::raise_breaker_rate() {
+void LinkModel::raise_breaker_rate() {
   const bool has_queue = backlog_ > kBreakerQueueDelay / 2;
   breaker_rate_ = std::min(breaker_rate_ * (has_queue ? kBreakerGrowth : kFastBreakerGrowth), kUnlimitedRate);
 }
 
-void RateController::update_link_rate(TimePoint now) {
+void LinkModel::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
-  link_rate_ = breaker_rate_;
-  const std::optional<DataRate> capacity = capacity_.get_capacity(now);
-  has_capacity_ = capacity.has_value();
-  has_exact_capacity_ = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
-  // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
-  detector_.set_link_capacity(is_paced_ && has_exact_capacity_ ? std::nullopt : capacity);
-  detector_.set_pacing(is_paced_, is_paced_ && has_exact_capacity_);
-  detector_.set_jitter(is_paced_ && capacity && !has_exact_capacity_);
   const double recovery = get_overflow_recovery(now);
-  if (recovery < 2) link_rate_ = std::min(link_rate_, overflow_rate_ + stream_rate_ * (recovery * recovery));
-  pacing_limit_ = link_rate_;
-  if (!capacity) return;
-  link_rate_ = std::min(link_rate_, *capacity * kLinkUtilization);
-  if (has_exact_capacity_ || *capacity < stream_rate_) pacing_limit_ = link_rate_;
+  const DataRate limit =
+      std::min(breaker_rate_, recovery < 2 ? overflow_rate_ + stream_rate_ * (recovery * recovery) : kUnlimitedRate);
+  const std::optional<DataRate> capacity = capacity_.get_capacity(now);
+  const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
+  link_rate_ = std::min(limit, capacity.value_or(kUnlimitedRate) * kLinkUtilization);
+  is_constrained_ = link_rate_ < stream_rate_ * kShallowPacingFactor || has_shallow_queue();
+  // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
+  detector_.set_link_capacity(is_exact ? std::nullopt : capacity);
+  detector_.set_pacing(is_constrained_, is_constrained_ && is_exact);
+  detector_.set_jitter(is_constrained_ && capacity && !is_exact);
+
+  const bool is_plausible = !has_shallow_queue();
+  DataRate rate = pacing_search_.get_rate(
+      now, get_demand(),
+      is_plausible ? std::min(capacity_.get_median_rate() * 0.9, stream_rate_ * kInexactPacingFactor) : DataRate{});
+  if (is_exact || capacity.value_or(kUnlimitedRate) < stream_rate_) rate = *capacity * 0.98;
+  const double drain_share =
+      std::min(to_seconds(pacing_search_.get_own_delay()) / to_seconds(kDrainDuration), kMaxDrainShare);
+  expected_rate_ = std::max(std::min({rate, limit, stream_rate_ * (has_shallow_queue() ? 3 : kMaxPacingFactor)}),
+                            DataRate::from_kbps(50));
+  pacing_rate_ = expected_rate_ * (1 - drain_share);
 }
 
 // A viewer whose rate fits no segment receives nothing, and so would never learn that the congestion has ended.
-void RateController::relax_idle_flows(TimePoint now, const Paths& paths) {
+void LinkModel::relax_idle_flows(TimePoint now, const Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
   detector_.add_idle_period(kIdleDuration);
@@ -215,12 +230,12 @@ void RateController::relax_idle_flows(TimePoint now, const Paths& paths) {
   }
 }
 
-DataRate RateController::compute_path_rate(const Path& path, const Paths& paths) const {
+DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) const {
   const TfrcFlow& flow = path.get_flow();
   if (algorithm_ == kTfrc) return flow.get_allowed_rate(path.get_rtt());
   if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
   const bool has_short_queue = burst_sizer_.is_limited() && detector_.get_queue_delay() < kShortQueueDelay;
-  double share_count = has_short_queue ? kShortQueueShareCount : kContendedShareCount;
+  double share_count = has_short_queue ? 0.7 : kContendedShareCount;
   if (algorithm_ == kFlowCount) share_count = flow_count_;
   if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
   // A new path shares the link with the others, so it starts at their rate instead of in slow start.
@@ -234,7 +249,7 @@ DataRate RateController::compute_path_rate(const Path& path, const Paths& paths)
   return path_count == 0 ? kUnlimitedRate : total_rate * share_count / path_count;
 }
 
-void RateController::update_rates(TimePoint now, const Paths& paths, DataRate stream_rate) {
+void LinkModel::update_rates(TimePoint now, const Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
   absl::InlinedVector<Duration, 12> queue_delays;

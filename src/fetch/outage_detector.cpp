@@ -1,0 +1,76 @@
+#include "fetch/outage_detector.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kMaxSilence = 450ms;  // More than the turn of one sender whose request was lost.
+constexpr Duration kPartMargin = 150ms;  // A job may be due this long before its part reaches the sender.
+constexpr Duration kMinPollInterval = 25ms;
+
+TimePoint find_last_receive_time(const FetchState& state) {
+  TimePoint time = kDistantPast;
+  for (const auto& path : state.paths) {
+    if (path->is_open()) time = std::max(time, path->get_last_receive_time());
+  }
+  return time;
+}
+
+TimePoint find_first_due_time(const FetchState& state) {
+  TimePoint time = kNever;
+  for (const auto& path : state.paths) {
+    if (path->is_suspected() || path->has_lost_request()) return kDistantPast;
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.part_index != kCommitPartIndex)
+        time = std::min(time, job.send_time + path->get_rtt() + path->get_backlog());
+    }
+  }
+  return time;
+}
+
+}  // namespace
+
+TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state) {
+  const TimePoint receive_time = find_last_receive_time(state);
+  if (receive_time == kDistantPast || !state.policy.fast_failover) return kNever;
+  if (is_silent_ && now - receive_time < kMaxSilence) {
+    is_silent_ = false;
+    for (const auto& path : state.paths) path->restart_polls(now);
+  }
+
+  const TimePoint poll_time = std::max(find_first_due_time(state) + kPartMargin, receive_time + kMaxSilence);
+  TimePoint next_time = now < poll_time ? poll_time : kNever;
+  for (const auto& path : state.paths) {
+    if (path->is_suspected()) continue;
+    const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt();
+    if (receive_time > answer_time + kPollTimeout) path->mark_suspected(0);
+    if (now < poll_time) continue;
+    if (path->get_unanswered_time() == kNever) path->schedule_poll();
+    const TimePoint timeout =
+        answer_time + (path->is_open() ? path->get_estimates().get_timeout_margin() : kPollTimeout);
+    if (now < timeout) {
+      next_time = std::min(next_time, timeout);
+    } else {
+      path->mark_suspected(0);
+    }
+  }
+  is_silent_ = is_silent_ || (now >= poll_time && std::ranges::all_of(state.paths, &Path::is_suspected));
+  return is_silent_ ? std::min(next_time, poll_before_deadline(now, state)) : next_time;
+}
+
+// The senders' own polls back off. Further ones are only worth their cost while an answer could just save a segment.
+TimePoint OutageDetector::poll_before_deadline(TimePoint now, const FetchState& state) {
+  const auto download = std::ranges::find_if(state.downloads, [&](const Download& candidate) {
+    return !candidate.has_all_parts() && candidate.get_known_part_count() > 0 &&
+           now < candidate.deadline - 2 * state.rtt;
+  });
+  if (download == state.downloads.end()) return kNever;
+  const Duration interval = std::max((download->deadline - 2 * state.rtt - now) / 5, kMinPollInterval);
+  const auto [oldest, newest] = std::ranges::minmax_element(state.paths, {}, &Path::get_last_send_time);
+  if (now < (*newest)->get_last_send_time() + interval) return (*newest)->get_last_send_time() + interval;
+  (*oldest)->schedule_poll();
+  return now + interval;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,152 @@
+#include "fetch/replica_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fetch/origin_preference.h"
+#include "fetch/schedule/repair_policy.h"
+
+namespace braidcast {
+namespace {
+
+constexpr int kStandingPartCount = 8;  // How far the jobs at the origin run ahead.
+constexpr int kStandingRequestCopyCount = 3;
+constexpr int kCommitRequestCopyCount = 2;
+constexpr int kMaxCopiedPacketCount = 240;
+constexpr double kPresumedLoss = 0.05;     // A seeder's paths have no link in common whose loss it could measure.
+constexpr Duration kRetryInterval = 40ms;  // While the sources' limits refuse a job.
+constexpr Duration kCommitGracePeriod = 250ms;
+constexpr int kUrgentRoundCount = 3;
+constexpr double kCostPerJob = 0.03;  // Also the range of the random term, which spreads jobs over equal sources.
+
+}  // namespace
+
+TimePoint ReplicaScheduler::schedule_jobs(TimePoint now) {
+  if (state_.senders.empty()) return kNever;
+  absl::InlinedVector<const Download*, 8> downloads;
+  for (const Download& download : state_.downloads) {
+    if (now < download.deadline) downloads.push_back(&download);
+  }
+  std::ranges::stable_sort(downloads, {}, &Download::deadline);
+  const auto* origin = std::ranges::find_if(state_.senders, &Path::is_origin);
+  TimePoint next_time = kNever;
+  for (const Download* download : downloads) {
+    if (!download->is_backfill) {
+      if (origin != state_.senders.end()) request_standing_jobs(now, **origin, *download);
+      request_missing_packets(now, *download);
+      if (download->get_missing_count() > 0) next_time = std::min(next_time, now + kRetryInterval);
+    }
+    next_time = std::min(next_time, request_commit(now, *download));
+  }
+  return next_time;
+}
+
+PathList ReplicaScheduler::rank_sources(TimePoint now, const Download& download) {
+  const bool is_urgent = state_.compute_round_count(now, download.deadline) <= kUrgentRoundCount;
+  absl::InlinedVector<std::pair<double, Path*>, 12> costs;
+  for (Path* path : state_.senders) {
+    if (now + path->get_rtt() * 9 / 10 > download.deadline) continue;
+    const Duration delay =
+        path->get_estimates().get_timeout_margin() + path->get_backlog() + path->get_rtt() / (is_urgent ? 1 : 10);
+    const double job_count = static_cast<double>(path->get_jobs().size()) + random_.draw_fraction();
+    costs.emplace_back(state_.estimate_loss(*path) + to_seconds(delay) + kCostPerJob * job_count, path);
+  }
+  std::ranges::sort(costs, {}, &std::pair<double, Path*>::first);
+  PathList sources;
+  for (const auto& [cost, path] : costs) sources.push_back(path);
+  return sources;
+}
+
+void ReplicaScheduler::request_standing_jobs(TimePoint now, Path& origin, const Download& download) {
+  const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
+  if (download.has_end() || download.get_segment() < newest_segment) return;
+  const auto is_pending = [&](int index) {
+    return index < std::ssize(download.get_parts()) && download.get_parts()[index].pending != 0;
+  };
+  const int first_index = download.get_known_part_count();
+  // Extends in steps, so that most parts cost no request of their own.
+  if (is_pending(std::min(first_index + kStandingPartCount / 4, kMaxPartCount - 1))) return;
+  for (int index = first_index; index < std::min(first_index + kStandingPartCount, kMaxPartCount); ++index) {
+    if (!is_pending(index) && origin.get_available_count(now) >= kPacketsPerPart)
+      request_packets(now, origin, download, index, ~PacketMask{0}, kStandingRequestCopyCount);
+  }
+}
+
+void ReplicaScheduler::request_missing_packets(TimePoint now, const Download& download) {
+  const int missing_count = download.get_missing_count();
+  if (missing_count == 0) return;
+  const int round_count = state_.compute_round_count(now, download.deadline);
+  PathList sources = rank_sources(now, download);
+  for (int part_index = 0; part_index < download.get_known_part_count() && !sources.empty(); ++part_index) {
+    const PacketMask missing = download.get_missing_packets(part_index);
+    const PacketMask repeated = missing & download.get_parts()[part_index].requested_twice;
+    for (const PacketMask packets : {repeated, missing & ~repeated}) {
+      if (packets == 0) continue;
+      const int copy_count = std::clamp(kMaxCopiedPacketCount / missing_count, 1,
+                                        compute_repair_copy_count(kPresumedLoss, round_count, packets == repeated));
+      PathList copy_sources = sources;
+      for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
+        request_copy(now, download, part_index, packets, copy_sources);
+        std::ranges::rotate(copy_sources, copy_sources.begin() + 1);
+      }
+      // Whole parts go to the sources in turn.
+      if (std::popcount(packets) > kPacketsPerPart / 4) std::ranges::rotate(sources, sources.begin() + 1);
+    }
+  }
+}
+
+void ReplicaScheduler::request_copy(TimePoint now, const Download& download, int part_index, PacketMask packets,
+                                    const PathList& sources) {
+  const SegmentNumber segment = download.get_segment();
+  const PartDownload& part = download.get_parts()[part_index];
+  // The peers' capacity is left to the segments that the origin lacks.
+  const bool prefers_origin = (part.requested & packets) == 0 && std::ranges::any_of(sources, [&](const Path* path) {
+                                return path->is_origin() && path->holds_part(segment, part_index);
+                              });
+  const int request_copy_count = compute_request_copy_count(state_, state_.compute_round_count(now, download.deadline));
+  for (const bool accepts_any_source : {false, true}) {
+    for (Path* path : sources) {
+      if (!path->holds_part(segment, part_index) || is_reserved_for_origin(state_, *path, segment, part_index))
+        continue;
+      if (prefers_origin && !accepts_any_source && !path->is_origin()) continue;
+      const PacketMask avoided =
+          accepts_any_source ? 0 : part.find_packets_of_sender(packets, path->get_id()) & ~part.pending;
+      const PacketMask selected = select_lowest_packets(packets & ~avoided, path->get_available_count(now));
+      if (selected != 0) request_packets(now, *path, download, part_index, selected, request_copy_count);
+      if ((packets &= ~selected) == 0) return;
+    }
+  }
+}
+
+// Every source attaches a new commit to one Status, so a request is needed only when those are overdue or lost.
+TimePoint ReplicaScheduler::request_commit(TimePoint now, const Download& download) {
+  if (download.has_commit()) return kNever;
+  const SegmentNumber segment = download.get_segment();
+  const int round_count = state_.compute_round_count(now, download.deadline);
+  const Duration grace_period = round_count > kUrgentRoundCount ? kCommitGracePeriod : 0ms;
+  TimePoint expected_time = segment < state_.newest_segment ? kDistantPast : kNever;
+  if (download.has_end()) expected_time = download.get_end_known_time();
+  const Duration retry_interval = std::max(state_.round_duration, grace_period);
+  const TimePoint request_time = std::max(expected_time + grace_period, download.commit_request_time + retry_interval);
+  const bool is_announced = now >= download.commit_request_time + state_.round_duration &&
+                            std::ranges::any_of(state_.senders, [&](const Path* path) {
+                              return !path->is_origin() && path->holds_part(segment, kCommitPartIndex);
+                            });
+  if (now < request_time && !is_announced) return request_time;
+  int copy_count = compute_repair_copy_count(kPresumedLoss, round_count - 1, true);
+  for (Path* path : rank_sources(now, download)) {
+    if (!path->holds_part(segment, kCommitPartIndex) || path->get_available_count(now) == 0) continue;
+    jobs_.add_commit_job(now, *path, segment, now + retry_interval + path->get_rtt(), kCommitRequestCopyCount);
+    if (--copy_count == 0) break;
+  }
+  return now + retry_interval;
+}
+
+void ReplicaScheduler::request_packets(TimePoint now, Path& path, const Download& download, int part_index,
+                                       PacketMask packets, int request_copy_count) {
+  jobs_.add_job(now, path,
+                {download.get_segment(), static_cast<std::uint8_t>(part_index), packets, now, download.deadline},
+                request_copy_count);
+}
+
+}  // namespace braidcast

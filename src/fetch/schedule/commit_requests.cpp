@@ -1,0 +1,47 @@
+#include "fetch/schedule/commit_requests.h"
+
+#include <algorithm>
+
+#include "fetch/schedule/repair_policy.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kGracePeriod = 600ms;  // Two further senders have had a turn by then.
+constexpr int kUrgentRoundCount = 4;
+constexpr int kMaxCopyCountPerSender = 3;
+
+}  // namespace
+
+TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs) {
+  TimePoint next_time = kNever;
+  for (const Download& download : state.downloads) {
+    if (download.has_commit() || download.is_abandoned || now >= download.deadline) continue;
+    const TimePoint expected_time =
+        std::min(download.ingest_time + state.profile.get_segment_duration() + state.round_duration,
+                 download.get_end_known_time());
+    const TimePoint urgent_time = download.deadline - state.round_duration * kUrgentRoundCount;
+    const auto add_grace_period = [&](TimePoint time) { return std::clamp(urgent_time, time, time + kGracePeriod); };
+    TimePoint request_time =
+        add_grace_period(std::max(expected_time, download.commit_request_time + state.round_duration));
+    // A later commit shows that this one exists.
+    if (download.get_segment() + 1 < state.newest_segment)
+      request_time = std::min(request_time, download.commit_request_time + 2 * state.round_duration);
+    if (now >= request_time) {
+      const int round_count = state.compute_round_count(now, download.deadline);
+      const int copy_count = std::min<int>(compute_repair_copy_count(state.link.get_loss(), round_count - 1, true),
+                                           kMaxCopyCountPerSender * std::ssize(senders));
+      request_time = add_grace_period(now + state.round_duration);
+      for (int index = 0; index < copy_count; ++index) {
+        Path& path = *senders[(download.commit_request_count) % senders.size()].path;
+        // The job waits at the sender until the next request has arrived there.
+        jobs.add_commit_job(now, path, download.get_segment(), request_time + path.get_rtt(),
+                            compute_request_copy_count(state, std::max(round_count, kUrgentRoundCount)));
+      }
+    }
+    next_time = std::min(next_time, request_time);
+  }
+  return next_time;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fetch/job_table.h"
+#include "fetch/sender_rates.h"
+
+namespace braidcast {
+
+// Every sender attaches a new commit to one Status, so a viewer asks only for those that are overdue. Returns when the
+// next one is.
+TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs);
+
+}  // namespace braidcast

@@ -1,0 +1,102 @@
+#include "fetch/schedule/repair_policy.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cmath>
+#include <span>
+
+namespace braidcast {
+namespace {
+
+constexpr int kMaxCopyCount = 9;
+constexpr int kMaxRequestCopyCount = 6;
+// Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
+constexpr double kMaxBatchFraction = 0.6;
+constexpr double kSaturatedBatchFraction = 0.15;
+constexpr int kSufficientRoundCount = 6;  // With this many, copies are rarely needed.
+constexpr Duration kTimerMargin = 35ms;
+constexpr Duration kMaxWaitDuration = 400ms;
+constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
+
+TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time,
+                           TimePoint final_time) {
+  const int round_count = std::clamp(state.compute_round_count(loss_time, download.deadline), 1, kSufficientRoundCount);
+  // Later rounds may be longer than predicted, so half of the time that costs no round stays unused.
+  const Duration spare_time = final_time - state.round_duration * (round_count - 1) - loss_time;
+  const TimePoint due_time = loss_time + std::clamp<Duration>(spare_time / 2, 0ms, kMaxWaitDuration);
+  // After an outage, a poll and a request take a round each.
+  const TimePoint reserve_time = download.deadline - kOutageDuration - 2 * state.round_duration;
+  const TimePoint ingest_end_time = download.ingest_time + state.profile.get_segment_duration();
+  if (reserve_time < ingest_end_time + 2 * state.rtt) return due_time;
+  return std::min(due_time, std::max(reserve_time - 3 * state.round_duration, ingest_end_time));
+}
+
+}  // namespace
+
+int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
+  // The acceptable probability that all copies of this round fail, by rounds left. A first repair concerns many
+  // packets.
+  constexpr std::array kFirstRepairRisks{5e-7, 0.15, 0.3};
+  constexpr std::array kLaterRepairRisks{3e-7, 2e-3, 2e-2, 5e-2, 0.15};
+  const auto risks = was_repaired ? std::span<const double>(kLaterRepairRisks) : kFirstRepairRisks;
+  if (round_count > std::ssize(risks)) return 1;
+  // Even a clean path may fail, because its sender may die.
+  const double failure_probability = std::clamp(loss, 0.01, 0.5);
+  const double copy_count = std::log(risks[std::max(round_count, 1) - 1]) / std::log(failure_probability);
+  return std::clamp(static_cast<int>(std::ceil(copy_count)), 1, kMaxCopyCount);
+}
+
+int compute_request_copy_count(const FetchState& state, int round_count) {
+  if (!state.policy.request_copies || (state.is_pool_saturated() && round_count > 3)) return 1;
+  const double risk = round_count <= 3 ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
+  // The client cannot measure the uplink's loss quickly, and presumes that it equals the downlink's random loss. Copies
+  // follow each other, so one run of losses may take them all; that is worth allowing for only in the last round.
+  const double loss = std::min(state.link.get_loss(), kMaxRandomLoss);
+  const double copy_loss = round_count <= 1 ? state.link.get_run_loss() : loss;
+  int copy_count = 1;
+  for (double probability = loss; probability > risk && copy_count < kMaxRequestCopyCount; probability *= copy_loss)
+    ++copy_count;
+  return copy_count;
+}
+
+RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download& download) {
+  const TimePoint final_time = download.deadline - state.rtt - kTimerMargin;
+  const bool is_saturated = state.is_pool_saturated();
+  RepairBatch batch{.round_count = state.compute_round_count(now, download.deadline),
+                    .due_time = now < final_time ? final_time : kNever};
+  // A job that is still pending at the last moment for a request cannot be repaired if it fails, so it counts as
+  // failed.
+  const bool repeats_pending = now >= final_time && state.policy.repair_copies;
+  for (int part_index = 0; part_index < download.get_known_part_count(); ++part_index) {
+    const PartDownload& part = download.get_parts()[part_index];
+    const PacketMask pending = part.pending & (repeats_pending ? part.hedged : ~PacketMask{0});
+    batch.packets.push_back(make_position_mask(part_index, download.get_packet_count()) & part.requested &
+                            ~part.get_stored_mask() & ~pending);
+    batch.packet_count += std::popcount(batch.packets.back());
+  }
+  const int max_count = std::max(static_cast<int>(state.profile.get_mean_packet_count() *
+                                                  (is_saturated ? kSaturatedBatchFraction : kMaxBatchFraction)),
+                                 2 * kMaxCopyCount);
+  if (batch.packet_count == 0 ||
+      batch.packet_count > (batch.round_count > 2 ? std::min(max_count, kMaxBurstPacketCount) : max_count) / 2) {
+    return {.due_time = batch.due_time};
+  }
+  // Copies take no more of a narrow link than it has to spare for this segment.
+  const int spare_count = static_cast<int>(state.link.get_pacing_rate() *
+                                           from_milliseconds(batch.round_count <= 1 ? 280 : 80) / kMaxIpPacketSize);
+  if (state.policy.repair_copies)
+    batch.max_copy_count =
+        std::max((is_saturated && batch.round_count > 1 ? std::max(max_count / 2, kMaxCopyCount)
+                                                        : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
+                     batch.packet_count,
+                 1);
+  batch.due_time =
+      std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
+  if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > from_milliseconds(20) &&
+      batch.round_count <= 3)
+    batch.due_time = now;
+  return batch;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,109 @@
+#include "fetch/schedule/segment_forecast.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fetch/sender_rates.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kReplicationDelay = 30ms;  // From the end of a part's ingest until the senders usually hold it.
+constexpr Duration kStallTimeout = 500ms;
+constexpr Duration kQueueDuration = 100ms;
+// An edge's part index is not signed, so a false one must not fill the schedule with packets that do not exist.
+constexpr int kMaxUnprovenPartCount = 4;
+
+Edge find_newest_edge(const PathList& senders) {
+  Edge newest;
+  for (const Path* path : senders) {
+    const Edge& edge = path->get_status().edge;
+    if (std::pair{edge.segment, edge.part_index} > std::pair{newest.segment, newest.part_index}) newest = edge;
+  }
+  return newest;
+}
+
+SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const Edge& edge, const Download& download) {
+  const StreamProfile& profile = state.profile;
+  SegmentForecast forecast{.download = &download,
+                           .available_part_count = kMaxPartCount,
+                           .likely_count = download.get_packet_count(),
+                           .requestable_count = download.get_packet_count(),
+                           .end_time = download.ingest_time + profile.get_segment_duration() + kReplicationDelay};
+  if (download.has_end()) return forecast;
+
+  const bool is_edge = download.get_segment() == edge.segment;
+  const bool has_last_part = is_edge && edge.is_last_part;
+  const bool is_ingested = has_last_part || download.get_segment() < std::max(state.newest_segment, edge.segment);
+  const int known_count = download.get_known_part_count();
+  const int part_count =
+      std::clamp(is_edge ? edge.part_index + 1 : 0, known_count, known_count + kMaxUnprovenPartCount);
+  const int announced_count = part_count * kPacketsPerPart;
+  if (!is_ingested) forecast.available_part_count = part_count;
+  forecast.is_stalled = !is_ingested && now - state.rtt > forecast.end_time + kStallTimeout;
+
+  int count = profile.get_high_packet_count();
+  if (has_last_part) {
+    count = announced_count;
+  } else if (forecast.is_stalled) {
+    // The jobs that wait will all leave at once when the stall ends, so they must fit the home link's queue.
+    const double queue_count =
+        state.link.has_shallow_queue() ? 0 : state.link.get_link_rate() * kQueueDuration / kMaxIpPacketSize;
+    count = announced_count +
+            static_cast<int>(std::max<double>(std::min<double>(queue_count, count - announced_count), kPacketsPerPart));
+  } else if (announced_count >= count) {
+    count = announced_count + kMaxUnprovenPartCount * kPacketsPerPart;
+  } else if (is_edge && compute_link_headroom(state) < 2) {
+    // A job for packets that do not exist takes its period on the link, which a narrow link cannot spare. The next part
+    // was not complete when the last Status left, which bounds the size unless the segment's rate rises.
+    const Duration elapsed =
+        std::ranges::max(state.senders, {}, &Path::get_last_receive_time)->get_last_receive_time() - state.rtt -
+        kReplicationDelay - download.ingest_time;
+    const double max_count = (announced_count + kPacketsPerPart) * to_seconds(profile.get_segment_duration()) /
+                             to_seconds(std::clamp<Duration>(elapsed, 1ms, profile.get_segment_duration()));
+    count = static_cast<int>(std::min<double>(count, max_count));
+  }
+  forecast.requestable_count = is_ingested || state.policy.early_fetch ? std::min(count, kMaxPacketCount) : 0;
+  forecast.likely_count = std::min(std::max(profile.get_mean_packet_count(), announced_count - kPacketsPerPart / 2),
+                                   forecast.requestable_count);
+  return forecast;
+}
+
+}  // namespace
+
+PacketMask SegmentForecast::get_missing_packets(int part_index) const {
+  const PacketMask packets = make_position_mask(part_index, requestable_count);
+  if (part_index >= std::ssize(download->get_parts())) return packets;
+  const PartDownload& part = download->get_parts()[part_index];
+  return packets & ~part.get_stored_mask() & ~part.pending;
+}
+
+int SegmentForecast::count_missing_packets() const {
+  int packet_count = 0;
+  for (int part_index = 0; part_index < get_part_count(); ++part_index)
+    packet_count += std::popcount(get_missing_packets(part_index) & make_position_mask(part_index, likely_count));
+  return packet_count;
+}
+
+TimePoint SegmentForecast::predict_part_time(int part_index) const {
+  if (part_index < available_part_count) return kDistantPast;
+  const double remaining_fraction = std::max(1 - (part_index + 1.0) * kPacketsPerPart / std::max(likely_count, 1), 0.0);
+  return end_time - scale_duration(end_time - kReplicationDelay - download->ingest_time, remaining_fraction);
+}
+
+SegmentForecasts forecast_segments(TimePoint now, const FetchState& state) {
+  const Edge edge = find_newest_edge(state.senders);
+  SegmentForecasts forecasts;
+  for (const Download& download : state.downloads) {
+    if (now >= download.deadline || download.has_all_parts()) continue;
+    forecasts.push_back(forecast_segment(now, state, edge, download));
+    if (forecasts.back().is_stalled) break;
+  }
+  // The segments of two epochs may overlap in time.
+  std::ranges::sort(forecasts, {}, [](const SegmentForecast& forecast) {
+    return std::pair{forecast.download->deadline, forecast.download->get_segment()};
+  });
+  return forecasts;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,69 @@
+#include "fetch/schedule/sender_rotation.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace braidcast {
+namespace {
+
+// A window holds a round trip and this queue, so that the sender does not idle and a backlog stays at the viewer.
+constexpr Duration kQueueDuration = 150ms;
+// How far a sender may be ahead of its maximum rate, so that a large segment does not wait for it.
+constexpr Duration kRateTolerance = 300ms;
+constexpr Duration kBudgetRetryInterval = 40ms;
+constexpr double kMaxDeficitSeconds = 1;  // A sender that could not take its share does not make up for more.
+
+// Jobs that wait for their parts are no load on the sender.
+bool is_window_full(TimePoint now, const FetchState& state, const SenderRate& sender) {
+  int outstanding_count = 0;
+  for (const PendingJob& job : sender.path->get_jobs()) {
+    const Download& download = *find_download(state.downloads, job.segment);
+    if (job.part_index < download.get_known_part_count() ||
+        now - job.send_time < sender.path->get_rtt() + from_milliseconds(200))
+      outstanding_count +=
+          std::popcount(job.packets & ~job.received & make_position_mask(job.part_index, download.get_packet_count()));
+  }
+  const Duration min_backlog = std::ranges::min(state.senders, {}, &Path::get_backlog)->get_backlog();
+  if (sender.path->get_backlog() > min_backlog + from_milliseconds(150)) return outstanding_count > 0;
+  return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + from_milliseconds(150));
+}
+
+}  // namespace
+
+SenderRotation::Account& SenderRotation::get_account(const Path& path) {
+  auto* account = std::ranges::find(accounts_, path.get_id(), &Account::id);
+  return account != accounts_.end() ? *account : accounts_.emplace_back(Account{path.get_id(), virtual_time_});
+}
+
+Turn SenderRotation::select_turn(const FetchState& state, const RateAllocation& senders, TimePoint start_time) {
+  const auto is_removed = [&](const Account& account) {
+    return std::ranges::count(state.paths, account.id, &Path::get_id) == 0;
+  };
+  accounts_.erase(std::ranges::remove_if(accounts_, is_removed).begin(), accounts_.end());
+  Turn turn;
+  double virtual_time = 0;
+  for (const SenderRate& sender : senders) {
+    if (state.policy.sender_windows && is_window_full(start_time, state, sender)) continue;
+    const Account& account = get_account(*sender.path);
+    TimePoint time = std::max(start_time, account.idle_time - from_milliseconds(100));
+    if (turn.sender != nullptr && std::pair{time, account.virtual_time} >= std::pair{turn.start_time, virtual_time})
+      continue;
+    if (sender.path->get_available_count(time) < BurstSizer::kMinBurstSize) time += kBudgetRetryInterval;
+    if (time > turn.start_time) continue;
+    turn = {&sender, time};
+    virtual_time = account.virtual_time;
+  }
+  return turn;
+}
+
+void SenderRotation::charge_sender(const SenderRate& sender, TimePoint start_time, int packet_count) {
+  Account& account = get_account(*sender.path);
+  const DataSize size = kMaxIpPacketSize * packet_count;
+  account.virtual_time =
+      std::clamp(account.virtual_time, virtual_time_ - kMaxDeficitSeconds, virtual_time_ + kMaxDeficitSeconds);
+  virtual_time_ = std::max(virtual_time_, account.virtual_time);
+  account.virtual_time += to_seconds(size / sender.share_rate);
+  account.idle_time = std::max(account.idle_time, start_time) + size / sender.max_rate;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "fetch/sender_rates.h"
+
+namespace braidcast {
+
+// One sender's next range of packets.
+struct Turn {
+  const SenderRate* sender = nullptr;  // Null while all senders' windows are full.
+  TimePoint start_time = kNever;       // From when its rate allows the range.
+};
+
+// Lets the senders take turns, by weighted fair queueing. Over time each gets its share, and none gets more than its
+// maximum rate or more outstanding packets than its window.
+class SenderRotation {
+ public:
+  // The sender that is furthest behind its share, among those that can start at `start_time`, or else the one that can
+  // start first. The order of `senders` breaks ties.
+  [[nodiscard]] Turn select_turn(const FetchState& state, const RateAllocation& senders, TimePoint start_time);
+  void charge_sender(const SenderRate& sender, TimePoint start_time, int packet_count);
+
+ private:
+  struct Account {
+    PathId id = 0;
+    double virtual_time = 0;             // Seconds of its share that it has been asked for.
+    TimePoint idle_time = kDistantPast;  // When it has sent all of that at its maximum rate.
+  };
+
+  Account& get_account(const Path& path);
+
+  absl::InlinedVector<Account, 12> accounts_;
+  double virtual_time_ = 0;  // The highest at which a turn has started.
+};
+
+}  // namespace braidcast
