@@ -105,7 +105,7 @@ ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBu
     writer.write_u64(entry.token_id);
     writer.write_u32(entry.viewer_id);
     writer.write_u8(entry.viewer_limit);
-    writer.write_time(entry.open_time);
+    writer.write_time(entry.start_time);
     writer.write_time(entry.request_time);
   }
   return writer.append_mac(key);

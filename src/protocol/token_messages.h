@@ -62,7 +62,7 @@ struct ViewerActivity {
   std::uint64_t token_id = 0;
   std::uint32_t viewer_id = 0;
   std::uint8_t viewer_limit = 0;
-  StreamTime open_time{};
+  StreamTime start_time{};    // Of the viewer's session, so that all counters order viewers alike.
   StreamTime request_time{};  // Of its latest request.
 
   bool operator==(const ViewerActivity&) const = default;

@@ -32,8 +32,8 @@ void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const 
       Token& token = tokens_[entry.token_id];
       token.viewer_limit = entry.viewer_limit;
       const auto [item, is_new] =
-          token.sessions.try_emplace(entry.viewer_id, Session{entry.open_time, entry.request_time});
-      item->second = {std::min(item->second.open_time, entry.open_time),
+          token.sessions.try_emplace(entry.viewer_id, Session{entry.start_time, entry.request_time});
+      item->second = {std::min(item->second.start_time, entry.start_time),
                       std::max(item->second.request_time, entry.request_time)};
       session_count_ += is_new ? 1 : 0;
     }
@@ -63,10 +63,10 @@ void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
 }
 
 void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
-  std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Open times and IDs.
+  std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Start times and IDs.
   for (const auto& [viewer_id, session] : token.sessions) {
-    if (session.open_time <= sample_time && session.request_time > sample_time)
-      viewers.emplace_back(session.open_time, viewer_id);
+    if (session.start_time <= sample_time && session.request_time > sample_time)
+      viewers.emplace_back(session.start_time, viewer_id);
   }
   std::ranges::sort(viewers, std::greater{});
   for (std::size_t index = token.viewer_limit; index < viewers.size(); ++index) {

@@ -20,7 +20,7 @@ class ViewerCounter {
  private:
   // Over all of a viewer's connections.
   struct Session {
-    StreamTime open_time;
+    StreamTime start_time;
     StreamTime request_time;
   };
   struct Token {

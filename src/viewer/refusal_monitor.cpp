@@ -7,8 +7,6 @@ namespace {
 
 // A refusal is final if no seeder serves the viewer for this long.
 constexpr Duration kRefusalTimeout = 1500ms;
-// Only a viewer's own senders learn that it exceeds a limit, so it could otherwise move on through a large pool.
-constexpr std::size_t kFinalDenialCount = 3;
 
 }  // namespace
 
@@ -32,13 +30,13 @@ const char* describe_refusal(Refusal::Reason reason) {
 void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
   refusal_time_ = std::min(refusal_time_, now);
   message_ = fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
-  if (reason == Refusal::Reason::kViewerLimit) denying_seeders_.insert(source);
+  // In a large pool, only one of its senders may learn that a viewer exceeds the limit.
+  is_final_ |= has_viewer_limit_ && reason == Refusal::Reason::kViewerLimit;
 }
 
 std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time) {
   if (contact_time > refusal_time_) refusal_time_ = kNever;
-  const bool exceeds_limit = has_viewer_limit_ && denying_seeders_.size() >= kFinalDenialCount;
-  if (now - refusal_time_ > kRefusalTimeout || exceeds_limit) return message_;
+  if (now - refusal_time_ > kRefusalTimeout || is_final_) return message_;
   return std::nullopt;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "protocol/messages.h"
 
 namespace braidcast {
@@ -19,9 +17,9 @@ class RefusalMonitor {
 
  private:
   bool has_viewer_limit_;
+  bool is_final_ = false;
   TimePoint refusal_time_ = kNever;  // Of the first refusal since the last contact.
   std::string message_;
-  std::set<Endpoint> denying_seeders_;
 };
 
 }  // namespace braidcast
