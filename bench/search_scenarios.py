@@ -13,8 +13,9 @@ from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
 from search.generator import ScenarioGenerator
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
+from search.takeover_generator import TakeoverScenarioGenerator
 
-GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator}
+GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -35,7 +36,8 @@ def print_totals(totals: collections.Counter[str]) -> None:
     segment_count = max(totals["viewer_segments"], 1)
     print(f"skipped {totals['skipped_segments']} of {totals['viewer_segments']} viewer-segments "
           f"({totals['skipped_segments'] / segment_count:.3g}) in {totals['scenarios_with_skips']} scenarios; "
-          f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published")
+          f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published; "
+          f"players stalled for {totals['stall_ms']} ms in all")
     print("per viewer-segment: " + ", ".join(f"{totals[key] / segment_count:.2f} {key}"
                                              for key in ("sends", "packets", "requests")))
 
@@ -45,7 +47,8 @@ def main() -> int:
     parser.add_argument("--braidcast", type=Path, default=REPOSITORY_DIRECTORY / "build" / "braidcast",
                         help="executable to test")
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
-                        help="the whole scenario format, or the specified ranges with a standby and finite CPUs")
+                        help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
+                        "or one takeover")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")

@@ -53,6 +53,7 @@ def extract_totals(report: Table) -> dict[str, int]:
     return {"viewer_segments": report["viewer_segments"], "skipped_segments": report["skipped_segments"],
             "unpublished_skips": report["skips_by_reason"].get("never_published", 0),
             "scenarios_with_skips": int(report["skipped_segments"] > 0), "packets": packet_count,
+            "stall_ms": round(report["stall_ms"]),
             "sends": round(packet_count / diagnostics.get("mean_burst_packets", 1)),
             "requests": round(diagnostics.get("requests_per_viewer_s", 0) * report["viewer_segments"])}
 

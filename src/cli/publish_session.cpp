@@ -7,7 +7,9 @@ namespace {
 
 constexpr Duration kReadinessPollInterval = 20ms;
 
-PublisherConfig complete_config(PublisherConfig config) {
+PublisherConfig complete_config(PublisherConfig config, InputKind input_kind) {
+  config.is_input_finite = input_kind != InputKind::kNetwork;
+  config.can_pause_input = input_kind == InputKind::kFile;
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   return config;
@@ -17,21 +19,27 @@ PublisherConfig complete_config(PublisherConfig config) {
 
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
     : process_(role, kBusyPollInterval),
-      publisher_(process_.get_loop(), process_.make_host_config(), complete_config(config)),
-      readiness_timer_(process_.get_loop(), [this] { start_input_when_ready(); }),
-      input_(input_location, read_clock, [this](InputEvent event) {
-        process_.get_loop().post_task([this, event = std::move(event)] { handle_input_event(event); });
-      }) {
+      input_(input_location, read_clock,
+             [this](InputEvent event) {
+               process_.get_loop().post_task([this, event = std::move(event)] { handle_input_event(event); });
+             }),
+      publisher_(process_.get_loop(), process_.make_host_config(), complete_config(config, input_.get_kind())),
+      readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
   log_server_socket(*publisher_.get_socket());
 }
 
 bool PublishSession::run_until_finished() {
-  start_input_when_ready();
+  update_reading();
   return process_.run_until_finished([this] { publisher_.begin_shutdown(); }, [this] { return take_snapshot(); });
 }
 
-void PublishSession::start_input_when_ready() {
-  if (publisher_.get_node().is_ready()) return input_.set_reading(true);
+void PublishSession::update_reading() {
+  const Publisher& publisher = publisher_.get_node();
+  const bool is_last_update = publisher.is_ready() && input_.get_kind() != InputKind::kFile;
+  // A standby must be at the live edge, whereas the first publisher must lose nothing.
+  if (is_last_update && publisher.get_statistics().is_on_standby) input_.drain_backlog();
+  input_.set_reading(publisher.is_ready());
+  if (is_last_update) return;
   readiness_timer_.set_deadline(read_clock() + kReadinessPollInterval);
 }
 

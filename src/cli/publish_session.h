@@ -9,21 +9,22 @@ namespace braidcast {
 // Joins an encoder input and a publisher.
 class PublishSession {
  public:
-  // Sets `entropy` and `unix_time_offset` of `config`. `input_location` is as for Input. Throws UserError.
+  // Sets `entropy`, `unix_time_offset` and the kind of input in `config`. `input_location` is as for Input. Throws
+  // UserError.
   PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location);
 
   // Returns whether the stream ended, or the publisher shut down, without an error.
   bool run_until_finished();
 
  private:
-  void start_input_when_ready();
+  void update_reading();
   void handle_input_event(const InputEvent& event);
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   RoleProcess process_;
+  Input input_;
   HostedNode<Publisher> publisher_;
   Timer readiness_timer_;
-  Input input_;
 };
 
 }  // namespace braidcast

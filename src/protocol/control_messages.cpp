@@ -164,6 +164,11 @@ void read_fields(WireReader& reader, Notice& notice) {
   reader.skip_mac();
 }
 
+void read_fields(WireReader& reader, Reminder& reminder) {
+  require_type(reader, ControlType::kReminder);
+  reminder.commit = reader.read_commit();
+}
+
 void read_fields(WireReader& reader, Relay& relay) {
   require_type(reader, ControlType::kRelay);
   relay.seeder = reader.read_endpoint();
@@ -302,6 +307,12 @@ ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& 
   return writer.append_mac(key);
 }
 
+ByteView encode_message(const Reminder& reminder, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kReminder, buffer);
+  writer.write_commit(reminder.commit);
+  return writer.get_written();
+}
+
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kRelay, buffer);
   writer.write_endpoint(relay.seeder);
@@ -347,6 +358,7 @@ template std::optional<Heartbeat> decode_control_message(ByteView);
 template std::optional<HeartbeatReply> decode_control_message(ByteView);
 template std::optional<HeartbeatRefusal> decode_control_message(ByteView);
 template std::optional<Notice> decode_control_message(ByteView);
+template std::optional<Reminder> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
 template std::optional<Inventory> decode_control_message(ByteView);
 template std::optional<UplinkProbe> decode_control_message(ByteView);

@@ -15,6 +15,7 @@ enum class ControlType : std::uint8_t {
   kRelay,
   kInventory,
   kUplinkProbe,
+  kReminder,
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
 };
@@ -113,7 +114,7 @@ struct Heartbeat {
   // The signed evidence for `epoch` and `newest_commit_segment`. Omitted towards the publisher of `epoch`.
   std::optional<EpochRecord> epoch_record;
   std::optional<Commit> newest_commit;
-  std::optional<Duration> newest_commit_age;  // With `newest_commit`, if known: the time since its ingest ended.
+  std::optional<Duration> newest_commit_age;  // With `newest_commit`, if known: the time since its ingest began.
   // Towards the publisher of `epoch`: a standby that has input. Towards the others: the successor that it has named.
   StandbyId standby_id = 0;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
@@ -183,6 +184,13 @@ struct Notice {
   bool operator==(const Notice&) const = default;
 };
 
+// From a viewer to a seeder whose epoch is below that of `commit`. It has no MAC. See EpochReminder.
+struct Reminder {
+  Commit commit;
+
+  bool operator==(const Reminder&) const = default;
+};
+
 // Carries a Heartbeat or a HeartbeatReply through a peer, for a seeder that cannot reach the publisher.
 struct Relay {
   Endpoint seeder;                            // The source address that the peer saw; unset on the way to the peer.
@@ -235,6 +243,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
 ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Reminder& reminder, MessageBuffer& buffer);
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);

@@ -31,14 +31,14 @@ struct EvictedEvent {
 // The driver passes `segment` to decrypt_segment and hands the result to the player.
 struct PlayedEvent {
   Segment segment;
-  bool follows_gap = false;     // The previous played segment is not its predecessor in the same epoch.
+  bool follows_gap = false;     // Its bytes do not continue those of the previous played segment.
   TimePoint deadline = kNever;  // On the node's clock, erring early.
 };
 
-enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe, kSuperseded };
+enum class SkipReason : std::uint8_t { kIncomplete, kUnpublished, kLate, kCongestion, kNoKeyframe };
 
 constexpr const char* format_skip_reason(SkipReason reason) {
-  constexpr std::array kNames{"incomplete", "unpublished", "late", "congestion", "no_keyframe", "superseded"};
+  constexpr std::array kNames{"incomplete", "unpublished", "late", "congestion", "no_keyframe"};
   return kNames.at(static_cast<std::size_t>(reason));
 }
 

@@ -41,6 +41,10 @@ struct Commit {
   Signature signature{};
 
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
+  // Whether its first byte follows the last of `previous`.
+  [[nodiscard]] bool continues_segment(const Commit& previous) const {
+    return previous_digest == previous.digest && descriptor.position == previous.get_end_position();
+  }
   bool operator==(const Commit&) const = default;
 };
 

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "publisher/registration.h"
-
 namespace braidcast {
 namespace {
 
@@ -12,10 +10,9 @@ namespace {
 constexpr Duration kStandbyStartDelay = 2s;
 // Reports that a publisher is active outlast its death by less than this.
 constexpr Duration kStandbyConfirmationDelay = 1s;
-// After a pause of the process, its input holds media that another publisher may have published meanwhile. That is
-// dated when it is read, so it must be read and discarded before an epoch begins, even on a busy machine.
-constexpr Duration kPauseThreshold = 250ms;
-constexpr Duration kInputDrainDuration = 500ms;
+// Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
+// that has just started or returned has by then heard from any other publisher.
+constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
@@ -24,19 +21,24 @@ constexpr SegmentNumber kEpochStride = 180'000;
 
 }  // namespace
 
-EpochController::EpochController(const Signer& signer, bool is_standby, std::uint64_t random_seed)
-    : signer_(signer), verifier_(signer.get_public_key()), is_configured_standby_(is_standby), random_(random_seed) {}
+EpochController::EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry)
+    : config_(config),
+      signer_(signer),
+      registry_(registry),
+      verifier_(signer.get_public_key()),
+      random_(config.random_seed) {}
 
 bool EpochController::observe_heartbeat(const Heartbeat& heartbeat) {
   if (const auto& record = heartbeat.epoch_record;
       record && record->epoch > highest_epoch_ && verify_record(*record, verifier_)) {
     highest_epoch_ = record->epoch;
-    newest_commit_segment_ = std::max(newest_commit_segment_, record->previous_epoch_last_segment);
+    named_segment_ = std::max(named_segment_, record->previous_epoch_last_segment);
   }
   if (const auto& commit = heartbeat.newest_commit;
-      commit && commit->descriptor.segment > newest_commit_segment_ && verify_record(*commit, verifier_)) {
+      commit && (!newest_commit_ || commit->descriptor.segment > newest_commit_->descriptor.segment) &&
+      verify_record(*commit, verifier_)) {
     highest_epoch_ = std::max(highest_epoch_, commit->descriptor.epoch);
-    newest_commit_segment_ = commit->descriptor.segment;
+    newest_commit_ = commit;
   }
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
@@ -45,47 +47,85 @@ bool EpochController::observe_heartbeat(const Heartbeat& heartbeat) {
 }
 
 std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time,
-                                                         const PoolObservation& observation) {
-  if (now - std::exchange(update_time_, now) > kPauseThreshold) resume_time_ = now;
-  if (observation.live_count < kMinHolderCount) {
+                                                         const InputState& input) {
+  const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
+  if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
     return std::nullopt;
   }
   contact_start_time_ = std::min(contact_start_time_, now);
-  const Duration contact_duration = now - contact_start_time_;
-  const bool is_other_active =
-      2 * (observation.idle_report_count + observation.ingesting_report_count) >= observation.live_count;
-  const bool is_other_ingesting = 2 * observation.ingesting_report_count >= observation.live_count;
-  sole_input_start_time_ =
-      observation.has_input && !is_other_ingesting ? std::min(sole_input_start_time_, now) : kNever;
-  is_on_standby_ |= is_configured_standby_ || (is_other_active && contact_duration >= kStandbyConfirmationDelay);
-
-  if (contact_duration < kLearningDelay) return std::nullopt;
-  if (highest_epoch_ != 0 && now - resume_time_ < kInputDrainDuration) return std::nullopt;
-  // The uninformed may yet report another publisher. Without a known epoch there has been none.
-  const int active_report_count = observation.idle_report_count + observation.ingesting_report_count;
-  if (!is_other_active && highest_epoch_ != 0 &&
-      2 * (observation.informed_count - active_report_count) <= observation.live_count) {
-    return std::nullopt;
-  }
-  if (is_configured_standby_ &&
-      (!observation.has_input || (highest_epoch_ == 0 && contact_duration < kStandbyStartDelay))) {
-    return std::nullopt;
-  }
-  // When a common feed resumes, the news that the active publisher has input too takes two heartbeats to arrive.
-  if (is_other_active && now - sole_input_start_time_ < 2 * observation.max_heartbeat_interval + kLearningDelay) {
-    return std::nullopt;
-  }
-  begin_epoch(stream_time);
+  if (has_new_input) sole_input_start_time_ = std::min(sole_input_start_time_, now);
+  if (is_reported(PublisherActivity::kIngesting)) sole_input_start_time_ = kNever;
+  is_on_standby_ |= config_.is_standby ||
+                    (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
+  if (should_begin_epoch(now, input)) begin_epoch(stream_time);
   return epoch_record_;
+}
+
+bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
+  const Duration contact_duration = now - contact_start_time_;
+  if (contact_duration < kLearningDelay) return false;
+  const auto names_successor = [&](const Heartbeat& heartbeat) { return heartbeat.standby_id == config_.standby_id; };
+  if (registry_.count_live_seeders(names_successor) >= kMinHolderCount) return true;
+  if (is_reported(PublisherActivity::kIdle)) {
+    // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
+    return (input.has_ended ? now : input.last_arrival_time) - sole_input_start_time_ >=
+           registry_.get_max_heartbeat_interval() + kMaxFeedOffset;
+  }
+  if (config_.is_standby && !input.is_flowing(now) && !input.has_ended) return false;
+  // Without a known epoch there has been no other publisher.
+  if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
+  // Seeders that have just started or returned may yet report one.
+  const int informed_count = registry_.count_seeders_live_since(now - kLearningDelay);
+  return 2 * (informed_count - count_reports(PublisherActivity::kIdle)) > registry_.get_live_count();
+}
+
+SegmentNumber EpochController::get_newest_commit_segment() const {
+  return std::max(named_segment_, newest_commit_ ? newest_commit_->descriptor.segment : 0);
+}
+
+// A seeder dates a commit too early by its delay to that publisher, and its heartbeat is late by its delay to this one.
+std::optional<Duration> EpochController::estimate_commit_clock_offset() const {
+  std::vector<Duration> offsets;
+  for (const auto& [source, registration] : registry_.get_registrations()) {
+    const std::optional<Commit>& commit = registration.heartbeat.newest_commit;
+    const std::optional<Duration>& age = registration.heartbeat.newest_commit_age;
+    if (registration.is_live && commit && age && newest_commit_ &&
+        commit->descriptor.epoch == newest_commit_->descriptor.epoch) {
+      offsets.push_back(commit->descriptor.ingest_time.time_since_epoch() + *age -
+                        registration.heartbeat_time.time_since_epoch());
+    }
+  }
+  if (2 * std::ssize(offsets) <= registry_.get_live_count()) return std::nullopt;
+  std::ranges::sort(offsets);
+  return offsets[offsets.size() / 2];
+}
+
+bool EpochController::is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const {
+  const auto is_holder = [&](const auto& entry) {
+    const Registration& registration = entry.second;
+    // Acknowledgements cover only the highest epoch.
+    return now - registration.heartbeat_time < 2 * kFastHeartbeatInterval &&
+           (registration.heartbeat.epoch > descriptor.epoch ||
+            registration.heartbeat.acknowledgements.has_segment(descriptor.segment));
+  };
+  return std::ranges::count_if(registry_.get_registrations(), is_holder) >= kMinHolderCount;
+}
+
+int EpochController::count_reports(PublisherActivity activity) const {
+  return registry_.count_live_seeders([&](const Heartbeat& heartbeat) { return heartbeat.activity >= activity; });
+}
+
+bool EpochController::is_reported(PublisherActivity activity) const {
+  return 2 * count_reports(activity) >= registry_.get_live_count();
 }
 
 void EpochController::begin_epoch(StreamTime stream_time) {
   const auto unix_time_us =
       static_cast<SegmentNumber>(std::max<std::int64_t>(stream_time.time_since_epoch().count(), 0));
-  highest_epoch_ = std::max(unix_time_us, std::max(highest_epoch_, newest_commit_segment_) + kEpochStride) +
+  highest_epoch_ = std::max(unix_time_us, std::max(highest_epoch_, get_newest_commit_segment()) + kEpochStride) +
                    random_.draw_index(kMaxEpochJitter);
-  EpochRecord record{highest_epoch_, newest_commit_segment_};
+  EpochRecord record{highest_epoch_, get_newest_commit_segment()};
   sign_record(record, signer_);
   epoch_record_ = record;
   contact_start_time_ = sole_input_start_time_ = kNever;

@@ -1,58 +1,69 @@
 #pragma once
 
 #include "common/random.h"
-#include "protocol/control_messages.h"
+#include "publisher/seeder_registry.h"
 
 namespace braidcast {
 
-// Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
-// that has just started or returned has by then heard from any other publisher.
-inline constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
+struct EpochConfig {
+  bool is_standby = false;
+  StandbyId standby_id = 0;
+  std::uint64_t random_seed = 0;
+};
 
-// What the publisher observes of the pool and of its own input.
-struct PoolObservation {
-  int live_count = 0;
-  int informed_count = 0;          // Seeders that have been live for kLearningDelay.
-  int idle_report_count = 0;       // Live seeders that report PublisherActivity::kIdle.
-  int ingesting_report_count = 0;  // Live seeders that report PublisherActivity::kIngesting.
-  Duration max_heartbeat_interval{};
-  bool has_input = false;
+struct InputState {
+  TimePoint last_arrival_time = kDistantPast;
+  bool has_ended = false;
+
+  // An encoder writes at least once a second, even at the lowest frame rates.
+  [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }
 };
 
 // Decides when a publisher becomes active and when it steps down. It follows the majority of the seeders for whether
 // another publisher is at work, and only signed records for epochs and segment numbers.
 class EpochController {
  public:
-  // `signer` must outlive the controller.
-  EpochController(const Signer& signer, bool is_standby, std::uint64_t random_seed);
+  // The references must outlive the controller.
+  EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry);
 
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
   bool observe_heartbeat(const Heartbeat& heartbeat);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
-  std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const PoolObservation& observation);
-  void record_commit(const Commit& commit) { newest_commit_segment_ = commit.descriptor.segment; }
+  std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input);
+  void record_commit(const Commit& commit) { newest_commit_ = commit; }
 
-  // The newest that it has published, or that a signed record in a heartbeat names. 0 if there is none.
-  [[nodiscard]] SegmentNumber get_newest_commit_segment() const { return newest_commit_segment_; }
+  // The newest that it has published, or that a heartbeat has carried.
+  [[nodiscard]] const std::optional<Commit>& get_newest_commit() const { return newest_commit_; }
+  // Its number, or a later one that an epoch record names. 0 if there is none.
+  [[nodiscard]] SegmentNumber get_newest_commit_segment() const;
+  // The clock of that commit minus the node's, if most seeders know it.
+  [[nodiscard]] std::optional<Duration> estimate_commit_clock_offset() const;
+  // Whether the seeders that still send heartbeats have enough copies of a segment, as far as they tell.
+  [[nodiscard]] bool is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const;
   // Present while active.
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
 
  private:
+  [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void begin_epoch(StreamTime stream_time);
+  // The live seeders that report at least `activity`.
+  [[nodiscard]] int count_reports(PublisherActivity activity) const;
+  [[nodiscard]] bool is_reported(PublisherActivity activity) const;
 
+  EpochConfig config_;
   const Signer& signer_;
+  const SeederRegistry& registry_;
   Verifier verifier_;
-  bool is_configured_standby_;
   Random random_;
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber highest_epoch_ = 0;
-  SegmentNumber newest_commit_segment_ = 0;
+  std::optional<Commit> newest_commit_;
+  SegmentNumber named_segment_ = 0;           // The newest predecessor in an epoch record.
   TimePoint contact_start_time_ = kNever;     // Since when it has had enough seeders and no epoch.
-  TimePoint sole_input_start_time_ = kNever;  // Since when it has had input and the active publisher has had none.
-  TimePoint update_time_ = kNever;
-  TimePoint resume_time_ = kDistantPast;  // The end of the last long interval between updates.
+  TimePoint sole_input_start_time_ = kNever;  // Its first input since the active publisher has had none.
+  TimePoint last_arrival_time_ = kDistantPast;
   bool is_on_standby_ = false;
 };
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/media_digest.h"
+
 namespace braidcast {
 namespace {
 
@@ -11,18 +13,20 @@ namespace {
 constexpr Duration kUpdateInterval = 50ms;
 // Heartbeats without a fresh cookie do not end a silence, and a large pool sends thousands of them.
 constexpr Duration kMinRenewalInterval = 10ms;
-// An encoder writes at least once a second, even at the lowest frame rates.
-constexpr Duration kInputTimeout = 1s;
+// Without input for this long, it tells the seeders, and a standby whose input continues takes over.
+constexpr Duration kIdleDelay = kMaxFeedOffset + 100ms;
+// Some viewers may use the default live delay, whatever the publisher is told.
+constexpr Duration kMinSegmentLifetime = 4s;
 // Seeders that start together with the publisher have registered by then.
 constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
-// Bounds the wait for seeders that do not confirm the last commit. They can still fetch it from their peers.
-constexpr Duration kFinishTimeout = 2s;
 
 }  // namespace
 
 Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
-    : clock_offset_(config.unix_time_offset),
+    : input_config_{derive_digest_key(derive_content_secret(config.key)),
+                    std::max(config.live_delay, kMinSegmentLifetime), config.is_input_finite, config.can_pause_input},
+      clock_offset_(config.unix_time_offset),
       output_(output),
       signer_(derive_signer(config.key)),
       control_key_(derive_control_key(derive_seeder_key(config.key))),
@@ -33,19 +37,24 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
                .unix_time_offset = config.unix_time_offset},
               output),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
-      epoch_controller_(signer_, config.is_standby, derive_random_seed(config.entropy, "epoch jitter")),
-      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, config.live_delay, output),
-      mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_) {}
+      handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID")) | 1),
+      epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter")},
+                        signer_, registry_),
+      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
+      mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
+              sequencer_.get_locator()) {}
 
 bool Publisher::is_ready() const {
-  return registry_.get_live_count() >= kMinHolderCount && (get_epoch() != 0 || epoch_controller_.is_on_standby());
+  // The active publisher may have the seeders that a standby has lost.
+  if (epoch_controller_.is_on_standby()) return true;
+  return registry_.get_live_count() >= kMinHolderCount && get_epoch() != 0 && !sequencer_.is_retrying();
 }
 
 PublisherStatistics Publisher::get_statistics() const {
   const Commit* newest_commit = pipeline_.get_window().get_newest_commit();
   return {.epoch = get_epoch(),
           .is_on_standby = epoch_controller_.is_on_standby(),
-          .has_input = has_input(next_update_time_),
+          .has_input = input_.is_flowing(next_update_time_),
           .live_seeder_count = registry_.get_live_count(),
           .fed_seeder_count = registry_.get_fed_count(),
           .quorum = registry_.get_quorum(),
@@ -57,18 +66,33 @@ PublisherStatistics Publisher::get_statistics() const {
 }
 
 void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView media) {
-  if (has_input_ended_) return;
-  last_input_time_ = now;
-  if (pipeline_.append_media(ingest_time, media)) update_content(now);
+  if (input_.has_ended) return;
+  if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
+  input_.last_arrival_time = ingest_time;
+  sequencer_.get_buffer().append_media(ingest_time, media);
+  feed_pipeline(now);
 }
 
 void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
-  if (has_input_ended_) return;
-  has_input_ended_ = flags.is_end_of_stream;
-  if (pipeline_.finish_segment(now, flags, duration)) update_content(now);
+  if (input_.has_ended) return;
+  input_.has_ended = flags.is_end_of_stream;
+  if (input_.has_ended) handover_.record_input_end(now);
+  sequencer_.get_buffer().finish_segment(now, flags, duration);
+  feed_pipeline(now);
+  sequencer_.get_buffer().remove_old_segments();
 }
 
-void Publisher::add_input_gap(TimePoint /*now*/, Duration duration) { pipeline_.add_gap(duration); }
+void Publisher::add_input_gap(TimePoint /*now*/, Duration duration) { sequencer_.get_buffer().add_gap(duration); }
+
+void Publisher::feed_pipeline(TimePoint now) {
+  if (get_epoch() != 0) {
+    const bool is_drained =
+        !pipeline_.get_segment_awaiting_quorum() && (input_.has_ended || !pipeline_.has_open_segment());
+    handover_.update_state(now, registry_, is_drained);
+    sequencer_.feed_pipeline(now, handover_.may_end_stream());
+  }
+  if (!pipeline_.get_window().shares_all_entries(served_own_window_)) update_content(now);
+}
 
 void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_control_message(datagram.payload)) {
@@ -87,6 +111,7 @@ void Publisher::process_timeouts(TimePoint now) {
     keep_connections(now);
     update_epoch(now);
     update_mirror(now);
+    pipeline_.evict_segments(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
     finish_if_done(now);
@@ -100,8 +125,9 @@ TimePoint Publisher::get_next_timeout() const {
 }
 
 void Publisher::begin_shutdown(TimePoint now) {
-  has_input_ended_ = true;
-  finish_deadline_ = std::min(finish_deadline_, now + kFinishTimeout);
+  handover_.begin_shutdown();
+  sequencer_.stop_at_next_cut();
+  exit_condition_.begin_shutdown(now);
 }
 
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
@@ -142,10 +168,13 @@ void Publisher::refuse_heartbeat(TimePoint now, const Endpoint& source, const He
 HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                            bool is_relayed) {
   if (epoch_controller_.observe_heartbeat(heartbeat)) {
-    pipeline_.end_epoch();
+    sequencer_.end_epoch();
     update_content(now);
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning, "another publisher has a higher epoch; this one steps down to standby"});
+  }
+  if (const auto& commit = epoch_controller_.get_newest_commit(); commit && heartbeat.newest_commit) {
+    sequencer_.get_locator().add_commit(*commit);
   }
   HeartbeatReply reply = registry_.accept_heartbeat(now, source, heartbeat, is_relayed);
   if (const auto segment = pipeline_.get_segment_awaiting_quorum();
@@ -156,11 +185,14 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   reply.clock = read_clock(now);
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
+    if (input_.is_flowing(now) && !handover_.is_leaving()) reply.standby_id = handover_.get_own_id();
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
-    reply.activity = has_input(now) ? PublisherActivity::kIngesting : PublisherActivity::kIdle;
+    const bool is_idle = now - input_.last_arrival_time > kIdleDelay || handover_.get_successor_id() != 0;
+    reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
   }
+  reply.standby_id = handover_.get_successor_id();
   reply.first_pending_segment = pipeline_.get_first_pending_segment();
   reply.next_segment = pipeline_.get_next_segment();
   if (!reply.is_registered) return reply;
@@ -177,14 +209,15 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
 }
 
 void Publisher::commit_acknowledged_segments(TimePoint now) {
-  if (pipeline_.remove_expired_segments(now)) update_content(now);
+  feed_pipeline(now);  // Withdraws what is too old to publish.
   while (const auto segment = pipeline_.get_segment_awaiting_quorum()) {
     const int holder_count = count_holders(*segment);
     if (holder_count < registry_.get_quorum()) return;
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;
     epoch_controller_.record_commit(commit);
-    update_content(now);
+    sequencer_.record_commit(commit);
+    feed_pipeline(now);
     // The seeders' commit jobs deliver a second copy, and each reply to a seeder that lacks it another.
     send_notice(now, {.commit = commit});
   }
@@ -209,28 +242,24 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
 }
 
 void Publisher::update_epoch(TimePoint now) {
-  if (get_epoch() != 0 || has_input_ended_) return;
-  const auto count_reports = [&](PublisherActivity activity) {
-    return registry_.count_live_seeders([&](const Heartbeat& heartbeat) { return heartbeat.activity == activity; });
-  };
+  if (get_epoch() != 0 || !awaits_publication(now)) return;
+  sequencer_.get_locator().locate_commits();
   const bool was_on_standby = epoch_controller_.is_on_standby();
-  const PoolObservation observation{registry_.get_live_count(),
-                                    registry_.count_seeders_live_since(now - kLearningDelay),
-                                    count_reports(PublisherActivity::kIdle),
-                                    count_reports(PublisherActivity::kIngesting),
-                                    registry_.get_max_heartbeat_interval(),
-                                    has_input(now)};
-  if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, observation)) {
-    pipeline_.begin_epoch(now, *record);
+  if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
+    const auto is_held = [&](const Commit& commit) {
+      return epoch_controller_.is_segment_held(now, commit.descriptor);
+    };
+    sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset());
     update_content(now);
     send_notice(now, {.epoch_record = record});
     output_.emit_event(LogEvent{
         LogEvent::Level::kInfo,
         fmt::format("{} with {} seeders, from segment {}", was_on_standby ? "taking over from standby" : "publishing",
-                    observation.live_count, record->epoch)});
+                    registry_.get_live_count(), record->epoch)});
   } else if (epoch_controller_.is_on_standby() && !was_on_standby) {
-    output_.emit_event(LogEvent{LogEvent::Level::kInfo,
-                                "on standby: input is discarded until the seeders report no other active publisher"});
+    output_.emit_event(
+        LogEvent{LogEvent::Level::kInfo,
+                 "on standby: keeping the latest input, to continue the stream if the active publisher fails"});
   }
 }
 
@@ -248,7 +277,7 @@ void Publisher::update_mirror(TimePoint now) {
 
 void Publisher::update_content(TimePoint now) {
   served_mirror_window_ = mirror_.get_window();
-  SegmentWindow window = pipeline_.get_window();
+  SegmentWindow window = served_own_window_ = pipeline_.get_window();
   window.add_missing_segments(served_mirror_window_);
   server_.set_content(now, std::make_shared<const ServerContent>(
                                ServerContent{.window = std::move(window),
@@ -278,28 +307,31 @@ void Publisher::report_seeder_shortage(TimePoint now) {
 }
 
 void Publisher::finish_if_done(TimePoint now) {
-  if (!has_input_ended_ || is_finished_) return;
-  // Seeders that restart may need its copies, and their 2 s begin when there are three of them.
-  const int staying_count = registry_.count_live_seeders([](const Heartbeat& each) { return !each.is_draining; });
-  const bool lacks_holders = staying_count < kMinHolderCount && get_newest_held_segment() != 0;
-  has_awaited_holders_ |= lacks_holders && finish_deadline_ == kNever;
-  if (!pipeline_.get_segment_awaiting_quorum() && !lacks_holders) {
-    finish_deadline_ = std::min(finish_deadline_, now + kFinishTimeout);
-    const Commit* commit = pipeline_.get_window().get_newest_commit();
-    const auto lacks_commit = [&](const Heartbeat& heartbeat) {
-      const SegmentNumber segment = commit->descriptor.segment;
-      return heartbeat.newest_commit_segment < segment || !heartbeat.acknowledgements.has_segment(segment);
-    };
-    // Seeders that are still fetching the window may have no other source.
-    const auto burst_count = server_.get_statistics().burst_count;
-    const bool is_idle = std::exchange(final_burst_count_, burst_count) == burst_count;
-    const bool is_complete =
-        get_epoch() == 0 || commit == nullptr ? !has_awaited_holders_ : registry_.count_live_seeders(lacks_commit) == 0;
-    if (is_idle && is_complete) finish_deadline_ = now;
+  if (!handover_.is_leaving()) return;
+  const RemainingWork work{awaits_publication(now), get_newest_held_segment() != 0,
+                           get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
+                           server_.get_statistics().burst_count};
+  if (!exit_condition_.check_exit(now, work)) return;
+  FinishedEvent event;
+  if (input_config_.is_input_finite && sequencer_.get_discarded_size() > 0) {
+    event.error =
+        fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
+                    sequencer_.get_discarded_size());
   }
-  if (now < finish_deadline_) return;
-  is_finished_ = true;
-  output_.emit_event(FinishedEvent{});
+  output_.emit_event(std::move(event));
+}
+
+bool Publisher::awaits_publication(TimePoint now) const {
+  if (get_epoch() != 0) {
+    return pipeline_.has_open_segment() || pipeline_.get_segment_awaiting_quorum() || handover_.get_successor_id() != 0;
+  }
+  if (handover_.is_shutting_down() || handover_.get_successor_id() != 0) return false;
+  // A standby whose input has ended stays for as long as it may have to publish the end.
+  const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
+  const bool has_stream_ended =
+      commit && commit->flags.is_end_of_stream && commit->descriptor.segment > segment_before_input_;
+  return !input_.has_ended ||
+         (!has_stream_ended && now - handover_.get_input_end_time() < input_config_.max_segment_age);
 }
 
 int Publisher::count_holders(SegmentNumber segment) const {
@@ -324,7 +356,5 @@ SegmentNumber Publisher::get_epoch() const {
   const auto& record = epoch_controller_.get_epoch_record();
   return record ? record->epoch : 0;
 }
-
-bool Publisher::has_input(TimePoint now) const { return now - last_input_time_ <= kInputTimeout; }
 
 }  // namespace braidcast

@@ -3,8 +3,9 @@
 #include "protocol/keys.h"
 #include "protocol/node.h"
 #include "publisher/epoch_controller.h"
-#include "publisher/seeder_registry.h"
-#include "publisher/segment_pipeline.h"
+#include "publisher/exit_condition.h"
+#include "publisher/handover.h"
+#include "publisher/input_sequencer.h"
 #include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
 #include "serve/server.h"
@@ -18,7 +19,9 @@ struct PublisherConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   // Every publisher stands by while another is active. With this, it also lets the other start first.
   bool is_standby = false;
-  Duration live_delay = 4s;  // The longest that its viewers use.
+  Duration live_delay = 4s;      // The longest that its viewers use.
+  bool is_input_finite = false;  // A file or a pipe: it is published from its first byte, and losing any is an error.
+  bool can_pause_input = false;  // A file: the driver reads it only while is_ready, and nothing of it is discarded.
 };
 
 struct PublisherStatistics {
@@ -40,29 +43,31 @@ class Publisher : public Node {
  public:
   Publisher(const PublisherConfig& config, NodeOutput& output);
 
-  // Whether it has enough seeders and is active, or on standby and has to follow the feed. A file or pipe is first read
-  // when this is true.
+  // Whether it has enough seeders and is active, or on standby and has to follow the feed. A pipe is first read when
+  // this is true.
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] PublisherStatistics get_statistics() const;
 
-  // Appends to the open segment, or opens one whose first byte arrived at `ingest_time`. A segment that opens while the
-  // publisher has no epoch is discarded, with no event. A segment must stay within kMaxSegmentSize.
+  // Appends to the open segment, or opens one whose first byte arrived at `ingest_time`. A segment must stay within
+  // kMaxSegmentSize.
   void append_media(TimePoint now, TimePoint ingest_time, ByteView media);
-  // With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit.
-  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration = 1s);
+  // `duration` is in media time. With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit
+  // or another publisher continues the stream.
+  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration);
   // Records that `duration` of media is missing at the input. No segment may be open.
   void add_input_gap(TimePoint now, Duration duration);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_timeout() const override;
-  // Publishes the finished segments, and discards the open one.
+  // Publishes up to the end of the open segment, for which it needs further input, and hands over to a standby.
   void begin_shutdown(TimePoint now) override;
 
  private:
   void receive_control_message(TimePoint now, const Datagram& datagram);
   void refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat);
   HeartbeatReply handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
+  void feed_pipeline(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
   void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
@@ -76,8 +81,9 @@ class Publisher : public Node {
   [[nodiscard]] SegmentNumber get_newest_held_segment() const;
   [[nodiscard]] ClockReading read_clock(TimePoint now) const;
   [[nodiscard]] SegmentNumber get_epoch() const;
-  [[nodiscard]] bool has_input(TimePoint now) const;
+  [[nodiscard]] bool awaits_publication(TimePoint now) const;
 
+  SequencerConfig input_config_;
   Duration clock_offset_;
   NodeOutput& output_;
   Signer signer_;
@@ -85,23 +91,23 @@ class Publisher : public Node {
   Server server_;
   SeederRegistry registry_;
   VerdictTable verdict_table_{registry_.get_registrations(), output_};
+  Handover handover_;
+  ExitCondition exit_condition_{registry_};
   EpochController epoch_controller_;
   SegmentPipeline pipeline_;
+  InputSequencer sequencer_{input_config_, pipeline_, output_};
   WindowMirror mirror_;
+  SegmentWindow served_own_window_;
   SegmentWindow served_mirror_window_;
 
   TimePoint next_update_time_ = kDistantPast;
   TimePoint next_renewal_time_ = kDistantPast;
-  TimePoint last_input_time_ = kDistantPast;
+  InputState input_;
+  SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.
   TimePoint next_key_warning_time_ = kDistantPast;
   TimePoint next_shortage_warning_time_ = kNever;  // kNever while there are enough seeders.
   bool has_reported_shortage_ = false;
   std::uint64_t published_count_ = 0;
-  bool has_input_ended_ = false;
-  TimePoint finish_deadline_ = kNever;
-  std::uint64_t final_burst_count_ = 0;  // At the last update after the end of the input.
-  bool has_awaited_holders_ = false;     // After the end of the input.
-  bool is_finished_ = false;
 };
 
 }  // namespace braidcast

@@ -1,10 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "protocol/control_messages.h"
 
 namespace braidcast {
+
+// One feed may reach two publishers this far apart without either taking over when it stalls or ends.
+inline constexpr Duration kMaxFeedOffset = 300ms;
 
 // What a publisher knows of one seeder.
 struct Registration {
@@ -23,5 +27,19 @@ struct Registration {
 
 // By the source address of the heartbeats.
 using Registrations = std::map<Endpoint, Registration>;
+
+// The value that `get_report`, which returns an optional, finds in the heartbeats of most live seeders.
+template <typename Getter>
+auto find_majority_report(const Registrations& registrations, Getter get_report) {
+  using Report = std::invoke_result_t<Getter, const Heartbeat&>;
+  std::map<Report, int> vote_counts;
+  int live_count = 0;
+  for (const auto& [endpoint, registration] : registrations) {
+    live_count += registration.is_live;
+    if (registration.is_live) ++vote_counts[get_report(registration.heartbeat)];
+  }
+  const auto entry = std::ranges::find_if(vote_counts, [&](const auto& each) { return 2 * each.second > live_count; });
+  return entry == vote_counts.end() ? Report{} : entry->first;
+}
 
 }  // namespace braidcast

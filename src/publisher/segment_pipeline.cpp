@@ -9,8 +9,6 @@ namespace {
 constexpr int kAveragedSegmentCount = 6;
 // Bounds the effect of input that arrives in a burst on the measured stream rate.
 constexpr Duration kMinSegmentDuration = 250ms;
-// Viewers with the default live delay can play a segment that is published this long after its end.
-constexpr Duration kMinCommitTimeout = 3s;
 
 Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
   const Secret secret = derive_secret(entropy, "segment salt", std::bit_cast<ByteArray<sizeof(segment)>>(segment));
@@ -22,12 +20,11 @@ Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
 }  // namespace
 
 SegmentPipeline::SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy,
-                                 Duration clock_offset, Duration live_delay, NodeOutput& output)
+                                 Duration clock_offset, NodeOutput& output)
     : signer_(signer),
       content_secret_(content_secret),
       entropy_(entropy),
       clock_offset_(clock_offset),
-      max_commit_delay_(std::max<Duration>(live_delay - 1s, kMinCommitTimeout)),
       output_(output) {}
 
 void SegmentPipeline::begin_epoch(TimePoint now, const EpochRecord& record) {
@@ -36,46 +33,54 @@ void SegmentPipeline::begin_epoch(TimePoint now, const EpochRecord& record) {
   next_segment_ = record.epoch;
 }
 
-void SegmentPipeline::end_epoch() {
+void SegmentPipeline::discard_unpublished_segments() {
   for (const PendingSegment& pending : pending_segments_) discard_segment(pending.commit.descriptor.segment);
   pending_segments_.clear();
   if (sealer_) discard_segment(open_commit_.descriptor.segment);
   sealer_.reset();
-  epoch_start_time_ = kNever;
 }
 
-bool SegmentPipeline::append_media(TimePoint ingest_time, ByteView media) {
-  if (!is_segment_open_ && ingest_time >= epoch_start_time_) open_segment(ingest_time);
-  is_segment_open_ = true;
-  if (!sealer_) return false;
-  open_media_.insert(open_media_.end(), media.begin(), media.end());
-  const std::vector<PartPointer> parts = sealer_->append_media(media);
-  for (const PartPointer& part : parts) window_.add_part(part);
-  return !parts.empty();
+void SegmentPipeline::set_previous_commit(const std::optional<Commit>& commit) {
+  previous_commit_ = commit;
+  previous_digest_ = commit ? commit->digest : 0;
 }
 
-bool SegmentPipeline::finish_segment(TimePoint now, SegmentFlags flags, Duration media_duration) {
-  position_ += media_duration;
-  is_segment_open_ = false;
-  if (!sealer_) return false;
-  window_.add_part(sealer_->seal_last_part());
-  open_commit_.duration = media_duration;
-  open_commit_.digest = sealer_->get_digest();
+void SegmentPipeline::open_segment(TimePoint ingest_time, SegmentNumber timeline, Duration position,
+                                   bool is_contiguous) {
+  // Viewers report the missing media under the unused number.
+  if (!is_contiguous && next_segment_ != epoch_record_.epoch) ++next_segment_;
+  const SegmentDescriptor descriptor{next_segment_++,
+                                     epoch_record_.epoch,
+                                     epoch_record_.previous_epoch_last_segment,
+                                     to_stream_time(ingest_time),
+                                     timeline,
+                                     position};
+  open_commit_ = {.descriptor = descriptor, .previous_digest = is_contiguous ? previous_digest_ : 0};
+  sealer_.emplace(descriptor, derive_salt(entropy_, descriptor.segment), content_secret_, signer_);
+  output_.emit_event(IngestStartedEvent{descriptor});
+}
+
+void SegmentPipeline::append_media(ByteView media) {
+  for (const PartPointer& part : sealer_.value().append_media(media)) window_.add_part(part);
+}
+
+void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& input) {
+  window_.add_part(sealer_.value().seal_last_part());
+  previous_digest_ = open_commit_.digest = sealer_.value().get_digest();
   sealer_.reset();
   open_commit_.ingest_duration =
-      std::clamp(StreamTime{now.time_since_epoch() + clock_offset_} - open_commit_.descriptor.ingest_time, Duration{},
-                 kMaxCommitDuration);
-  open_commit_.media_size = static_cast<std::uint32_t>(open_media_.size());
-  open_commit_.flags = flags;
-  pending_segments_.push_back({open_commit_, compute_sha256(open_media_), now});
+      std::min(to_stream_time(finish_time) - open_commit_.descriptor.ingest_time, kMaxCommitDuration);
+  open_commit_.media_size = static_cast<std::uint32_t>(input.media.size());
+  open_commit_.duration = input.duration;
+  open_commit_.flags = input.flags;
+  pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time});
 
-  const DataSize size = kMaxIpPacketSize * compute_packet_count(open_media_.size());
+  const DataSize size = kMaxIpPacketSize * compute_packet_count(input.media.size());
   mean_segment_size_.bytes += (size - mean_segment_size_).bytes / kAveragedSegmentCount;
   // A segment that spans a pause would lower the measured rate, and the publisher would then feed too many seeders.
   const Duration duration =
       std::clamp(open_commit_.ingest_duration, kMinSegmentDuration, mean_segment_duration_ * 3 / 2);
   mean_segment_duration_ += (duration - mean_segment_duration_) / kAveragedSegmentCount;
-  return true;
 }
 
 std::optional<SegmentNumber> SegmentPipeline::get_segment_awaiting_quorum() const {
@@ -87,51 +92,35 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   PendingSegment pending = pending_segments_.front();
   pending_segments_.pop_front();
   pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
+  pending.commit.group = compute_group_position(previous_commit_, pending.commit);
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
+  previous_commit_ = pending.commit;
   eviction_times_.emplace_back(pending.commit.descriptor.segment, now + kRetentionDuration);
   output_.emit_event(PublishedEvent{pending.commit, pending.media_sha256, holder_count});
   return pending.commit;
 }
 
-bool SegmentPipeline::remove_expired_segments(TimePoint now) {
-  bool has_changed = false;
-  while (!pending_segments_.empty() && is_stale(now, pending_segments_.front())) {
-    discard_segment(pending_segments_.front().commit.descriptor.segment);
-    pending_segments_.pop_front();
-    has_changed = true;
+std::size_t SegmentPipeline::discard_segments_before(TimePoint ingest_time) {
+  std::size_t media_size = 0;
+  for (; !pending_segments_.empty(); pending_segments_.pop_front()) {
+    const Commit& commit = pending_segments_.front().commit;
+    // The last segment waits without limit, because only its commit tells the viewers that the stream has ended.
+    if (commit.flags.is_end_of_stream || commit.descriptor.ingest_time >= to_stream_time(ingest_time)) break;
+    media_size += commit.media_size;
+    discard_segment(commit.descriptor.segment);
   }
-  while (!eviction_times_.empty() && eviction_times_.front().second <= now) {
+  return media_size;
+}
+
+void SegmentPipeline::evict_segments(TimePoint now) {
+  for (; !eviction_times_.empty() && eviction_times_.front().second <= now; eviction_times_.pop_front()) {
     window_.remove_segment(eviction_times_.front().first);
-    eviction_times_.pop_front();
-    has_changed = true;
   }
-  return has_changed;
 }
 
 SegmentNumber SegmentPipeline::get_first_pending_segment() const {
   return get_segment_awaiting_quorum().value_or(sealer_ ? open_commit_.descriptor.segment : next_segment_);
-}
-
-bool SegmentPipeline::is_stale(TimePoint now, const PendingSegment& pending) const {
-  // The last segment waits without limit, because only its commit tells the viewers that the stream has ended.
-  if (pending.commit.flags.is_end_of_stream) return false;
-  // A segment that stayed open for longer than usual spans a pause of the process.
-  const Duration excess_duration = std::max(pending.commit.ingest_duration - mean_segment_duration_, Duration{});
-  return now - pending.finish_time + excess_duration > max_commit_delay_;
-}
-
-void SegmentPipeline::open_segment(TimePoint ingest_time) {
-  const SegmentDescriptor descriptor{next_segment_++,
-                                     epoch_record_.epoch,
-                                     epoch_record_.previous_epoch_last_segment,
-                                     StreamTime{ingest_time.time_since_epoch() + clock_offset_},
-                                     epoch_record_.epoch,
-                                     position_};
-  open_commit_ = {.descriptor = descriptor};
-  open_media_.clear();
-  sealer_.emplace(descriptor, derive_salt(entropy_, descriptor.segment), content_secret_, signer_);
-  output_.emit_event(IngestStartedEvent{descriptor});
 }
 
 void SegmentPipeline::discard_segment(SegmentNumber segment) {

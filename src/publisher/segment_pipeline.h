@@ -4,6 +4,7 @@
 
 #include "protocol/control_messages.h"
 #include "protocol/node.h"
+#include "publisher/input_buffer.h"
 #include "serve/segment_window.h"
 
 namespace braidcast {
@@ -11,30 +12,31 @@ namespace braidcast {
 // Takes a publisher's segments from their first byte through their commit, in order, and keeps the window.
 class SegmentPipeline {
  public:
-  // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time. A segment
-  // waits for its quorum while a viewer with `live_delay` could play it.
+  // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time.
   SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy, Duration clock_offset,
-                  Duration live_delay, NodeOutput& output);
+                  NodeOutput& output);
 
   void begin_epoch(TimePoint now, const EpochRecord& record);
-  // Discards the segments that are not yet published.
-  void end_epoch();
+  void discard_unpublished_segments();
+  // The published segment that the next one follows, or std::nullopt at the start of a timeline.
+  void set_previous_commit(const std::optional<Commit>& commit);
 
-  // Both return whether the window changed. A segment whose first byte arrived outside the epoch is discarded: another
-  // publisher may have published that media.
-  bool append_media(TimePoint ingest_time, ByteView media);
-  bool finish_segment(TimePoint now, SegmentFlags flags, Duration media_duration);
-  void add_gap(Duration duration) { position_ += duration; }
+  // Requires an epoch. `is_contiguous` says that its bytes continue those of the previous segment.
+  void open_segment(TimePoint ingest_time, SegmentNumber timeline, Duration position, bool is_contiguous);
+  void append_media(ByteView media);
+  // All of the media of `input` has been appended.
+  void finish_segment(TimePoint finish_time, const InputSegment& input);
+  [[nodiscard]] bool has_open_segment() const { return sealer_.has_value(); }
 
   // The oldest finished segment that is not yet published.
   [[nodiscard]] std::optional<SegmentNumber> get_segment_awaiting_quorum() const;
   // Publishes that segment.
   Commit commit_segment(TimePoint now, int holder_count);
-  // Discards stale unpublished segments and evicts old ones. Returns whether the window changed.
-  bool remove_expired_segments(TimePoint now);
+  // Discards the finished, unpublished segments that began before `ingest_time`, and returns their media size.
+  std::size_t discard_segments_before(TimePoint ingest_time);
+  void evict_segments(TimePoint now);
 
   [[nodiscard]] SegmentNumber get_first_pending_segment() const;
-  // kNever outside an epoch.
   [[nodiscard]] TimePoint get_epoch_start_time() const { return epoch_start_time_; }
   [[nodiscard]] SegmentNumber get_next_segment() const { return next_segment_; }
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }
@@ -49,25 +51,24 @@ class SegmentPipeline {
     TimePoint finish_time{};
   };
 
-  [[nodiscard]] bool is_stale(TimePoint now, const PendingSegment& pending) const;
-  void open_segment(TimePoint ingest_time);
+  [[nodiscard]] StreamTime to_stream_time(TimePoint time) const {
+    return StreamTime{time.time_since_epoch() + clock_offset_};
+  }
   void discard_segment(SegmentNumber segment);
 
   const Signer& signer_;
   Secret content_secret_;
   Secret entropy_;
   Duration clock_offset_;
-  Duration max_commit_delay_;
   NodeOutput& output_;
 
   EpochRecord epoch_record_;
   TimePoint epoch_start_time_ = kNever;
   SegmentNumber next_segment_ = 0;
-  Duration position_{};
-  bool is_segment_open_ = false;
-  std::optional<SegmentSealer> sealer_;  // Absent while the open segment is discarded.
+  std::optional<Commit> previous_commit_;
+  MediaDigest previous_digest_ = 0;  // Of the newest finished segment, which may be unpublished.
+  std::optional<SegmentSealer> sealer_;
   Commit open_commit_;
-  Bytes open_media_;
   std::deque<PendingSegment> pending_segments_;
   std::deque<std::pair<SegmentNumber, TimePoint>> eviction_times_;
   SegmentWindow window_;

@@ -23,20 +23,14 @@ bool is_usable(const Registration& registration) {
 
 // The active publisher, if most live seeders name the same one. It has the capacity that a full pool lacks.
 std::optional<Endpoint> find_origin(const Registrations& registrations) {
-  std::map<Endpoint, int> vote_counts;
-  int live_count = 0;
-  for (const auto& [endpoint, registration] : registrations) {
-    live_count += registration.is_live;
-    if (registration.is_live && registration.heartbeat.origin) ++vote_counts[*registration.heartbeat.origin];
-  }
-  const auto entry = std::ranges::find_if(vote_counts, [&](const auto& each) { return 2 * each.second > live_count; });
-  return entry == vote_counts.end() ? std::nullopt : std::optional(entry->first);
+  return find_majority_report(registrations, [](const Heartbeat& heartbeat) { return heartbeat.origin; });
 }
 
 }  // namespace
 
-WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server)
+WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, CommitLocator& locator)
     : server_(server),
+      locator_(locator),
       fetcher_({.credential = derive_credential(key, {.role = Claims::Role::kSeeder}),
                 .verifier = Verifier(key.publisher_public_key),
                 .entropy = entropy},
@@ -101,6 +95,7 @@ void WindowMirror::process_timeouts(TimePoint now) {
 }
 
 void WindowMirror::handle_commit(TimePoint now, const Commit& commit) {
+  locator_.add_commit(commit);
   store_.add_commit(now, commit, fetcher_.get_clock_offset(now, commit.descriptor.epoch));
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "fetch/fetcher.h"
+#include "publisher/commit_locator.h"
 #include "publisher/registration.h"
 #include "serve/replica_store.h"
 #include "serve/server.h"
@@ -12,8 +13,8 @@ namespace braidcast {
 
 class WindowMirror : private FetchObserver, private NodeOutput {
  public:
-  // It sends through `server`, which must outlive it.
-  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server);
+  // It sends through `server` and passes commits to `locator`. Both must outlive it.
+  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, CommitLocator& locator);
 
   // Chooses the senders, and fetches what they announce up to `newest_segment`, unless `own_window` has it. With
   // `newest_segment` 0 it only evicts. Call it periodically.
@@ -35,6 +36,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   [[nodiscard]] bool is_scarce(TimePoint now, const Registrations& registrations, SegmentNumber segment) const;
 
   Server& server_;
+  CommitLocator& locator_;
   ReplicaStore store_{*this};
   Fetcher fetcher_;
   TimePoint now_ = kDistantPast;

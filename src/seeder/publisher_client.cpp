@@ -249,7 +249,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   date_newest_commit(now);
   if (!is_owner(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
-      heartbeat.newest_commit_age = now - dated_end_time_;
+      heartbeat.newest_commit_age = now - dated_ingest_time_;
     heartbeat.epoch_record = position_.epoch_record;
     heartbeat.newest_commit = position_.newest_commit;
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
@@ -270,7 +270,7 @@ void PublisherClient::date_newest_commit(TimePoint now) {
   if (!commit || commit->descriptor.segment == dated_segment_) return;
   if (const std::optional<Duration> offset = clock_.get_offset(now, commit->descriptor.epoch)) {
     dated_segment_ = commit->descriptor.segment;
-    dated_end_time_ = TimePoint{commit->descriptor.ingest_time.time_since_epoch() + commit->ingest_duration - *offset};
+    dated_ingest_time_ = TimePoint{commit->descriptor.ingest_time.time_since_epoch() - *offset};
   }
 }
 

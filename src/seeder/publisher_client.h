@@ -103,7 +103,7 @@ class PublisherClient {
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
   SegmentNumber dated_segment_ = 0;  // The newest commit for which it had the clock.
-  TimePoint dated_end_time_{};       // When the ingest of that segment ended.
+  TimePoint dated_ingest_time_{};    // Of that segment, on the node's clock.
   ReportBuffer corruption_reports_;
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;

@@ -180,6 +180,8 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     update_content(now);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
+  } else if (const auto reminder = decode_control_message<Reminder>(datagram.payload)) {
+    has_changes_ |= position_.accept_reminder(now, *reminder, verifier_);
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else {

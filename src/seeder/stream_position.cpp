@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace braidcast {
+namespace {
+
+// Bounds the signature checks that anybody can cause.
+constexpr Duration kMinReminderInterval = 10ms;
+
+}  // namespace
 
 void StreamPosition::observe_epoch_record(const EpochRecord& record) {
   if (record.epoch >= epoch) epoch_record = record;
@@ -17,6 +23,18 @@ void StreamPosition::observe_descriptor(const SegmentDescriptor& descriptor) {
 void StreamPosition::observe_commit(const Commit& commit) {
   observe_descriptor(commit.descriptor);
   if (commit.descriptor.segment > get_newest_commit_segment()) newest_commit = commit;
+}
+
+bool StreamPosition::accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier) {
+  const SegmentDescriptor& descriptor = reminder.commit.descriptor;
+  if (now < next_reminder_time || descriptor.epoch <= epoch || !newest_commit ||
+      descriptor.timeline == newest_commit->descriptor.timeline) {
+    return false;
+  }
+  next_reminder_time = now + kMinReminderInterval;
+  if (!verify_record(reminder.commit, verifier)) return false;
+  observe_commit(reminder.commit);
+  return true;
 }
 
 SegmentNumber StreamPosition::get_newest_published_segment() const {

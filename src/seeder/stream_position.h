@@ -11,11 +11,15 @@ struct StreamPosition {
   SegmentNumber next_segment = 0;           // The lowest of `epoch` above all that are known to have begun.
   std::optional<EpochRecord> epoch_record;  // May be that of a lower epoch.
   std::optional<Commit> newest_commit;
+  TimePoint next_reminder_time = kDistantPast;
 
   // Each takes verified input.
   void observe_epoch_record(const EpochRecord& record);
   void observe_descriptor(const SegmentDescriptor& descriptor);
   void observe_commit(const Commit& commit);
+
+  // Takes an unverified reminder from anybody. Returns whether it has raised the epoch.
+  bool accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier);
 
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber get_newest_published_segment() const;

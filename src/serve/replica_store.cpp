@@ -53,6 +53,7 @@ void ReplicaStore::add_commit(TimePoint now, const Commit& commit, std::optional
       commit.flags.is_end_of_stream ? now : std::min(now, publication_time - offset + kMaxClockError);
   entry.eviction_time = latest_publication_time + kRetentionDuration;
   window_.add_commit(commit);
+  if (ended_segment_ != 0 && segment > ended_segment_) window_.remove_segment(std::exchange(ended_segment_, 0));
 }
 
 void ReplicaStore::retain_pending_segments(TimePoint now, SegmentNumber first_segment) {
@@ -72,7 +73,7 @@ void ReplicaStore::evict_segments(TimePoint now) {
     const auto& [segment, entry] = item;
     if (!has_expired(segment) && entry.eviction_time > now) return false;
     if (entry.is_stored() && !has_expired(segment)) expired_uncommitted_segments_.insert(segment);
-    window_.remove_segment(segment);
+    remove_from_window(segment);
     stored_count_ -= entry.is_stored();
     if (entry.is_stored()) output_.emit_event(EvictedEvent{segment});
     return true;
@@ -81,6 +82,16 @@ void ReplicaStore::evict_segments(TimePoint now) {
     newest_expired_segments_.erase(newest_expired_segments_.begin());
   while (expired_uncommitted_segments_.size() > kMaxExpiredUncommittedCount)
     expired_uncommitted_segments_.erase(expired_uncommitted_segments_.begin());
+}
+
+// The commit that ends a stream stays until the next one begins, for viewers that were cut off.
+void ReplicaStore::remove_from_window(SegmentNumber segment) {
+  const Commit* newest = window_.get_newest_commit();
+  if (newest == nullptr || newest->descriptor.segment != segment || !newest->flags.is_end_of_stream)
+    return window_.remove_segment(segment);
+  const Commit commit = *newest;
+  window_.remove_segment(ended_segment_ = segment);
+  window_.add_commit(commit);
 }
 
 bool ReplicaStore::is_settled(SegmentNumber segment) const {

@@ -56,6 +56,7 @@ class ReplicaStore {
     [[nodiscard]] bool is_stored() const { return store_time != kNever; }
   };
 
+  void remove_from_window(SegmentNumber segment);
   [[nodiscard]] bool has_expired(SegmentNumber segment) const;
 
   NodeOutput& output_;
@@ -63,6 +64,7 @@ class ReplicaStore {
   std::map<SegmentNumber, Entry> entries_;
   std::map<SegmentNumber, SegmentNumber> newest_expired_segments_;  // By epoch.
   std::set<SegmentNumber> expired_uncommitted_segments_;
+  SegmentNumber ended_segment_ = 0;  // An expired one whose commit is still in the window.
   int stored_count_ = 0;
 };
 

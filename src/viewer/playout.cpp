@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/media_digest.h"
-
 namespace braidcast {
 namespace {
 
@@ -12,161 +10,131 @@ constexpr Duration kReleaseGuard = 200ms;
 // A segment that completes after that is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
 
-// Two epochs' clock estimates may differ by this much without their segments overlapping.
-constexpr Duration kEpochOverlapTolerance = 200ms;
-
 }  // namespace
 
-Playout::Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
-    : live_delay_(live_delay),
-      fetcher_(fetcher),
-      output_(output),
-      reporter_(live_delay, fetcher, output),
-      timeline_(live_delay, fetcher, reporter_) {}
+void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+  if (timeline_.add_descriptor(now, edge)) next_timeout_ = now;
+}
 
 void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
-  if (timeline_.add_descriptor(descriptor)) next_timeout_ = now;
+  add_edge(now, descriptor);
+  if (descriptor.segment <= received_segment_) return;
+  received_segment_ = descriptor.segment;
+  next_timeout_ = now;
 }
 
 void Playout::add_commit(TimePoint now, const Commit& commit) {
-  timeline_.add_commit(commit);
+  add_descriptor(now, commit.descriptor);
+  start_selector_.add_commit(commit);
+  timeline_.add_commit(now, commit);
   next_timeout_ = now;
 }
 
 void Playout::add_part(TimePoint now, const PartPointer& part) {
-  const PacketHeader& header = part->get_manifest().header;
-  Entry* entry = timeline_.find_entry(header.segment);
-  if (entry == nullptr) return;
-  if (entry->parts.size() <= header.part_index) entry->parts.resize(header.part_index + 1);
-  entry->parts[header.part_index] = part;
-  if (now >= entry->local_ingest_time + live_delay_ - kReleaseGuard) next_timeout_ = now;
-}
-
-bool Playout::is_complete(const Entry& entry) {
-  if (!entry.commit) return false;
-  const Commit& commit = *entry.commit;
-  MediaDigest digest = 0;
-  for (const PartPointer& part : entry.parts) {
-    if (!part) return false;
-    digest = append_part_digest(digest, part->get_manifest().digest);
-  }
-  return !entry.parts.empty() && digest == commit.digest;
+  TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
+  if (entry == nullptr || !entry->add_part(part)) return;
+  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - kReleaseGuard) next_timeout_ = now;
 }
 
 void Playout::process_timeouts(TimePoint now) {
-  // The commit that ends the stream may arrive after its segment's deadline.
-  is_finished_ |= timeline_.is_end_settled();
-  if (is_finished_) return;
-  if (!timeline_.has_started()) timeline_.start_timeline(now);
+  const SegmentDescriptor& newest = timeline_.get_newest();
   if (!timeline_.has_started()) {
-    next_timeout_ = timeline_.get_newest().segment == 0 ? kNever : now + 10ms;
-    return;
+    next_timeout_ = newest.segment == 0 ? kNever : now + 10ms;
+    const std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest);
+    if (!first_segment) return;
+    timeline_.start_timeline(now, *first_segment);
+  }
+  if (!reporter_.has_begun()) {
+    if (const auto origin = start_selector_.find_awaited_origin(now, newest))
+      reporter_.begin_at_origin(newest.timeline, *origin);
   }
   reporter_.detect_pause(now);
-  while (!is_finished_ && !timeline_.update_entries(now)) skip_first_entry(now, SkipReason::kLate);
-  mark_superseded_entries(now);
+  timeline_.update_entries(now);
+  update_downloads(now);
   next_timeout_ = release_entries(now);
-  if (is_finished_) return;
-  if (timeline_.get_entries().size() == 1)
-    next_timeout_ = std::min(next_timeout_, reporter_.report_due_announcements(now));
-  for (Entry& entry : timeline_.get_entries()) {
-    // Only a new epoch's entry can be due behind another. Its report does not wait for the old epoch's segments.
-    if (entry.segment <= timeline_.get_newest().segment && now >= entry.local_ingest_time + live_delay_) {
-      reporter_.report_skip(entry.segment, entry.is_reported, SkipReason::kSuperseded);
-    }
-    if (entry.is_superseded) continue;
-    fetcher_.add_segment(now, entry.segment, entry.local_ingest_time + live_delay_ - kFinalGuard,
-                         entry.local_ingest_time);
-  }
 }
 
-// In a split network two epochs carry the same media. The viewer keeps what it already has of the older one, and takes
-// the rest from the newer one, whose senders are the only ones that it still uses.
-void Playout::mark_superseded_entries(TimePoint now) {
-  if (last_played_epoch_ == timeline_.get_newest().epoch) return;
-  const std::span<Entry> entries = timeline_.get_entries();
-  const auto first_new_entry = std::ranges::find(entries, timeline_.get_newest().epoch, &Entry::epoch);
-  if (!std::ranges::any_of(first_new_entry, entries.end(), &Entry::is_timed)) return;
-  TimePoint covered_end_time = last_played_end_time_;
-  bool has_left_old_epoch = false;
-  for (Entry& entry : entries) {
-    if (entry.epoch == timeline_.get_newest().epoch) {
-      entry.is_superseded |= entry.is_timed && entry.local_ingest_time < covered_end_time - kEpochOverlapTolerance;
-    } else if (!has_left_old_epoch && entry.is_timed && is_complete(entry)) {
-      covered_end_time = entry.local_ingest_time + entry.commit.value().ingest_duration;
-    } else {
-      has_left_old_epoch |= entry.local_ingest_time > first_new_entry->local_ingest_time - kEpochOverlapTolerance;
-      entry.is_superseded |= has_left_old_epoch;
+void Playout::update_downloads(TimePoint now) {
+  for (TimelineEntry& entry : timeline_.get_entries()) {
+    const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
+    if (entry.is_replaced) fetcher_.remove_segment(now, entry.segment);
+    if (entry.is_replaced || deadline <= now || reporter_.has_passed(entry)) continue;
+    // A standing request for the next segment would compete with one that has yet to start.
+    if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;
+    part_reuse_.revoke_wrong_parts(now, entry);
+    const bool is_new = !fetcher_.has_segment(entry.segment);
+    fetcher_.add_segment(now, entry.segment, deadline, entry.local_ingest_time);
+    for (const PartPointer& part : entry.parts) {
+      if (is_new && part) fetcher_.supply_part(now, entry.segment, part);
     }
-    if (entry.is_superseded) fetcher_.remove_segment(now, entry.segment);
+    part_reuse_.reuse_parts(now, entry);
   }
 }
 
 TimePoint Playout::release_entries(TimePoint now) {
   // Predictions and the clock estimate change without an event.
   const TimePoint refresh_time = now + 300ms;
-  while (!is_finished_ && timeline_.get_entries().front().segment <= timeline_.get_newest().segment) {
-    const Entry& entry = timeline_.get_entries().front();
-    reporter_.report_earlier_announcements(entry.segment);
-    if (entry.is_superseded || entry.is_reported) {
-      skip_first_entry(now, SkipReason::kSuperseded);
+  while (!is_finished() && timeline_.get_entries().front().learn_time != kNever) {
+    if (is_first_entry_duplicate()) {
+      timeline_.remove_first_entry(now);
       continue;
     }
+    const TimelineEntry& entry = timeline_.get_entries().front();
+    if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_gap(entry);
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
-    if (!entry.is_timed)
-      deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_announcement(entry)));
+    if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(entry));
     if (now < deadline - kReleaseGuard) return std::min(deadline - kReleaseGuard, refresh_time);
-    const bool is_playable = entry.is_timed && is_complete(entry);
-    if (now < deadline - kFinalGuard) {
-      if (!is_playable) return deadline - kFinalGuard;
+    if (now >= deadline - kFinalGuard) {
+      skip_first_entry(now, find_skip_reason(entry));
+    } else if (entry.is_timed && entry.is_complete()) {
       play_first_entry(now);
-      continue;
-    }
-    const Download* download = fetcher_.find_segment(entry.segment);
-    if (is_playable || download == nullptr) {
-      skip_first_entry(now, SkipReason::kLate);
-    } else if (download->is_abandoned) {
-      skip_first_entry(now, download->abandonment_reason);
     } else {
-      skip_first_entry(now, entry.commit ? SkipReason::kIncomplete : SkipReason::kUnpublished);
+      return deadline - kFinalGuard;
     }
   }
-  return is_finished_ ? kNever : refresh_time;
+  return is_finished() ? kNever : refresh_time;
+}
+
+bool Playout::is_first_entry_duplicate() {
+  const std::span<const TimelineEntry> entries = timeline_.get_entries();
+  const TimelineEntry& first = entries.front();
+  if (reporter_.has_passed(first)) return true;
+  if (!reporter_.is_first_entry_redundant(entries)) return false;
+  // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed.
+  const auto extends_first = [&](const TimelineEntry& other) {
+    const Commit& commit = first.commit.value();
+    return other.commit && other.commit->descriptor.position == commit.descriptor.position &&
+           other.commit->media_size > commit.media_size;
+  };
+  return !first.is_timed || !first.is_complete() || std::ranges::any_of(entries, extends_first);
+}
+
+SkipReason Playout::find_skip_reason(const TimelineEntry& entry) const {
+  const Download* download = fetcher_.find_segment(entry.segment);
+  if (entry.is_complete() || (download == nullptr && !entry.is_replaced)) return SkipReason::kLate;
+  if (download != nullptr && download->is_abandoned) return download->abandonment_reason;
+  return entry.commit ? SkipReason::kIncomplete : SkipReason::kUnpublished;
 }
 
 void Playout::play_first_entry(TimePoint now) {
-  Entry& entry = timeline_.get_entries().front();
+  TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
-  const bool is_new_epoch = entry.epoch != last_played_epoch_;
-  // Two publishers on one feed ingest the same media at the same time.
-  if (is_new_epoch && entry.local_ingest_time < last_played_end_time_ - kEpochOverlapTolerance) {
-    return skip_first_entry(now, SkipReason::kSuperseded);
-  }
-  const bool follows_gap = is_new_epoch || entry.segment != last_played_segment_ + 1;
-  if (follows_gap && !commit.flags.starts_with_keyframe) return skip_first_entry(now, SkipReason::kNoKeyframe);
+  const bool is_contiguous = played_commit_ && commit.continues_segment(*played_commit_);
+  if (!is_contiguous && !commit.flags.starts_with_keyframe) return skip_first_entry(now, SkipReason::kNoKeyframe);
 
-  last_played_segment_ = entry.segment;
-  last_played_epoch_ = entry.epoch;
-  last_played_end_time_ = entry.local_ingest_time + commit.ingest_duration;
+  reporter_.record_played(entry);
+  played_commit_ = commit;
   playout_delay_ = now - entry.local_ingest_time;
   output_.emit_event(PlayedEvent{
-      {commit, std::move(entry.parts)}, follows_gap && played_count_ > 0, entry.local_ingest_time + live_delay_});
+      {commit, std::move(entry.parts)}, !is_contiguous && played_count_ > 0, entry.local_ingest_time + live_delay_});
   ++played_count_;
   fetcher_.report_segment(true);
-  remove_first_entry(now);
-  reporter_.enable_reports();
+  timeline_.remove_first_entry(now);
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {
-  Entry& entry = timeline_.get_entries().front();
-  reporter_.report_skip(entry.segment, entry.is_reported, reason);
-  remove_first_entry(now);
-}
-
-void Playout::remove_first_entry(TimePoint now) {
-  const std::optional<Commit>& commit = timeline_.get_entries().front().commit;
-  is_finished_ = commit && commit->flags.is_end_of_stream;
+  reporter_.report_first_entry(timeline_.get_entries(), reason);
   timeline_.remove_first_entry(now);
 }
 

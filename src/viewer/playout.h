@@ -1,49 +1,53 @@
 #pragma once
 
-#include "viewer/playout_timeline.h"
+#include "viewer/part_reuse.h"
+#include "viewer/skip_reporter.h"
+#include "viewer/start_selector.h"
 
 namespace braidcast {
 
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output);
+  Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
+      : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
 
+  void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
+  // Takes the newest segment that a sender announces.
+  void add_edge(TimePoint now, const SegmentDescriptor& edge);
+  // Takes that of a manifest.
   void add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
   void add_commit(TimePoint now, const Commit& commit);
   void add_part(TimePoint now, const PartPointer& part);
-  void add_edge(TimePoint now, const SegmentDescriptor& edge) { timeline_.add_edge(now, edge); }
-  void mark_stream_unstarted() { timeline_.mark_stream_unstarted(); }
 
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
-  [[nodiscard]] bool is_finished() const { return is_finished_; }
+  [[nodiscard]] bool is_finished() const { return timeline_.has_passed_end(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
 
  private:
-  using Entry = PlayoutTimeline::Entry;
-
-  [[nodiscard]] static bool is_complete(const Entry& entry);
-  void mark_superseded_entries(TimePoint now);
+  void update_downloads(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
+  // Whether another number stands for the media of the first entry.
+  [[nodiscard]] bool is_first_entry_duplicate();
+  [[nodiscard]] SkipReason find_skip_reason(const TimelineEntry& entry) const;
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
-  void remove_first_entry(TimePoint now);
 
   Duration live_delay_;
   Fetcher& fetcher_;
   NodeOutput& output_;
-  SkipReporter reporter_;
-  PlayoutTimeline timeline_;
+  StartSelector start_selector_{live_delay_, fetcher_};
+  PlayoutTimeline timeline_{live_delay_, fetcher_};
+  PartReuse part_reuse_{timeline_, fetcher_};
+  SkipReporter reporter_{live_delay_, fetcher_, output_};
   TimePoint next_timeout_ = kNever;
-  SegmentNumber last_played_segment_ = 0;
-  SegmentNumber last_played_epoch_ = 0;
-  TimePoint last_played_end_time_ = kDistantPast;  // The end of that segment's ingest.
-  bool is_finished_ = false;
+  SegmentNumber received_segment_ = 0;   // The newest of which a manifest or the commit has arrived.
+  std::optional<Commit> played_commit_;  // The latest.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};
 };

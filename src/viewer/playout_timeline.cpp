@@ -2,128 +2,97 @@
 
 #include <algorithm>
 
+#include "protocol/media_digest.h"
+
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kMaxEntryCount = 64;  // More than the seeders' window.
+// Four times the seeders' window. After a longer separation, the reports of these cover the earlier segments too.
+constexpr SegmentNumber kMaxAddedEntryCount = 128;
 // Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
 constexpr SegmentNumber kMaxEpochGap = 100'000;
-constexpr SegmentNumber kMaxInitialSegmentCount = 3;
-constexpr Duration kStartupLead = 2500ms;
-constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
 
 }  // namespace
 
-PlayoutTimeline::Entry* PlayoutTimeline::find_entry(SegmentNumber segment) {
-  const auto entry = std::ranges::find(entries_, segment, &Entry::segment);
+bool TimelineEntry::add_part(const PartPointer& part) {
+  const std::size_t index = part->get_manifest().header.part_index;
+  if (parts.size() <= index) parts.resize(index + 1);
+  if (parts[index]) return false;
+  parts[index] = part;
+  return true;
+}
+
+bool TimelineEntry::is_complete() const {
+  MediaDigest digest = 0;
+  for (const PartPointer& part : parts) {
+    if (!part) return false;
+    digest = append_part_digest(digest, part->get_manifest().digest);
+  }
+  return commit && !parts.empty() && digest == commit->digest;
+}
+
+TimelineEntry* PlayoutTimeline::find_entry(SegmentNumber segment) {
+  const auto entry = std::ranges::find(entries_, segment, &TimelineEntry::segment);
   return entry == entries_.end() ? nullptr : &*entry;
 }
 
-bool PlayoutTimeline::add_descriptor(const SegmentDescriptor& descriptor) {
+bool PlayoutTimeline::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
   const bool is_newest = descriptor.segment > newest_.segment;
-  if (is_newest) newest_ = descriptor;
-  Entry* entry = find_entry(descriptor.segment);
-  if (entry == nullptr || entry->ingest_time) return is_newest;
-  entry->ingest_time = descriptor.ingest_time;
-  entry->epoch = descriptor.epoch;
-  return true;
+  if (is_newest) {
+    const SegmentNumber predecessor = descriptor.previous_epoch_last_segment;
+    if (predecessor - newest_.segment < kMaxEpochGap) add_entries(now, newest_.epoch, predecessor);
+    newest_ = descriptor;
+    newest_ingest_duration_.reset();
+  }
+  if (const TimelineEntry* entry = find_entry(descriptor.segment); entry != nullptr && entry->descriptor) return false;
+  add_entries(now, descriptor.epoch, descriptor.segment);
+  TimelineEntry* entry = find_entry(descriptor.segment);
+  if (entry != nullptr) entry->descriptor = descriptor;
+  return is_newest || entry != nullptr;
 }
 
-void PlayoutTimeline::add_commit(const Commit& commit) {
-  add_descriptor(commit.descriptor);
-  if (!newest_commit_ || commit.descriptor.segment > newest_commit_->descriptor.segment) newest_commit_ = commit;
-  if (Entry* entry = find_entry(commit.descriptor.segment)) entry->commit = commit;
+void PlayoutTimeline::add_commit(TimePoint now, const Commit& commit) {
+  add_descriptor(now, commit.descriptor);
+  if (commit.descriptor == newest_) newest_ingest_duration_ = commit.ingest_duration;
+  if (commit.flags.is_end_of_stream) end_ = commit.descriptor;
+  if (TimelineEntry* entry = find_entry(commit.descriptor.segment)) entry->commit = commit;
 }
 
-void PlayoutTimeline::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+void PlayoutTimeline::start_timeline(TimePoint now, SegmentNumber first_segment) {
+  first_segment_ = min_segment_ = first_segment;
+  add_descriptor(now, newest_);
+  for (const Commit& commit : fetcher_.get_recent_commits()) add_commit(now, commit);
+}
+
+bool PlayoutTimeline::has_passed_end() const {
+  return end_ && end_->segment >= first_segment_ && end_->segment < min_segment_ &&
+         (newest_.segment == end_->segment || newest_.timeline != end_->timeline);
+}
+
+void PlayoutTimeline::add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment) {
   if (!has_started()) return;
-  reporter_.report_passed_segments(edge);
-  // The timeline holds all of the newest epoch's segments up to `newest_`, but not all of an earlier epoch's.
-  const SegmentNumber known_segment = edge.epoch < newest_.epoch ? reporter_.get_settled_segment() : newest_.segment;
-  const SegmentNumber first_segment = std::max(known_segment + 1, edge.epoch);
-  if (edge.segment < first_segment || reporter_.find_announcement(edge.segment) != nullptr) return;
-  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, edge.epoch);
-  const TimePoint edge_time = offset ? TimePoint{edge.ingest_time.time_since_epoch() - *offset} : kDistantPast;
-  // The edge also shows that the earlier segments of its epoch exist. The encoder may have stalled after any of them.
-  const Duration min_duration = get_min_segment_duration();
-  TimePoint ingest_time = predict_next_ingest_time(now, min_duration).value_or(kDistantPast);
-  for (SegmentNumber index = 0; index < SkipReporter::kMaxAnnouncementCount && index <= edge.segment - first_segment;
-       ++index, ingest_time += min_duration) {
-    const SegmentNumber segment = first_segment + index;
-    if (const Entry* entry = find_entry(segment); entry != nullptr && entry->learn_time != kNever) continue;
-    const TimePoint time = std::min({segment == edge.segment ? now : ingest_time, edge_time, now});
-    reporter_.add_announcement({segment, time, now});
+  const SegmentNumber oldest_segment = last_segment - std::min(last_segment, kMaxAddedEntryCount - 1);
+  for (SegmentNumber segment = std::max({epoch, min_segment_, oldest_segment}); segment <= last_segment; ++segment) {
+    TimelineEntry& entry = insert_entry(segment, epoch);
+    entry.learn_time = std::min(entry.learn_time, now);
   }
 }
 
-bool PlayoutTimeline::is_end_settled() const {
-  return newest_commit_ && newest_commit_->flags.is_end_of_stream && newest_commit_->descriptor == newest_ &&
-         newest_.segment == reporter_.get_settled_segment();
+TimelineEntry& PlayoutTimeline::insert_entry(SegmentNumber segment, SegmentNumber epoch) {
+  const auto entry = std::ranges::lower_bound(entries_, segment, {}, &TimelineEntry::segment);
+  if (entry != entries_.end() && entry->segment == segment) return *entry;
+  return *entries_.insert(entry, {.segment = segment, .epoch = epoch});
 }
 
-bool PlayoutTimeline::update_entries(TimePoint now) {
-  if (!entries_.empty() && entries_.back().epoch != newest_.epoch && !switch_epoch(now, newest_)) return false;
-  if (!append_entries(newest_.segment + 1, newest_.epoch)) return false;
+void PlayoutTimeline::update_entries(TimePoint now) {
+  std::erase_if(entries_, [&](const TimelineEntry& entry) {
+    const bool is_obsolete = entry.learn_time == kNever && entry.segment < newest_.segment;
+    if (is_obsolete) fetcher_.remove_segment(now, entry.segment);
+    return is_obsolete;
+  });
+  insert_entry(newest_.segment + 1, newest_.epoch);
+  mark_replaced_entries();
   update_times(now);
-  confirm_entries(now);
-  return true;
-}
-
-void PlayoutTimeline::start_timeline(TimePoint now) {
-  const FetchState& state = fetcher_.get_state();
-  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest_.epoch);
-  if (!offset || state.senders.empty()) return;
-  // A segment that is fetched in a hurry would delay the next, which counts as a skip if it fails.
-  const TimePoint deadline{newest_.ingest_time.time_since_epoch() - *offset + live_delay_};
-  const Duration segment_duration = state.profile.get_segment_duration();
-  const Duration transfer_duration = segment_duration * 3 / 4;
-  const bool has_time = state.compute_round_count(now + transfer_duration, deadline) >= 3;
-  const bool next_has_time = state.compute_round_count(now + transfer_duration, deadline + segment_duration) >= 3;
-  if (was_stream_unstarted_ && newest_.segment - newest_.epoch < kMaxInitialSegmentCount && next_has_time) {
-    next_entry_segment_ = newest_.epoch;
-  } else if (has_time) {
-    // With a long live delay, older segments are still ahead of their deadlines.
-    const Duration spare_time = std::clamp<Duration>(deadline - now - kStartupLead, 0s, kMaxStartupAge);
-    next_entry_segment_ =
-        newest_.segment - std::min<SegmentNumber>(spare_time / segment_duration, newest_.segment - newest_.epoch);
-  } else if (next_has_time || newest_.segment > deferred_segment_) {
-    next_entry_segment_ = newest_.segment + 1;
-  } else {
-    // With a short live delay, no moment is better than just after a commit.
-    deferred_segment_ = newest_.segment;
-  }
-}
-
-bool PlayoutTimeline::switch_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
-  // The last entry was a prediction, and stays only if the new publisher names it or a later one as its predecessor.
-  const SegmentNumber last_segment = descriptor.previous_epoch_last_segment;
-  const Entry& last_entry = entries_.back();
-  if (last_segment - last_entry.segment < kMaxEpochGap) {
-    if (!append_entries(last_segment, last_entry.epoch)) return false;
-  } else {
-    // Of an epoch in between, the viewer knows only the last segment.
-    if (last_segment > last_entry.segment) reporter_.add_announcement({.segment = last_segment, .learn_time = now});
-    if (!last_entry.ingest_time && reporter_.find_announcement(last_entry.segment) == nullptr) {
-      fetcher_.remove_segment(now, last_entry.segment);
-      entries_.pop_back();
-    }
-  }
-  next_entry_segment_ = std::max(next_entry_segment_, descriptor.epoch);
-  return true;
-}
-
-bool PlayoutTimeline::append_entries(SegmentNumber last_segment, SegmentNumber epoch) {
-  for (; next_entry_segment_ <= last_segment; ++next_entry_segment_) {
-    if (entries_.size() == kMaxEntryCount) return false;
-    Entry& entry = entries_.emplace_back(Entry{.segment = next_entry_segment_, .epoch = epoch});
-    if (entry.segment == newest_.segment) entry.ingest_time = newest_.ingest_time;
-    for (const Commit& commit : fetcher_.get_recent_commits()) {
-      if (commit.descriptor.segment != entry.segment) continue;
-      entry.commit = commit;
-      entry.ingest_time = commit.descriptor.ingest_time;
-    }
-  }
-  return true;
 }
 
 void PlayoutTimeline::update_times(TimePoint now) {
@@ -133,17 +102,13 @@ void PlayoutTimeline::update_times(TimePoint now) {
   TimePoint next_ingest_time = now;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     if (entry->epoch != offset_epoch) offset = fetcher_.get_clock_offset(now, offset_epoch = entry->epoch);
-    entry->is_timed = entry->ingest_time && offset;
-    if (entry->ingest_time && offset) {
-      entry->local_ingest_time = TimePoint{entry->ingest_time->time_since_epoch() - *offset};
+    entry->is_timed = entry->descriptor && offset;
+    if (entry->descriptor && offset) {
+      entry->local_ingest_time = TimePoint{entry->descriptor->ingest_time.time_since_epoch() - *offset};
     } else if (entry->segment > newest_.segment) {
-      // While the encoder stalls, the prediction follows the present. An announcement shows that the stall has ended.
-      const Announcement* announcement = reporter_.find_announcement(entry->segment);
-      const TimePoint min_ingest_time = announcement != nullptr
-                                            ? announcement->ingest_time
-                                            : now - std::min(2 * segment_duration, live_delay_ * 3 / 4);
-      entry->local_ingest_time =
-          std::max(predict_next_ingest_time(now, segment_duration).value_or(now), min_ingest_time);
+      // While the encoder stalls, the prediction follows the present.
+      entry->local_ingest_time = std::max(predict_next_ingest_time(now).value_or(now),
+                                          now - std::min(2 * segment_duration, live_delay_ * 3 / 4));
     } else if (entry->segment == newest_.segment) {
       entry->local_ingest_time = now - segment_duration;
     } else {
@@ -151,45 +116,41 @@ void PlayoutTimeline::update_times(TimePoint now) {
     }
     next_ingest_time = entry->local_ingest_time;
   }
-}
-
-void PlayoutTimeline::confirm_entries(TimePoint now) {
-  for (Entry& entry : entries_) {
-    if (entry.segment > newest_.segment || entry.learn_time != kNever) continue;
-    entry.learn_time = now;
-    entry.is_reported = get_announcement(entry).is_reported;
+  // The rest of a segment that a lost feed has cut short begins much later than its successor suggests.
+  for (auto entry = entries_.begin() + 1; entry < entries_.end(); ++entry) {
+    const TimelineEntry& previous = entry[-1];
+    if (entry->descriptor || entry->learn_time == kNever || !previous.commit || !previous.is_timed ||
+        previous.is_replaced)
+      continue;
+    entry->local_ingest_time =
+        std::max(entry->local_ingest_time, previous.local_ingest_time + previous.commit->duration);
   }
 }
 
-std::optional<TimePoint> PlayoutTimeline::predict_next_ingest_time(TimePoint now, Duration default_duration) const {
+void PlayoutTimeline::mark_replaced_entries() {
+  Duration min_later_position = Duration::max();
+  for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
+    const std::optional<SegmentDescriptor>& descriptor = entry->descriptor;
+    const bool is_comparable = descriptor && descriptor->timeline == newest_.timeline;
+    entry->is_replaced =
+        !entry->commit && entry->epoch != newest_.epoch && entry->segment > newest_.previous_epoch_last_segment;
+    if (!is_comparable) continue;
+    entry->is_replaced |= entry->commit ? entry->commit->get_end_position() > min_later_position
+                                        : descriptor->position >= min_later_position;
+    min_later_position = std::min(min_later_position, descriptor->position);
+  }
+}
+
+std::optional<TimePoint> PlayoutTimeline::predict_next_ingest_time(TimePoint now) const {
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest_.epoch);
   if (!offset) return std::nullopt;
-  const bool has_duration = newest_commit_ && newest_commit_->descriptor == newest_;
-  const Duration duration = has_duration ? newest_commit_->ingest_duration : default_duration;
+  const Duration duration = newest_ingest_duration_.value_or(fetcher_.get_state().profile.get_segment_duration());
   return TimePoint{newest_.ingest_time.time_since_epoch() + duration - *offset};
 }
 
-Duration PlayoutTimeline::get_min_segment_duration() const {
-  return fetcher_.get_state().profile.get_segment_duration() / 2;
-}
-
-Announcement PlayoutTimeline::get_announcement(const Entry& entry) const {
-  const Announcement* announcement = reporter_.find_announcement(entry.segment);
-  return announcement != nullptr ? *announcement : Announcement{.learn_time = entry.learn_time};
-}
-
 void PlayoutTimeline::remove_first_entry(TimePoint now) {
-  const Entry& entry = entries_.front();
-  if (entry.is_timed) {
-    const Duration duration = entry.commit ? entry.commit->ingest_duration : get_min_segment_duration();
-    reporter_.settle_segment(entry.segment, entry.local_ingest_time + duration);
-  } else {
-    // Across a gap, the estimates from both of its ends are too late only if the durations err in opposite ways.
-    const TimePoint forward_estimate = std::max(reporter_.get_settled_end_time(), get_announcement(entry).ingest_time);
-    reporter_.settle_segment(entry.segment, std::min(forward_estimate, entry.local_ingest_time) +
-                                                fetcher_.get_state().profile.get_segment_duration());
-  }
-  fetcher_.remove_segment(now, entry.segment);
+  min_segment_ = entries_.front().segment + 1;
+  fetcher_.remove_segment(now, entries_.front().segment);
   entries_.erase(entries_.begin());
 }
 

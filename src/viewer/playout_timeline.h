@@ -1,77 +1,68 @@
 #pragma once
 
 #include "fetch/fetcher.h"
-#include "viewer/skip_reporter.h"
 
 namespace braidcast {
 
-// The segments that a viewer has yet to play, in order, with their times on its clock. It moves only on commits and
-// manifests, and passes the segments that are merely announced to the SkipReporter.
+// A segment number that a viewer has yet to play or report.
+struct TimelineEntry {
+  SegmentNumber segment = 0;
+  SegmentNumber epoch = 0;
+  std::optional<SegmentDescriptor> descriptor;
+  std::optional<Commit> commit;
+  std::vector<PartPointer> parts;  // By index; null where missing.
+  TimePoint learn_time = kNever;   // When a signed record showed that it exists. kNever for a prediction.
+  TimePoint local_ingest_time{};   // Never later than the true time if `is_timed`; otherwise an estimate.
+  bool is_timed = false;
+  bool is_replaced = false;  // A later number carries some of its media, or its publisher has failed before the commit.
+  bool has_reused_parts = false;
+  bool can_reuse_parts = true;
+
+  // Returns false if it has a part with that index.
+  bool add_part(const PartPointer& part);
+  // Whether `parts` are all the media that the commit names.
+  [[nodiscard]] bool is_complete() const;
+};
+
+// The segments ahead of a viewer, of all epochs, in the order of their numbers and with their times on its clock.
 class PlayoutTimeline {
  public:
-  struct Entry {
-    SegmentNumber segment = 0;
-    SegmentNumber epoch = 0;
-    std::optional<StreamTime> ingest_time;
-    std::optional<Commit> commit;
-    std::vector<PartPointer> parts;
-    TimePoint local_ingest_time{};  // Never later than the true time if `is_timed`; otherwise an estimate.
-    bool is_timed = false;
-    bool is_superseded = false;     // The viewer takes its media from another epoch.
-    bool is_reported = false;       // As skipped, before it became the first entry.
-    TimePoint learn_time = kNever;  // When a signed record showed that it exists.
-  };
+  PlayoutTimeline(Duration live_delay, Fetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
 
-  PlayoutTimeline(Duration live_delay, Fetcher& fetcher, SkipReporter& reporter)
-      : live_delay_(live_delay), fetcher_(fetcher), reporter_(reporter) {}
+  // A descriptor also shows that the earlier segments of its epoch exist. Returns whether it changes the timeline.
+  bool add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
+  void add_commit(TimePoint now, const Commit& commit);
 
-  // Returns whether `descriptor` changes the timeline.
-  bool add_descriptor(const SegmentDescriptor& descriptor);
-  void add_commit(const Commit& commit);
-  // Records a sender's newest segment. That does not move the timeline, because its epoch may never publish one.
-  void add_edge(TimePoint now, const SegmentDescriptor& edge);
-  // Records that a seeder had no published segment, so that the viewer plays the stream from its first.
-  void mark_stream_unstarted() { was_stream_unstarted_ = was_stream_unstarted_ || newest_.segment == 0; }
-
-  // Chooses the first segment, if the moment allows it.
-  void start_timeline(TimePoint now);
-  [[nodiscard]] bool has_started() const { return next_entry_segment_ != 0; }
-  // Appends the new entries and dates all. Returns false if the first must be removed to make room.
-  bool update_entries(TimePoint now);
-  // For an entry that is played or reported.
+  void start_timeline(TimePoint now, SegmentNumber first_segment);
+  [[nodiscard]] bool has_started() const { return first_segment_ != 0; }
+  // Predicts the next segment, dates all entries and marks the replaced ones.
+  void update_entries(TimePoint now);
+  // For an entry that is played or reported. Lower numbers are ignored from then on.
   void remove_first_entry(TimePoint now);
 
-  // From the next segment to play up to the one after get_newest(), which may not exist yet.
-  [[nodiscard]] std::span<Entry> get_entries() { return entries_; }
-  [[nodiscard]] Entry* find_entry(SegmentNumber segment);
+  // Ends with the segment after get_newest(), which may not exist yet.
+  [[nodiscard]] std::span<TimelineEntry> get_entries() { return entries_; }
+  [[nodiscard]] TimelineEntry* find_entry(SegmentNumber segment);
   [[nodiscard]] const SegmentDescriptor& get_newest() const { return newest_; }
-  // What the viewer knows of an entry that is not timed.
-  [[nodiscard]] Announcement get_announcement(const Entry& entry) const;
-  // Whether the stream's last segment is played or reported.
-  [[nodiscard]] bool is_end_settled() const;
+  // Whether the stream's last segment has been removed, and no other publisher has continued from it.
+  [[nodiscard]] bool has_passed_end() const;
 
  private:
-  // When the ingest of the segment after `newest_` began, unless the encoder has stalled. `default_duration` stands
-  // for the duration of `newest_` until its commit arrives.
-  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now, Duration default_duration) const;
-  // For bounds that must err early.
-  [[nodiscard]] Duration get_min_segment_duration() const;
-  // Both return false if there is no room for an entry.
-  bool switch_epoch(TimePoint now, const SegmentDescriptor& descriptor);
-  bool append_entries(SegmentNumber last_segment, SegmentNumber epoch);
+  void add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment);
+  TimelineEntry& insert_entry(SegmentNumber segment, SegmentNumber epoch);
   void update_times(TimePoint now);
-  // Transfers what was announced of each segment to its entry, once the timeline has reached it.
-  void confirm_entries(TimePoint now);
+  void mark_replaced_entries();
+  // When the ingest of the segment after `newest_` began, unless the encoder has stalled.
+  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now) const;
 
   Duration live_delay_;
   Fetcher& fetcher_;
-  SkipReporter& reporter_;
-  std::vector<Entry> entries_;
-  SegmentNumber next_entry_segment_ = 0;         // 0 until the timeline starts.
-  SegmentNumber deferred_segment_ = UINT64_MAX;  // The newest when the start was put off until the next.
+  std::vector<TimelineEntry> entries_;
+  SegmentNumber first_segment_ = 0;  // 0 until the timeline starts.
+  SegmentNumber min_segment_ = 0;    // Above all that were removed.
   SegmentDescriptor newest_;
-  std::optional<Commit> newest_commit_;
-  bool was_stream_unstarted_ = false;
+  std::optional<Duration> newest_ingest_duration_;
+  std::optional<SegmentDescriptor> end_;  // Of the newest segment that ends a stream.
 };
 
 }  // namespace braidcast

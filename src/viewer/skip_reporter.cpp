@@ -8,80 +8,107 @@ namespace {
 // How long a segment that may be overdue waits for a signed record of its time. The rest of the 1 s within which it
 // must be reported is for a late timer.
 constexpr Duration kRecordTimeout = 700ms;
-// More changes of publisher than fit in the seeders' window, at the usual 2 s or more for each.
-constexpr std::size_t kMaxGapCount = 16;
 constexpr Duration kMinPauseDuration = 500ms;
+// A number whose duration was estimated is reported again only for a larger error than this.
+constexpr Duration kMaxEstimateError = 80ms;
 
 }  // namespace
+
+void SkipReporter::begin_at_origin(SegmentNumber timeline, TimePoint ingest_time) {
+  timeline_ = timeline;
+  ingest_time_ = ingest_time;
+}
 
 void SkipReporter::detect_pause(TimePoint now) {
   if (now - std::exchange(run_time_, now) > kMinPauseDuration) resume_time_ = now;
 }
 
-void SkipReporter::report_skip(SegmentNumber segment, bool& is_reported, SkipReason reason) {
-  if (!is_enabled_ || std::exchange(is_reported, true)) return;
+bool SkipReporter::has_passed(const TimelineEntry& entry) const {
+  return entry.descriptor && entry.descriptor->timeline == timeline_ && entry.descriptor->position < min_position_;
+}
+
+bool SkipReporter::is_first_entry_redundant(Entries entries) const {
+  return has_begun() ? measure_later_gap(entries).value_or(1s) <= 0s : entries.front().is_replaced;
+}
+
+TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
+  return std::max(get_next_deadline(), entry.learn_time) + kRecordTimeout;
+}
+
+void SkipReporter::report_gap(const TimelineEntry& entry) {
+  if (!has_begun() || !entry.descriptor) return;
+  const Duration gap = measure_gap(entry);
+  timeline_ = entry.descriptor->timeline;
+  min_position_ = entry.descriptor->position;
+  position_ = min_position_ - gap;
+  if (entry.is_timed) ingest_time_ = entry.local_ingest_time - gap;
+  if (entry.segment - 1 > event_segment_ || (gap > kMaxEstimateError && entry.is_complete())) {
+    report_skip(entry.segment - 1, event_segment_ == 0 ? SkipReason::kLate : SkipReason::kUnpublished, gap);
+  }
+}
+
+void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
+  if (!has_begun()) return;
+  const TimelineEntry& entry = entries.front();
+  report_gap(entry);
+  const std::optional<Duration> later_gap = measure_later_gap(entries);
+  const auto next =
+      std::ranges::find_if(entries.subspan(1), [](const auto& each) { return each.descriptor.has_value(); });
+  const std::ptrdiff_t entry_count = next - entries.begin();
+  if (entry.commit || (later_gap && (entry_count == 1 || entry.is_replaced))) {
+    Duration duration = later_gap.value_or(Duration::max());
+    if (entry.commit) duration = std::min(duration, entry.commit->get_end_position() - position_);
+    min_position_ = position_ + duration;
+    report_skip(entry.segment, reason, duration);
+    return;
+  }
+  if (entry.descriptor) min_position_ += 1us;
+  // A later report makes up for the error of this estimate.
+  Duration duration = fetcher_.get_state().profile.get_segment_duration();
+  if (later_gap) {
+    const Duration share = *later_gap / entry_count;
+    // What the later numbers cannot account for is from an epoch or a time that the viewer has missed.
+    duration = next->epoch == entry.epoch ? std::max(share, *later_gap - duration * (entry_count - 1))
+                                          : std::min(duration, share);
+  }
+  report_skip(entry.segment, reason, duration);
+}
+
+void SkipReporter::record_played(const TimelineEntry& entry) {
+  report_gap(entry);
+  const Commit& commit = entry.commit.value();
+  timeline_ = commit.descriptor.timeline;
+  position_ = min_position_ = commit.get_end_position();
+  ingest_time_ = entry.local_ingest_time + commit.duration;
+  event_segment_ = entry.segment;
+}
+
+Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
+  const SegmentDescriptor& descriptor = entry.descriptor.value();
+  if (descriptor.timeline == timeline_) return descriptor.position - position_;
+  // Its publisher knew of no predecessor, so only the viewer's clock relates the two.
+  return std::max<Duration>(entry.local_ingest_time - ingest_time_, 0s);
+}
+
+std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
+  std::optional<Duration> gap;
+  for (const TimelineEntry& entry : entries.subspan(1)) {
+    if (entry.descriptor) gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
+  }
+  return gap;
+}
+
+void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duration duration) {
+  if (duration <= 0s) return;
   // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
   const bool is_missing = reason == SkipReason::kIncomplete || reason == SkipReason::kUnpublished;
   if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
+  position_ += duration;
+  ingest_time_ += duration;
+  event_segment_ = segment;
   ++skipped_count_;
   fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason, fetcher_.get_state().profile.get_segment_duration()});
-}
-
-void SkipReporter::add_announcement(const Announcement& announcement) {
-  const auto position = std::ranges::lower_bound(announcements_, announcement.segment, {}, &Announcement::segment);
-  if (position != announcements_.end() && position->segment == announcement.segment) return;
-  announcements_.insert(position, announcement);
-  if (announcements_.size() > kMaxAnnouncementCount) announcements_.pop_back();
-}
-
-const Announcement* SkipReporter::find_announcement(SegmentNumber segment) const {
-  const auto announcement = std::ranges::find(announcements_, segment, &Announcement::segment);
-  return announcement == announcements_.end() ? nullptr : &*announcement;
-}
-
-void SkipReporter::report_passed_segments(const SegmentDescriptor& edge) {
-  for (Gap& gap : gaps_) {
-    if (edge.segment >= gap.end_segment) continue;
-    for (SegmentNumber segment = std::max(gap.first_segment, edge.epoch);
-         segment <= edge.segment && gap.report_count < kMaxAnnouncementCount; ++segment, ++gap.report_count) {
-      bool is_reported = false;
-      report_skip(segment, is_reported, SkipReason::kSuperseded);
-      gap.first_segment = segment + 1;
-    }
-  }
-}
-
-void SkipReporter::report_earlier_announcements(SegmentNumber segment) {
-  while (!announcements_.empty() && announcements_.front().segment < segment) {
-    Announcement& announcement = announcements_.front();
-    report_skip(announcement.segment, announcement.is_reported, SkipReason::kUnpublished);
-    settle_segment(announcement.segment, settled_end_time_);
-  }
-}
-
-TimePoint SkipReporter::report_due_announcements(TimePoint now) {
-  for (Announcement& announcement : announcements_) {
-    if (announcement.is_reported) continue;
-    if (const TimePoint report_time = compute_report_time(announcement); now < report_time) return report_time;
-    report_skip(announcement.segment, announcement.is_reported, SkipReason::kUnpublished);
-  }
-  return kNever;
-}
-
-TimePoint SkipReporter::compute_report_time(const Announcement& announcement) const {
-  const TimePoint earliest_deadline = std::max(settled_end_time_, announcement.ingest_time) + live_delay_;
-  return std::max(earliest_deadline, announcement.learn_time) + kRecordTimeout;
-}
-
-void SkipReporter::settle_segment(SegmentNumber segment, TimePoint end_time) {
-  if (is_enabled_ && segment > settled_segment_ + 1) {
-    if (gaps_.size() == kMaxGapCount) gaps_.erase(gaps_.begin());
-    gaps_.push_back({settled_segment_ + 1, segment});
-  }
-  settled_segment_ = segment;
-  settled_end_time_ = end_time;
-  std::erase_if(announcements_, [&](const Announcement& announcement) { return announcement.segment <= segment; });
+  output_.emit_event(SkippedEvent{segment, reason, duration});
 }
 
 }  // namespace braidcast

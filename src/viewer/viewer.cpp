@@ -100,10 +100,13 @@ void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
   playout_.add_descriptor(now, manifest.descriptor);
 }
 
-void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) { playout_.add_edge(now, descriptor); }
+void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
+  playout_.add_edge(now, descriptor);
+  epoch_reminder_.add_edge(now, descriptor);
+}
 
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
-  if (!welcome.newest_commit) playout_.mark_stream_unstarted();
+  playout_.add_welcome(now, welcome);
   selector_.add_welcome(now, ticket, welcome);
 }
 

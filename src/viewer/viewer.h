@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "viewer/epoch_reminder.h"
 #include "viewer/playout.h"
 #include "viewer/refusal_monitor.h"
 #include "viewer/sender_selector.h"
@@ -86,6 +87,7 @@ class Viewer : public Node, private FetchObserver {
   Fetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
+  EpochReminder epoch_reminder_{fetcher_, output_};
   Commit newest_commit_;
   std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;

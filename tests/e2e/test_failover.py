@@ -7,9 +7,6 @@ import pytest
 from processes import allocate_address, wait_until
 from streams import FFMPEG, assert_consistent_output
 
-# The largest number of segments in which a takeover or a restart may leave the stream unpublished.
-MAX_LOST_SEGMENT_COUNT = 3
-
 
 def start_feed(deployment, sample_path, addresses):
     """Sends the same live stream to each UDP address."""
@@ -53,7 +50,8 @@ def test_standby_takes_over_and_repeats_no_media(deployment, long_sample_path, f
 
     last_event = primary.read_events("published")[-1]
     assert last_event["segment"] < first_event["segment"]
-    assert 1000 <= first_event["ingest_time_ms"] - last_event["ingest_time_ms"] < (MAX_LOST_SEGMENT_COUNT + 1.5) * 1000
+    assert first_event["position_ms"] == last_event["position_ms"] + last_event["duration_ms"]
+    assert viewer.read_events("skipped") == []
     stop_and_check_viewer(viewer, [primary, standby])
 
 

@@ -114,7 +114,7 @@ class FuzzedNetwork {
 
   void ingest_segment() {
     auto& publisher = static_cast<Publisher&>(*hosts_[kPublisherIndex].node);
-    if (is_segment_open_) publisher.finish_segment(now_, {.starts_with_keyframe = true});
+    if (is_segment_open_) publisher.finish_segment(now_, {.starts_with_keyframe = true}, 1s);
     is_segment_open_ = publisher.is_ready();
     if (!is_segment_open_) return;
     publisher.append_media(now_, now_, kMedia);

@@ -118,10 +118,13 @@ TEST_F(LargePoolTest, SlowPublisherRecoversFromARestart) {
   EXPECT_LT(counts_[19], kMaxSteadyCount);
 }
 
-TEST_F(LargePoolTest, StandbyTakesOverWithinThreeSegments) {
+TEST_F(LargePoolTest, StandbyTakesOverAndPublishesEverySegment) {
   simulate_pool(R"(publisher = {standby = true}
                    faults = [{at_s = 8.9, action = "kill", target = "publisher"}])");
   EXPECT_GE(count_timely_publications(0s), 20 - 3);
+  EXPECT_EQ(std::ranges::count_if(
+                events_, [](const NodeEvent& event) { return std::holds_alternative<PublishedEvent>(event.event); }),
+            20);
 }
 
 TEST_F(LargePoolTest, StandbyDoesNotTakeOverWhileMostSeedersRelay) {

@@ -39,17 +39,19 @@ TEST_P(PublisherFailureTest, ViewersContinueByThemselves) {
   }
 }
 
-TEST_P(PublisherFailureTest, StandbyTakesOverWithinThreeSegmentsAndRepeatsNothing) {
+TEST_P(PublisherFailureTest, StandbyTakesOverWithoutALossARepeatOrAStall) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     Scenario scenario = make_pool_scenario(8, 25, seed);
     scenario.has_standby_publisher = true;
+    scenario.publisher.standby_offset_ms = {-300, 300};
     // Each seed fails the primary at another phase of the segment.
     scenario.faults = {make_fault(7.81 + 0.2 * static_cast<double>(seed), GetParam(), kPublisherTarget, 6)};
     const SimulationResult result = simulate_scenario(scenario);
     EXPECT_TRUE(check_report(result.report));
-    expect_continued_playback(result, 3);
-    EXPECT_LT(find_source_indexes<PublishedEvent>(result, kPrimary).back(),
+    expect_continued_playback(result, 0);
+    EXPECT_EQ(result.report.total.stall_ms, 0);
+    EXPECT_LE(find_source_indexes<PublishedEvent>(result, kPrimary).back(),
               find_source_indexes<PublishedEvent>(result, kStandby).at(0));
     EXPECT_THAT(collect_log(result, kPrimary), HasSubstr("standby"));
   }
@@ -62,7 +64,7 @@ TEST_P(PublisherFailureTest, FormerPrimaryTakesOverFromTheStandby) {
                      make_fault(18.5, GetParam(), kStandbyTarget, std::nullopt)};
   const SimulationResult result = simulate_scenario(scenario);
   EXPECT_TRUE(check_report(result.report));
-  expect_continued_playback(result, 6);
+  expect_continued_playback(result, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Actions, PublisherFailureTest,
@@ -93,7 +95,7 @@ TEST(StandbyTest, TakesOverWhenTheWallClocksDifferByAnHour) {
     options.publisher_clock_leads = {is_standby_ahead ? 0h : 1h, is_standby_ahead ? 1h : 0h};
     const SimulationResult result = simulate_scenario(scenario, options);
     EXPECT_TRUE(check_report(result.report));
-    expect_continued_playback(result, 3);
+    expect_continued_playback(result, 0);
   }
 }
 
@@ -131,13 +133,7 @@ TEST(StandbyTest, TwoActivePublishersNeverMixBytesInAViewer) {
         EXPECT_TRUE(commits.emplace(event.commit.descriptor.segment, event.commit).second);
       }
     }
-    for (const NodeEvent& event : result.events) {
-      const auto* played = std::get_if<PlayedEvent>(&event.event);
-      if (played == nullptr) continue;
-      const Commit& commit = commits.at(played->segment.commit.descriptor.segment);
-      for (const PartPointer& part : played->segment.parts)
-        EXPECT_EQ(part->get_manifest().descriptor, commit.descriptor);
-    }
+    EXPECT_EQ(result.report.violations.counts[static_cast<std::size_t>(Promise::kIntegrity)], 0);
     expect_continued_playback(result, 3);
     EXPECT_THAT(collect_log(result, kPrimary), HasSubstr("steps down to standby"));
   }

@@ -11,8 +11,9 @@ using testing::IsEmpty;
 
 constexpr SegmentNumber kOldEpoch = 1'000'000;
 constexpr SegmentNumber kNewEpoch = 2'000'000;
+constexpr std::size_t kMediaSize = 2 * kPartMediaSize + 100;
 
-// Source segment i is ingested from kStartTime + i s. The old epoch starts with source segment 0.
+// Source segment i is ingested from kStartTime + i s, and has position i s. The old epoch starts with source segment 0.
 class PlayoutTest : public ViewerFixture {
  protected:
   PlayoutTest() {
@@ -20,18 +21,47 @@ class PlayoutTest : public ViewerFixture {
       fetcher.add_sender(kStartTime, make_ticket(kStartTime, static_cast<int>(epoch), epoch), DataRate::from_mbps(5));
     }
     fetcher.process_timeouts(kStartTime);
+    playout.add_welcome(kStartTime, {});
   }
 
-  // Runs until source segment `source_index` has been ingested, and announces it under a number.
-  void announce_segment(int source_index, SegmentNumber segment, SegmentNumber epoch, SegmentNumber predecessor = 0) {
-    advance_time(1s * (source_index + 1));
-    const StreamTime ingest_time{kStartTime.time_since_epoch() + 1s * source_index};
-    playout.add_commit(now, {.descriptor = {segment, epoch, predecessor, ingest_time}, .ingest_duration = 1s});
+  static SegmentDescriptor describe_segment(int source_index, SegmentNumber segment, SegmentNumber predecessor = 0) {
+    return {segment,     segment / kOldEpoch * kOldEpoch,
+            predecessor, StreamTime{kStartTime.time_since_epoch() + 1s * source_index},
+            kOldEpoch,   1s * source_index};
+  }
+  static Segment seal_segment(const SegmentDescriptor& descriptor, std::uint64_t encoder = 0,
+                              std::size_t size = kMediaSize) {
+    return sample::seal_segment(sample::generate_media(size, 100 * encoder + descriptor.position / 1s), descriptor);
+  }
+  // Runs until the segment has been ingested, and announces its commit.
+  void announce_commit(const Commit& commit) {
+    advance_time(commit.descriptor.ingest_time.time_since_epoch() - kStartTime.time_since_epoch() + 1s);
+    playout.add_commit(now, commit);
     playout.process_timeouts(now);
+    playout.add_commit(now, commit);  // The fetcher repeats it if the timeline has only just started.
+  }
+  void announce_segment(int source_index, SegmentNumber segment, SegmentNumber predecessor = 0) {
+    announce_commit(seal_segment(describe_segment(source_index, segment, predecessor)).commit);
+  }
+  void deliver_segment(const Segment& segment) {
+    announce_commit(segment.commit);
+    for (const PartPointer& part : segment.parts) playout.add_part(now, part);
   }
   void advance_time(Duration time) {
     while (playout.get_next_timeout() <= kStartTime + time) playout.process_timeouts(now = playout.get_next_timeout());
-    now = kStartTime + time;
+    now = std::max(now, kStartTime + time);
+  }
+  std::vector<SegmentNumber> list_reports_until(Duration time) {
+    advance_time(time);
+    std::vector<SegmentNumber> segments;
+    for (const SkippedEvent& event : output.get_events<SkippedEvent>()) segments.push_back(event.segment);
+    return segments;
+  }
+  Duration sum_reports_until(Duration time) {
+    advance_time(time);
+    Duration duration{};
+    for (const SkippedEvent& event : output.get_events<SkippedEvent>()) duration += event.duration;
+    return duration;
   }
 
   TimePoint now = kStartTime;
@@ -39,7 +69,7 @@ class PlayoutTest : public ViewerFixture {
 };
 
 TEST_F(PlayoutTest, FetchesEachSegmentUntilItsDeadline) {
-  announce_segment(0, kOldEpoch, kOldEpoch);
+  announce_segment(0, kOldEpoch);
   advance_time(3900ms);
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch));
   advance_time(4s);
@@ -48,57 +78,45 @@ TEST_F(PlayoutTest, FetchesEachSegmentUntilItsDeadline) {
 }
 
 TEST_F(PlayoutTest, StopsFetchingTheOldEpochWhereTheNewOneCarriesTheSameMedia) {
-  for (const int index : {0, 1, 2}) announce_segment(index, kOldEpoch + index, kOldEpoch);
-  announce_segment(2, kNewEpoch, kNewEpoch, kOldEpoch);
+  for (const int index : {0, 1, 2}) announce_segment(index, kOldEpoch + index);
+  announce_segment(2, kNewEpoch, kOldEpoch);
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 1));
   EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 2));
   EXPECT_TRUE(fetcher.has_segment(kNewEpoch));
 }
 
 TEST_F(PlayoutTest, FetchesThePredecessorsThatTheNewEpochNames) {
-  announce_segment(0, kOldEpoch, kOldEpoch);
-  announce_segment(3, kNewEpoch, kNewEpoch, kOldEpoch + 2);
+  announce_segment(0, kOldEpoch);
+  announce_segment(3, kNewEpoch, kOldEpoch + 2);
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 1));
   EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 2));
   EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 3));
 }
 
+TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {
+  announce_segment(1, kOldEpoch + 1);
+  EXPECT_THAT(list_reports_until(5s), ElementsAre(kOldEpoch, kOldEpoch + 1));
+  EXPECT_EQ(sum_reports_until(5s), 2s);
+}
+
 // The viewer has received the old epoch's first segment, which it plays at 3.8 s.
 class SkipReportTest : public PlayoutTest {
  protected:
-  SkipReportTest() { deliver_segment(0, kOldEpoch); }
+  SkipReportTest() { deliver_segment(seal_segment(describe_segment(0, kOldEpoch))); }
 
-  static StreamTime get_ingest_time(int source_index) {
-    return StreamTime{kStartTime.time_since_epoch() + 1s * source_index};
-  }
-  void deliver_segment(int source_index, SegmentNumber number) {
-    advance_time(1s * (source_index + 1));
-    const Segment segment =
-        sample::seal_segment(sample::generate_media(100), {number, kOldEpoch, 0, get_ingest_time(source_index)});
-    playout.add_commit(now, segment.commit);
-    playout.process_timeouts(now);
-    playout.add_commit(now, segment.commit);
-    playout.add_part(now, segment.parts.at(0));
-  }
-  void add_edge(Duration time, int source_index, SegmentNumber segment, SegmentNumber epoch = kOldEpoch) {
+  void add_edge(Duration time, int source_index, SegmentNumber segment) {
     advance_time(time);
-    playout.add_edge(now, {.segment = segment, .epoch = epoch, .ingest_time = get_ingest_time(source_index)});
-  }
-  std::vector<SegmentNumber> list_reports_until(Duration time) {
-    advance_time(time);
-    std::vector<SegmentNumber> segments;
-    for (const SkippedEvent& event : output.get_events<SkippedEvent>()) segments.push_back(event.segment);
-    return segments;
+    playout.add_descriptor(now, describe_segment(source_index, segment));
   }
 };
 
 TEST_F(SkipReportTest, ReportsEveryAnnouncedSegmentWithinASecondOfItsDeadline) {
   for (const int index : {1, 2, 3}) add_edge(500ms + 1s * index, index, kOldEpoch + index);
-  EXPECT_THAT(list_reports_until(5s), IsEmpty());
+  EXPECT_THAT(list_reports_until(4900ms), IsEmpty());
   EXPECT_THAT(list_reports_until(5900ms), ElementsAre(kOldEpoch + 1));
   EXPECT_THAT(list_reports_until(6900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2));
   EXPECT_THAT(list_reports_until(7900ms), ElementsAre(kOldEpoch + 1, kOldEpoch + 2, kOldEpoch + 3));
-  announce_segment(8, kOldEpoch + 4, kOldEpoch);
+  announce_segment(8, kOldEpoch + 4);
   EXPECT_EQ(list_reports_until(10s).size(), 3);
 }
 
@@ -115,42 +133,38 @@ TEST_F(SkipReportTest, ReportsAnOverdueSegmentWithinASecondOfItsAnnouncement) {
 
 TEST_F(SkipReportTest, WaitsForASegmentThatIsAnnouncedAfterAnEncoderStall) {
   add_edge(20200ms, 20, kOldEpoch + 1);
-  EXPECT_THAT(list_reports_until(24s), IsEmpty());
+  EXPECT_THAT(list_reports_until(23900ms), IsEmpty());
   EXPECT_THAT(list_reports_until(24900ms), ElementsAre(kOldEpoch + 1));
 }
 
 TEST_F(SkipReportTest, ReportsAnUnseenSegmentThatMayPrecedeAStall) {
-  announce_segment(20, kOldEpoch + 2, kOldEpoch);
+  announce_segment(20, kOldEpoch + 2);
   EXPECT_THAT(list_reports_until(21900ms), ElementsAre(kOldEpoch + 1));
 }
 
 TEST_F(SkipReportTest, ReportsASegmentOfAnEpochWithoutAClock) {
   constexpr SegmentNumber kEpoch = 2 * kNewEpoch;
-  announce_segment(1, kEpoch, kEpoch, kOldEpoch);
+  announce_segment(1, kEpoch, kOldEpoch);
   EXPECT_THAT(list_reports_until(5900ms), ElementsAre(kEpoch));
 }
 
-TEST_F(SkipReportTest, ReportsAnAnnouncedSegmentOfANewEpoch) {
-  add_edge(6500ms, 6, kNewEpoch, kNewEpoch);
-  EXPECT_THAT(list_reports_until(10900ms), ElementsAre(kNewEpoch));
+TEST_F(SkipReportTest, ReportsAnAnnouncedSegmentOfANewEpochAndTheGapBeforeIt) {
+  add_edge(6500ms, 6, kNewEpoch);
+  EXPECT_EQ(sum_reports_until(7s), 5s);
+  EXPECT_THAT(list_reports_until(10900ms), ElementsAre(kNewEpoch - 1, kNewEpoch));
 }
 
-TEST_F(SkipReportTest, ReportsThePredecessorFromAnEpochThatItMissed) {
-  constexpr SegmentNumber kPredecessor = (kOldEpoch + kNewEpoch) / 2;
-  announce_segment(20, kNewEpoch, kNewEpoch, kPredecessor);
-  EXPECT_THAT(list_reports_until(21900ms), ElementsAre(kPredecessor));
+TEST_F(SkipReportTest, ReportsAllMediaOfAnEpochThatItMissed) {
+  announce_segment(20, kNewEpoch, (kOldEpoch + kNewEpoch) / 2);
+  EXPECT_EQ(sum_reports_until(21900ms), 19s);
 }
 
-TEST_F(SkipReportTest, ReportsASegmentOfAnEarlierEpochThatIsAnnouncedAfterTheNewOne) {
-  announce_segment(5, kNewEpoch, kNewEpoch, kOldEpoch);
-  add_edge(6100ms, 1, kOldEpoch + 1);
-  EXPECT_THAT(list_reports_until(7s), ElementsAre(kOldEpoch + 1));
-}
-
-TEST_F(SkipReportTest, ReportsEachSegmentOfAnEpochThatItHasPassedOnce) {
-  announce_segment(5, kNewEpoch, kNewEpoch, kOldEpoch);
-  for (const int index : {2, 1, 2}) add_edge(10s, index, kOldEpoch + index);
-  EXPECT_THAT(list_reports_until(10s), ElementsAre(kNewEpoch, kOldEpoch + 1, kOldEpoch + 2));
+TEST_F(SkipReportTest, ReportsAGapOnceWhicheverNumbersItHearsOfLater) {
+  add_edge(1500ms, 1, kOldEpoch + 1);
+  deliver_segment(seal_segment(describe_segment(12, kNewEpoch, kOldEpoch)));
+  for (const int index : {3, 2, 3}) add_edge(14s, index, kOldEpoch + index);
+  EXPECT_EQ(sum_reports_until(20s), 11s);
+  EXPECT_EQ(playout.get_played_count(), 2);
 }
 
 TEST_F(SkipReportTest, ReportsADistantEdgeOnTheWordOfOneSeeder) {
@@ -158,22 +172,79 @@ TEST_F(SkipReportTest, ReportsADistantEdgeOnTheWordOfOneSeeder) {
   EXPECT_EQ(list_reports_until(25s).size(), 100);
 }
 
-TEST_F(SkipReportTest, NeverPlaysASegmentThatItReported) {
-  add_edge(5s, 1, kOldEpoch + 1);
-  // Only a wrong clock estimate makes a reported segment playable again.
-  for (const int index : {1, 2}) deliver_segment(20 + index, kOldEpoch + index);
+TEST_F(SkipReportTest, ReportsTheWholeDurationOfALongSeparation) {
+  deliver_segment(seal_segment(describe_segment(1000, kOldEpoch + 1000)));
+  EXPECT_EQ(sum_reports_until(1005s), 999s);
+}
+
+TEST_F(SkipReportTest, NeverPlaysMediaThatItReported) {
+  add_edge(2s, 1, kOldEpoch + 1);
+  // The publisher of a file offers media again after it has waited for its quorum.
+  for (const int index : {1, 2}) {
+    SegmentDescriptor descriptor = describe_segment(index, kOldEpoch + index + 1);
+    descriptor.ingest_time += 20s;
+    deliver_segment(seal_segment(descriptor));
+  }
   EXPECT_THAT(list_reports_until(26s), ElementsAre(kOldEpoch + 1));
   EXPECT_EQ(playout.get_played_count(), 2);
 }
 
+TEST_F(SkipReportTest, PlaysMediaThatTwoPublishersCommittedOnceAndReportsNothing) {
+  for (const int index : {1, 2}) {
+    deliver_segment(seal_segment(describe_segment(index, kOldEpoch + index)));
+    deliver_segment(seal_segment(describe_segment(index, kNewEpoch + index - 1, kOldEpoch)));
+  }
+  EXPECT_THAT(list_reports_until(10s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 3);
+}
+
 TEST_F(SkipReportTest, FinishesWhenTheLastCommitArrivesAfterItsDeadline) {
-  const SegmentDescriptor descriptor{kOldEpoch + 1, kOldEpoch, 0, get_ingest_time(1)};
-  advance_time(2s);
-  playout.add_descriptor(now, descriptor);
+  add_edge(2s, 1, kOldEpoch + 1);
   EXPECT_THAT(list_reports_until(10s), ElementsAre(kOldEpoch + 1));
-  playout.add_commit(now, {.descriptor = descriptor, .flags = {.is_end_of_stream = true}});
-  playout.process_timeouts(now);
+  playout.add_commit(now, {.descriptor = describe_segment(1, kOldEpoch + 1), .flags = {.is_end_of_stream = true}});
   EXPECT_TRUE(playout.is_finished());
+}
+
+// The viewer also has the first two parts of source segment 1, which a successor publishes again.
+class PartReuseTest : public SkipReportTest {
+ protected:
+  PartReuseTest() {
+    playout.add_descriptor(now, open_segment.commit.descriptor);
+    for (const int index : {0, 1}) playout.add_part(now, open_segment.parts.at(index));
+  }
+
+  void expect_played_media(std::uint64_t seed, std::size_t size = kMediaSize) {
+    EXPECT_THAT(list_reports_until(6s), IsEmpty());
+    Bytes media;
+    decrypt_segment(output.get_events<PlayedEvent>().at(1).segment, derive_content_secret(sample::kPublisherKey),
+                    media);
+    EXPECT_TRUE(media == sample::generate_media(size, seed));
+  }
+
+  const Segment open_segment = seal_segment(describe_segment(1, kOldEpoch + 1));
+  const SegmentDescriptor new_descriptor = describe_segment(1, kNewEpoch, kOldEpoch);
+};
+
+TEST_F(PartReuseTest, NeedsOnlyTheRemainingPartFromTheSuccessor) {
+  const Segment segment = seal_segment(new_descriptor);
+  announce_commit(segment.commit);
+  playout.add_part(now, segment.parts.at(2));
+  expect_played_media(1);
+}
+
+TEST_F(PartReuseTest, FetchesEverythingAgainIfTheMediaDiffers) {
+  const Segment segment = seal_segment(new_descriptor, 1);
+  announce_commit(segment.commit);
+  playout.add_part(now, segment.parts.at(2));
+  advance_time(3s);
+  deliver_segment(segment);
+  expect_played_media(101);
+}
+
+TEST_F(PartReuseTest, PrefersTheWholeSegmentToOneThatALostFeedCutShort) {
+  deliver_segment(open_segment);
+  deliver_segment(seal_segment(new_descriptor, 0, 2 * kMediaSize));
+  expect_played_media(1, 2 * kMediaSize);
 }
 
 }  // namespace

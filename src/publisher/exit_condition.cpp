@@ -1,0 +1,38 @@
+#include "publisher/exit_condition.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace braidcast {
+namespace {
+
+// Bounds the wait for seeders that do not confirm the last commit. They can still fetch it from their peers.
+constexpr Duration kConfirmationTimeout = 2s;
+// The rest of the open segment, its commit and the successor's takeover.
+constexpr Duration kShutdownTimeout = 2500ms;
+
+}  // namespace
+
+void ExitCondition::begin_shutdown(TimePoint now) { deadline_ = std::min(deadline_, now + kShutdownTimeout); }
+
+bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
+  // Seeders that restart may need its copies, and their 2 s begin when there are three of them.
+  const int staying_count = registry_.count_live_seeders([](const Heartbeat& each) { return !each.is_draining; });
+  const bool lacks_holders = staying_count < kMinHolderCount && work.holds_segments;
+  has_awaited_holders_ |= lacks_holders && deadline_ == kNever;
+  if (!work.awaits_publication && !lacks_holders) {
+    deadline_ = std::min(deadline_, now + kConfirmationTimeout);
+    const auto lacks_commit = [&](const Heartbeat& heartbeat) {
+      const SegmentNumber segment = work.last_commit->descriptor.segment;
+      return heartbeat.newest_commit_segment < segment || !heartbeat.acknowledgements.has_segment(segment);
+    };
+    // Seeders that are still fetching the window may have no other source.
+    const bool is_idle = std::exchange(burst_count_, work.burst_count) == work.burst_count;
+    const bool is_complete =
+        work.last_commit == nullptr ? !has_awaited_holders_ : registry_.count_live_seeders(lacks_commit) == 0;
+    if (is_idle && is_complete) deadline_ = now;
+  }
+  return now >= deadline_ && !std::exchange(has_exited_, true);
+}
+
+}  // namespace braidcast

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "publisher/seeder_registry.h"
+
+namespace braidcast {
+
+// What a publisher that is leaving still has to do.
+struct RemainingWork {
+  bool awaits_publication = false;  // Its own, or that of another publisher.
+  bool holds_segments = false;
+  const Commit* last_commit = nullptr;  // Null unless it is active and has published.
+  std::uint64_t burst_count = 0;
+};
+
+// Decides when a publisher whose input has ended, or that is shutting down, exits.
+class ExitCondition {
+ public:
+  // `registry` must outlive the condition.
+  explicit ExitCondition(const SeederRegistry& registry) : registry_(registry) {}
+
+  void begin_shutdown(TimePoint now);
+  // Returns true once. Call it periodically while the publisher is leaving.
+  bool check_exit(TimePoint now, const RemainingWork& work);
+
+ private:
+  const SeederRegistry& registry_;
+  TimePoint deadline_ = kNever;
+  std::uint64_t burst_count_ = 0;  // At the last check.
+  bool has_awaited_holders_ = false;
+  bool has_exited_ = false;
+};
+
+}  // namespace braidcast

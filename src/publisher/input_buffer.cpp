@@ -1,0 +1,90 @@
+#include "publisher/input_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace braidcast {
+namespace {
+
+// Different media never shares a position.
+constexpr Duration kMinSegmentDuration = 1ms;
+// Bounds the memory for a stream whose timestamps do not advance.
+constexpr std::size_t kMaxSegmentCount = 128;
+// A later end of a segment, counted from its last chunk, is that of a timeout or of a pause of the process.
+constexpr Duration kMaxFinishDelay = 250ms;
+
+}  // namespace
+
+void InputBuffer::append_media(TimePoint ingest_time, ByteView media) {
+  if (segments_.empty() || segments_.back().is_finished()) {
+    const Duration end_position = segments_.empty() ? 0s : segments_.back().position + segments_.back().duration;
+    segments_.push_back({.offset = get_end_offset(), .gap = gap_, .position = end_position + gap_});
+    gap_ = {};
+  }
+  InputSegment& segment = segments_.back();
+  segment.media.insert(segment.media.end(), media.begin(), media.end());
+  segment.arrivals.push_back({segment.get_end_offset(), ingest_time});
+}
+
+void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
+  const Duration split_duration = std::exchange(split_duration_, {});
+  if (segments_.empty() || segments_.back().is_finished()) {
+    if (!flags.is_end_of_stream) return;
+    append_media(now, {});
+  }
+  InputSegment& segment = segments_.back();
+  if (segment.media.empty() && !flags.is_end_of_stream) {
+    gap_ = segment.gap;
+    return segments_.pop_back();
+  }
+  segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
+  segment.flags = split_duration > 0s ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream} : flags;
+  if (!segment.media.empty())
+    segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);
+}
+
+void InputBuffer::split_segment(InputOffset offset, Duration position) {
+  const auto head = std::ranges::lower_bound(segments_, offset, {}, &InputSegment::get_end_offset);
+  if (head == segments_.end() || (head->is_finished() && head->get_end_offset() == offset)) return;
+  const Duration head_duration = std::max(position - head->position, kMinSegmentDuration);
+  const auto tail_arrival = std::ranges::upper_bound(head->arrivals, offset, {}, &InputSegment::Arrival::end_offset);
+  InputSegment tail{.offset = offset,
+                    .media = copy_media(offset, head->get_end_offset()),
+                    .arrivals = {tail_arrival, head->arrivals.end()},
+                    .position = head->position + head_duration,
+                    .finish_time = head->finish_time,
+                    .duration = std::max(head->duration - head_duration, kMinSegmentDuration),
+                    .flags = {.is_end_of_stream = head->flags.is_end_of_stream}};
+  if (!head->is_finished()) split_duration_ += head_duration;
+  head->media.resize(offset - head->offset);
+  head->finish_time = tail.media.empty() ? head->arrivals.back().time : tail.get_ingest_time();
+  head->duration = head_duration;
+  head->flags.is_end_of_stream = false;
+  if (!tail.media.empty()) segments_.insert(head + 1, std::move(tail));
+}
+
+void InputBuffer::remove_old_segments() {
+  while (segments_.size() > kMaxSegmentCount ||
+         (segments_.size() > 1 && segments_.back().position - segments_[1].position > retention_duration_)) {
+    segments_.pop_front();
+  }
+}
+
+const InputSegment* InputBuffer::find_segment(InputOffset offset) const {
+  const auto segment = std::ranges::lower_bound(segments_, offset, {}, &InputSegment::offset);
+  return segment == segments_.end() ? nullptr : &*segment;
+}
+
+Bytes InputBuffer::copy_media(InputOffset begin_offset, InputOffset end_offset) const {
+  Bytes media;
+  for (const InputSegment& segment : segments_) {
+    const InputOffset begin = std::max(begin_offset, segment.offset);
+    const InputOffset end = std::min(end_offset, segment.get_end_offset());
+    if (begin >= end) continue;
+    const ByteView range = ByteView(segment.media).subspan(begin - segment.offset, end - begin);
+    media.insert(media.end(), range.begin(), range.end());
+  }
+  return media;
+}
+
+}  // namespace braidcast

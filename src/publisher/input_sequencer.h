@@ -1,0 +1,75 @@
+// Decides which of a publisher's input is published, at which position and with which ingest time. All input passes
+// through the buffer, so a takeover only moves the offset from which the pipeline is fed.
+#pragma once
+
+#include "publisher/commit_locator.h"
+#include "publisher/segment_pipeline.h"
+
+namespace braidcast {
+
+struct SequencerConfig {
+  MacKey digest_key{};
+  Duration max_segment_age{};  // No viewer can play a segment that is published later after its first byte.
+  bool is_input_finite = false;
+  bool can_pause_input = false;
+};
+
+class InputSequencer {
+ public:
+  // The references must outlive the sequencer.
+  InputSequencer(const SequencerConfig& config, SegmentPipeline& pipeline, NodeOutput& output);
+
+  [[nodiscard]] InputBuffer& get_buffer() { return buffer_; }
+  [[nodiscard]] CommitLocator& get_locator() { return locator_; }
+
+  // `is_held` tells whether the pool has enough copies of a segment. `clock_offset` is the clock of the newest commit
+  // minus the node's, if it is known.
+  void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
+                   std::optional<Duration> clock_offset);
+  void end_epoch();
+  // Passes new input to the pipeline, and withdraws the segments that are too old. The stream's last segment stays open
+  // unless `may_end_stream`.
+  void feed_pipeline(TimePoint now, bool may_end_stream);
+  void record_commit(const Commit& commit);
+  // No further segment is opened.
+  void stop_at_next_cut() { is_stopping_ = true; }
+
+  // Whether it has had to offer input again, and has published nothing since.
+  [[nodiscard]] bool is_retrying() const { return is_retrying_; }
+  // The input bytes that became too old while it was active, and that the stream therefore lacks.
+  [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
+
+ private:
+  void withdraw_stale_segments(TimePoint now);
+  bool resume_stream();
+  void open_segment(TimePoint now, const InputSegment& segment);
+  void finish_segment(TimePoint now, const InputSegment& segment);
+  void skip_segment(const InputSegment& segment);
+  // The oldest ingest time that leaves viewers the time to fetch a segment.
+  [[nodiscard]] TimePoint get_min_ingest_time(TimePoint now) const { return now - config_.max_segment_age * 3 / 4; }
+  // Converts a time of arrival to the time that is signed.
+  [[nodiscard]] TimePoint remove_input_lag(TimePoint time) const;
+
+  SequencerConfig config_;
+  SegmentPipeline& pipeline_;
+  NodeOutput& output_;
+  InputBuffer buffer_;
+  CommitLocator locator_;
+
+  SegmentNumber epoch_ = 0;  // 0 outside an epoch.
+  TimePoint epoch_start_time_{};
+  std::optional<Predecessor> predecessor_;  // The own newest commit, once there is one.
+  std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.
+  std::size_t fed_size_ = 0;                // Of that segment.
+  SegmentNumber timeline_ = 0;
+  Duration position_{};  // Of that segment, without its gap.
+  bool is_contiguous_ = false;
+  Duration input_lag_{};
+  TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
+  bool is_stopping_ = false;
+  bool is_retrying_ = false;
+  std::uint64_t discarded_size_ = 0;
+  std::uint64_t stale_size_ = 0;  // Discarded since the last commit. Another publisher may have published it.
+};
+
+}  // namespace braidcast

@@ -1,0 +1,25 @@
+#include "viewer/epoch_reminder.h"
+
+#include "protocol/control_messages.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kSendInterval = 1s;
+
+}  // namespace
+
+void EpochReminder::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+  if (fetcher_.get_recent_commits().empty() || now < std::max(next_send_time_, fetcher_.get_commit_due_time())) return;
+  const Commit& commit = fetcher_.get_recent_commits().back();
+  // The two sides of a split network share a timeline, and must not fence each other through their viewers.
+  if (edge.epoch >= commit.descriptor.epoch || edge.timeline == commit.descriptor.timeline) return;
+  next_send_time_ = now + kSendInterval;
+  MessageBuffer buffer;
+  const ByteView message = encode_message(Reminder{commit}, buffer);
+  for (const auto& path : fetcher_.get_paths()) {
+    if (path->get_status().clock.epoch == edge.epoch) output_.send_message(path->get_endpoint(), message);
+  }
+}
+
+}  // namespace braidcast

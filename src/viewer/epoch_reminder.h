@@ -1,0 +1,23 @@
+#pragma once
+
+#include "fetch/fetcher.h"
+
+namespace braidcast {
+
+// After a restart of all servers, only viewers know the former segment numbers. A publisher whose wall clock is behind
+// then starts below them, and running viewers would ignore it. This passes their newest commit back to the pool, which
+// makes that publisher begin a higher epoch.
+class EpochReminder {
+ public:
+  EpochReminder(const Fetcher& fetcher, NodeOutput& output) : fetcher_(fetcher), output_(output) {}
+
+  // `edge` is a sender's newest segment.
+  void add_edge(TimePoint now, const SegmentDescriptor& edge);
+
+ private:
+  const Fetcher& fetcher_;
+  NodeOutput& output_;
+  TimePoint next_send_time_ = kDistantPast;
+};
+
+}  // namespace braidcast

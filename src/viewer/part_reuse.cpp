@@ -1,0 +1,60 @@
+#include "viewer/part_reuse.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+bool is_foreign(const PartPointer& part, const TimelineEntry& entry) {
+  return part && part->get_manifest().descriptor.segment != entry.segment;
+}
+
+// A publisher that lost its feed has ended the segment early, so a last part needs the commit.
+bool fits_entry(const Part& part, const TimelineEntry& entry) {
+  const Manifest& manifest = part.get_manifest();
+  if (entry.descriptor && entry.descriptor->position != manifest.descriptor.position) return false;
+  if (!entry.commit) return !manifest.header.is_last_part;
+  const std::size_t end_offset = manifest.header.part_index * kPartMediaSize + manifest.media_size;
+  return manifest.header.is_last_part ? end_offset == entry.commit->media_size : end_offset < entry.commit->media_size;
+}
+
+bool has_wrong_digest(const TimelineEntry& entry) {
+  return entry.commit && std::ranges::count(entry.parts, PartPointer{}) == 0 &&
+         entry.parts.back()->get_manifest().header.is_last_part && !entry.is_complete();
+}
+
+}  // namespace
+
+void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
+  const auto is_wrong = [&](const PartPointer& part) {
+    return is_foreign(part, entry) && (!fits_entry(*part, entry) || has_wrong_digest(entry));
+  };
+  if (std::ranges::none_of(entry.parts, is_wrong)) return;
+  for (PartPointer& part : entry.parts) {
+    if (is_foreign(part, entry)) part.reset();
+  }
+  entry.can_reuse_parts = false;
+  fetcher_.remove_segment(now, entry.segment);
+}
+
+void PartReuse::reuse_parts(TimePoint now, TimelineEntry& entry) {
+  for (const TimelineEntry& source : timeline_.get_entries()) {
+    if (!entry.can_reuse_parts || !source.is_replaced || !has_same_start(source, entry)) continue;
+    for (const PartPointer& part : source.parts) {
+      if (!part || !fits_entry(*part, entry) || !entry.add_part(part)) continue;
+      entry.has_reused_parts = true;
+      fetcher_.supply_part(now, entry.segment, part);
+    }
+  }
+}
+
+bool PartReuse::has_same_start(const TimelineEntry& source, const TimelineEntry& entry) const {
+  const SegmentDescriptor& newest = timeline_.get_newest();
+  if (!source.descriptor || source.descriptor->timeline != newest.timeline) return false;
+  if (entry.descriptor) return entry.descriptor->position == source.descriptor->position;
+  // A sender announces only its newest segment, and waiting for a record of this one would cost a round trip.
+  return entry.epoch == newest.epoch &&
+         source.segment - newest.previous_epoch_last_segment == entry.segment - entry.epoch + 1;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,66 @@
+#include "viewer/start_selector.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+constexpr SegmentNumber kMaxInitialSegmentCount = 3;
+// From a stream's first byte until every seeder has its first commit.
+constexpr Duration kMaxFirstCommitDelay = 2s;
+constexpr Duration kStartupLead = 2500ms;
+constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
+
+}  // namespace
+
+void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newest_commit) {
+  if (waiting_time_ != kNever) return;
+  if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
+  waiting_time_ = now;
+  if (newest_commit) ended_timeline_ = newest_commit->descriptor.timeline;
+}
+
+void StartSelector::add_commit(const Commit& commit) {
+  if (commit.descriptor.segment > published_.segment) published_ = commit.descriptor;
+}
+
+std::optional<TimePoint> StartSelector::find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const {
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest.epoch);
+  if (!offset || newest.timeline == ended_timeline_) return std::nullopt;
+  const TimePoint origin{newest.ingest_time.time_since_epoch() - *offset - newest.position};
+  return origin + kMaxFirstCommitDelay >= waiting_time_ ? std::optional(origin) : std::nullopt;
+}
+
+std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest) {
+  const FetchState& state = fetcher_.get_state();
+  if (state.senders.empty()) return std::nullopt;
+  const Duration segment_duration = state.profile.get_segment_duration();
+  const Duration transfer_duration = segment_duration * 3 / 4;
+  if (const auto origin = find_awaited_origin(now, newest);
+      origin && newest.segment - newest.epoch < kMaxInitialSegmentCount) {
+    // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it.
+    const bool can_wait = state.compute_round_count(std::max(now, *origin + segment_duration) + transfer_duration,
+                                                    *origin + live_delay_) >= 3;
+    return can_wait && published_.segment == 0 ? std::nullopt : std::optional(newest.epoch);
+  }
+
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, published_.epoch);
+  if (!offset) return std::nullopt;
+  // A segment that is fetched in a hurry would delay the next, which counts as a skip if it fails.
+  const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
+  if (state.compute_round_count(now + transfer_duration, deadline) >= 3) {
+    // With a long live delay, older segments are still ahead of their deadlines.
+    const Duration spare_time = std::clamp<Duration>(deadline - now - kStartupLead, 0s, kMaxStartupAge);
+    return published_.segment -
+           std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
+  }
+  if (state.compute_round_count(now + transfer_duration, deadline + segment_duration) >= 3 ||
+      published_.segment > deferred_segment_) {
+    return published_.segment + 1;
+  }
+  // With a short live delay, no moment is better than just after a commit.
+  deferred_segment_ = published_.segment;
+  return std::nullopt;
+}
+
+}  // namespace braidcast

@@ -1,0 +1,83 @@
+"""A publisher fails. Beside a standby, viewers get the encoder's exact bytes; without one, an exact report."""
+import signal
+import subprocess
+import time
+
+import pytest
+
+from feeds import Feed
+from processes import allocate_address, wait_until
+from streams import make_encoder_command
+
+MUX_RATE_BPS = 4_500_000
+
+
+def encode_media(duration_s, keyframe_interval_s=1):
+    """The mux rate is constant, so a byte count stands for a duration."""
+    return subprocess.run([*make_encoder_command(duration_s, "128x72"), "-g", str(25 * keyframe_interval_s),
+                           "-muxrate", str(MUX_RATE_BPS), "-"], check=True, capture_output=True).stdout
+
+
+def start_redundant_feeds(deployment, kind):
+    standby_address = allocate_address()
+    deployment.start_seeders(4, "--publisher", f"{deployment.publisher_address},{standby_address}")
+    feeds = [Feed(deployment, kind), Feed(deployment, kind, "--standby", address=standby_address)]
+    feeds[0].publisher.wait_for_log("publishing with")
+    feeds[1].publisher.wait_for_log("on standby")
+    return feeds
+
+
+def assert_reports_match_gap(viewer, media):
+    """The output is the start of `media` with one gap, and the reports add up to that."""
+    output = viewer.output_path.read_bytes()
+    last_size = viewer.read_events("played")[-1]["size_bytes"]
+    missing_size = media.index(output[-last_size:]) + last_size - len(output)
+    assert missing_size > 0
+    reported_ms = sum(event["duration_ms"] for event in viewer.read_events("skipped"))
+    assert reported_ms == pytest.approx(missing_size * 8000 / MUX_RATE_BPS, abs=100)
+
+
+@pytest.mark.parametrize(("kind", "failure", "standby_delay_s", "keyframe_interval_s"), [
+    ("udp", signal.SIGKILL, 0.3, 2), ("srt", signal.SIGSTOP, -0.3, 1), ("pipe", "lost_feed", 0, 2)])
+def test_takeover_leaves_the_output_byte_identical(deployment, kind, failure, standby_delay_s, keyframe_interval_s):
+    media = encode_media(6, keyframe_interval_s)
+    primary, standby = start_redundant_feeds(deployment, kind)
+    viewer = deployment.start_viewer()
+    primary.start_sending(media, 6, 0.5)
+    standby.start_sending(media, 6, 0.5 + standby_delay_s)
+    primary.publisher.wait_for_events("published", 3)
+    time.sleep(0.6)
+    if failure == "lost_feed":
+        primary.is_lost = True
+    else:
+        primary.publisher.send_signal(failure)
+    standby.publisher.wait_for_events("published")
+    if failure == signal.SIGSTOP:
+        primary.publisher.send_signal(signal.SIGCONT)
+        primary.publisher.wait_for_log("steps down to standby")
+
+    wait_until(lambda: viewer.output_path.stat().st_size >= len(media) or viewer.read_events("skipped"), "all media")
+    assert viewer.read_events("skipped") == []
+    assert viewer.output_path.read_bytes() == media
+    play_times_ms = [event["time_ms"] for event in viewer.read_events("played")[:6]]
+    assert max(later - earlier for earlier, later in zip(play_times_ms, play_times_ms[1:])) < 1200
+    if kind == "pipe":
+        assert [process.wait(timeout=10) for process in (viewer, standby.publisher)] == [0, 0]
+
+
+def test_restart_without_a_standby_reports_the_lost_duration(deployment):
+    media = encode_media(12)
+    deployment.start_seeders(3)
+    feed = Feed(deployment, "udp")
+    feed.publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer()
+    feed.start_sending(media, 12)
+    feed.publisher.wait_for_events("published", 2)
+    time.sleep(0.5)
+    feed.publisher.kill()
+    time.sleep(1)
+    last_segment = deployment.start_publisher(feed.location).wait_for_events("published", 2)[-1]["segment"]
+    wait_until(lambda: last_segment in [event["segment"] for event in viewer.read_events("played")], "playback")
+    viewer.terminate()
+    viewer.wait(timeout=10)
+    assert_reports_match_gap(viewer, media)

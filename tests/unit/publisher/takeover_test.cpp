@@ -1,0 +1,217 @@
+#include "unit/publisher/publisher_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::size_t kSegmentSize = 1000;
+constexpr SegmentNumber kTimeline = sample::kEpoch - 5;
+
+// A publisher on a pipe, whose source has 1,000 bytes per second.
+class FiniteInputTest : public PublisherTest {
+ protected:
+  explicit FiniteInputTest(bool is_file = false)
+      : PublisherTest({.is_input_finite = true, .can_pause_input = is_file}) {}
+
+  void ingest_source_segment(std::size_t index, Duration age = {}, bool is_last = false) {
+    publisher_.append_media(now_, now_ - age, ByteView(source_).subspan(index * kSegmentSize, kSegmentSize));
+    publisher_.finish_segment(now_, {.starts_with_keyframe = true, .is_end_of_stream = is_last}, 1s);
+  }
+  // Acknowledges all that has a number, and returns the digests of what is published.
+  std::vector<Sha256Digest> publish_all() {
+    for (const auto& event : output_.get_events<IngestStartedEvent>()) acknowledge_by_all(event.descriptor.segment);
+    std::vector<Sha256Digest> digests;
+    for (const PublishedEvent& event : get_published()) digests.push_back(event.media_sha256);
+    return digests;
+  }
+  // The digests of the source between consecutive `offsets`.
+  [[nodiscard]] std::vector<Sha256Digest> hash_ranges(const std::vector<std::size_t>& offsets) const {
+    std::vector<Sha256Digest> digests;
+    for (std::size_t index = 1; index < offsets.size(); ++index) {
+      digests.push_back(compute_sha256(ByteView(source_).first(offsets[index]).subspan(offsets[index - 1])));
+    }
+    return digests;
+  }
+  // Segment 1 of three waits 5 s for its quorum. Returns the error of the FinishedEvent.
+  std::string publish_across_outage() {
+    start_pool(3);
+    ingest_source_segment(0);
+    publish_all();
+    seeders_.pop_back();
+    ingest_source_segment(1);
+    advance_time(5s);
+    EXPECT_FALSE(publisher_.is_ready());
+    add_seeders(1);
+    advance_time(200ms);
+    ingest_source_segment(2, 0s, true);
+    publish_all();
+    advance_time(200ms);
+    return output_.get_events<FinishedEvent>().at(0).error;
+  }
+
+  Bytes source_ = sample::generate_media(10 * kSegmentSize, 2);
+};
+
+class FileInputTest : public FiniteInputTest {
+ protected:
+  FileInputTest() : FiniteInputTest(true) {}
+};
+
+TEST_F(FileInputTest, WaitsForAQuorumAndLosesNothing) {
+  EXPECT_EQ(publish_across_outage(), "");
+  EXPECT_EQ(publish_all(), hash_ranges({0, 1000, 2000, 3000}));
+}
+
+TEST_F(FiniteInputTest, DiscardedInputIsAnError) {
+  EXPECT_THAT(publish_across_outage(), HasSubstr("lacks 1000 bytes"));
+  EXPECT_EQ(get_published().at(1).commit.descriptor.position, 2s);
+}
+
+TEST_F(FiniteInputTest, InputThatQueuedDuringAPauseIsNotPublishedAsLive) {
+  start_pool(3);
+  ingest_source_segment(0);
+  publish_all();
+  advance_time(14s);
+  for (const int index : {1, 2}) ingest_source_segment(index, 14s - 1s * index);
+  publisher_.add_input_gap(now_, 11s);
+  ingest_source_segment(3);
+  ASSERT_THAT(publish_all(), SizeIs(2));
+  const Commit commit = get_published()[1].commit;
+  EXPECT_EQ(commit.descriptor.position, 14s);
+  EXPECT_EQ(commit.previous_digest, 0);
+}
+
+// Another publisher is active, on a timeline that is 100 s older than this input.
+class TakeoverTest : public FiniteInputTest {
+ protected:
+  TakeoverTest() {
+    add_seeders(3);
+    report_activity(PublisherActivity::kIngesting);
+    advance_time(2s);
+  }
+
+  void report_commit(std::size_t offset, ByteView media, Duration age = {}, bool is_held = true) {
+    Commit commit =
+        sample::seal_segment(media, {next_segment_++, sample::kEpoch, 0, {}, kTimeline, 100s + 1ms * offset}).commit;
+    commit.duration = 1ms * media.size();
+    if (const auto& previous = seeders_[0].newest_commit) commit.previous_digest = previous->digest;
+    sign_record(commit, derive_signer(sample::kPublisherKey));
+    for (Heartbeat& heartbeat : seeders_) {
+      heartbeat.newest_commit = commit;
+      heartbeat.newest_commit_age = age;
+      if (is_held) heartbeat.acknowledgements.add_segment(commit.descriptor.segment);
+    }
+    send_heartbeat(0);
+  }
+  void report_source_commit(std::size_t offset, std::size_t size, Duration age = 9s, bool is_held = true) {
+    report_commit(offset, ByteView(source_).subspan(offset, size), age, is_held);
+  }
+  void fail_active_publisher() {
+    report_activity(PublisherActivity::kNone);
+    // The first heartbeat after a pause only renews the cookie.
+    for (std::size_t index = 0; index < 2 * seeders_.size(); ++index) send_heartbeat(index % seeders_.size());
+    advance_time(50ms);
+  }
+
+ private:
+  SegmentNumber next_segment_ = sample::kEpoch;
+};
+
+// Heartbeats are read before the input, so the takeover precedes the bytes that the other publisher has committed.
+TEST_F(TakeoverTest, PausedStandbyRepeatsNoneOfItsQueuedInput) {
+  ingest_source_segment(0);
+  report_source_commit(0, 1000);
+  now_ += 5s;
+  report_source_commit(3000, 1000);
+  fail_active_publisher();
+  for (std::size_t index = 1; index < 6; ++index) ingest_source_segment(index);
+  advance_time(1s);  // The quorum is raised after a silence.
+  EXPECT_EQ(publish_all(), hash_ranges({4000, 5000, 6000}));
+}
+
+TEST_F(TakeoverTest, ContinuesInsideItsOwnOpenSegment) {
+  publisher_.append_media(now_, now_, ByteView(source_).first(700));
+  report_source_commit(0, 300);
+  const MediaDigest digest = seeders_[0].newest_commit.value().digest;
+  fail_active_publisher();
+  publisher_.append_media(now_, now_, ByteView(source_).subspan(700, 300));
+  publisher_.finish_segment(now_, {.starts_with_keyframe = true}, 1s);
+  ingest_source_segment(1);
+  EXPECT_EQ(publish_all(), hash_ranges({300, 1000, 2000}));
+  const Commit commit = get_published().at(0).commit;
+  EXPECT_EQ(commit.previous_digest, digest);
+  EXPECT_EQ(commit.descriptor.timeline, kTimeline);
+  EXPECT_EQ(commit.descriptor.position, 100'300ms);
+  EXPECT_EQ(commit.duration, 700ms);
+  EXPECT_FALSE(commit.flags.starts_with_keyframe);
+}
+
+TEST_F(TakeoverTest, FindsASegmentOfWhichOnlyTheEndIsItsOwnCut) {
+  for (const int index : {0, 1}) ingest_source_segment(index);
+  report_source_commit(300, 700);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({1000, 2000}));
+}
+
+TEST_F(TakeoverTest, LocatesASegmentWhoseBytesRecurByItsPredecessor) {
+  source_[600] = source_[1000] = source_[0];
+  for (const int index : {0, 1}) ingest_source_segment(index);
+  report_source_commit(0, 600);
+  report_source_commit(600, 1);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({601, 1000, 2000}));
+}
+
+TEST_F(TakeoverTest, KeepsTheDeadlinesOfAnEarlierFeed) {
+  ingest_source_segment(0, 1500ms);
+  ingest_source_segment(1, 500ms);
+  const Duration expected_time = now_.time_since_epoch() + Duration{sample::kEpoch} - 800ms;
+  report_source_commit(0, 1000, 1800ms);
+  fail_active_publisher();
+  EXPECT_EQ(output_.get_events<IngestStartedEvent>().at(0).descriptor.ingest_time, StreamTime{expected_time});
+}
+
+TEST_F(TakeoverTest, PublishesASegmentAgainIfItsHoldersAreGone) {
+  for (const int index : {0, 1, 2}) ingest_source_segment(index);
+  report_source_commit(0, 1000);
+  report_source_commit(1000, 1000, 9s, false);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({1000, 2000, 3000}));
+}
+
+TEST_F(TakeoverTest, JoinsAnotherEncodersStreamAtTheNextKeyframe) {
+  for (const int index : {0, 1, 2}) ingest_source_segment(index, 2400ms - 1s * index);
+  report_commit(0, media_, 1700ms);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({2000, 3000}));
+  EXPECT_EQ(get_published().at(0).commit.descriptor.position, 101'300ms);
+}
+
+TEST_F(TakeoverTest, PublishesTheEndOfAStreamThatEndedDuringTheTakeover) {
+  for (const int index : {0, 1}) ingest_source_segment(index, 0s, index == 1);
+  report_source_commit(0, 1000);
+  advance_time(700ms);
+  EXPECT_THAT(output_.get_events<FinishedEvent>(), IsEmpty());
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({1000, 2000}));
+  EXPECT_TRUE(get_published().at(0).commit.flags.is_end_of_stream);
+}
+
+TEST_F(FiniteInputTest, EndOfInputEndsTheStreamOnlyIfNoStandbyHasInput) {
+  start_pool(3);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.standby_id = 8;
+  advance_time(50ms);
+  ingest_source_segment(0, 0s, true);
+  advance_time(1s);
+  EXPECT_THAT(publish_all(), IsEmpty());
+  EXPECT_EQ(send_heartbeat(0).standby_id, 8);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.standby_id = 0;
+  advance_time(100ms);
+  EXPECT_EQ(publish_all(), hash_ranges({0, 1000}));
+}
+
+}  // namespace
+}  // namespace braidcast
