@@ -1,0 +1,63 @@
+"""Two origins behind the nginx configuration of docs/cdn.md."""
+import re
+import signal
+import subprocess
+import urllib.request
+
+from players import start_nginx, start_server_viewer
+from processes import REPOSITORY, allocate_address, fetch_url, wait_until
+
+SECRET = "0123456789abcdef0123456789abcdef"
+PLAY_SCRIPT = """
+    const video = document.body.appendChild(document.createElement('video'));
+    video.muted = video.autoplay = true;
+    window.problems = [];
+    const player = new Hls();
+    player.on(Hls.Events.ERROR, (_, error) => problems.push(error.details));
+    player.loadSource(arguments[0]);
+    player.attachMedia(video);
+"""
+
+
+def read_hls_js():
+    directory = REPOSITORY / ".cache" / "hls_js"
+    directory.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["cmake", "-P", REPOSITORY / "cmake" / "NpmPackage.cmake"], cwd=directory, check=True)
+    return (directory / "package" / "dist" / "hls.light.min.js").read_text()
+
+
+def fetch_from_origin(address, path):
+    request = urllib.request.Request(f"http://{address}/{path}", headers={"X-Origin-Secret": SECRET})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as response:
+        return response.read()
+
+
+def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, browser):
+    secret_path = deployment.directory / "cdn.secret"
+    secret_path.write_text(SECRET + "\n")
+    first_address, second_address, cdn_address = (allocate_address() for _ in range(3))
+    configuration = re.search(r"```nginx\n(.*?)```", (REPOSITORY / "docs" / "cdn.md").read_text(), re.DOTALL)[1]
+    for example, value in {"origin1:8081": first_address, "origin2:8081": second_address, "SECRET": SECRET,
+                           "listen 80": f"listen {cdn_address}", "/var/cache/braidcast": "cache"}.items():
+        configuration = configuration.replace(example, value)
+
+    def start_origin(address):
+        return start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)
+
+    first_origin = start_origin(first_address)
+    start_nginx(deployment, configuration, f"http://{cdn_address}/")
+    browser.get(f"http://{first_address}/")  # Any page of another origin than the CDN's.
+    browser.execute_script(read_hls_js())
+    assert fetch_url(f"http://{first_address}/stream.m3u8")[0] == 403
+    wait_until(lambda: fetch_url(f"http://{cdn_address}/stream.m3u8")[0] == 200, "a playlist")
+    browser.execute_script(PLAY_SCRIPT, f"http://tv.test:{cdn_address.split(':')[1]}/stream.m3u8")
+
+    start_origin(second_address).wait_for_events("played", 9)
+    playlist = fetch_from_origin(first_address, "stream.m3u8").decode()
+    for path in ("stream.m3u8", *re.findall(r"hls/\d+\.ts", playlist)):
+        assert fetch_from_origin(first_address, path) == fetch_from_origin(second_address, path)
+    first_origin.send_signal(signal.SIGSTOP)  # Worse than an exit, since nginx must wait for a timeout.
+    end_position_s = browser.read_video_property("buffered.end(0)") + 3
+    wait_until(lambda: browser.read_video_property("currentTime") > end_position_s, "media from the second origin")
+    assert browser.execute_script("return problems") == []
+    assert browser.read_video_property("played.length") == 1
