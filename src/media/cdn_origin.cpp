@@ -52,6 +52,7 @@ class CdnOrigin::Server {
  public:
   explicit Server(const CdnOriginConfig& config)
       : secret_digests_(hash_secrets(config.secrets)),
+        read_clock_(config.read_clock),
         server_({config.host, config.port, kMaxConnectionCount}, std::bind_front(&Server::handle_request, this)) {}
 
   [[nodiscard]] std::string get_url() const { return server_.get_url(); }
@@ -59,7 +60,7 @@ class CdnOrigin::Server {
   void write_segment(const PlayerSegment& segment, const GroupPosition& position) {
     const std::lock_guard lock(mutex_);
     playlist_.append_segment(segment, position, table_cache_.find_missing_tables(*segment.media));
-    write_time_ = std::chrono::steady_clock::now();
+    write_time_ = read_clock_();
   }
 
   void end_stream() {
@@ -83,7 +84,7 @@ class CdnOrigin::Server {
 
   void serve_playlist(httplib::Response& response) const {
     const std::optional<std::string> text = playlist_.format_playlist();
-    if (!text || (!playlist_.has_ended() && std::chrono::steady_clock::now() - write_time_ > kMaxPlaylistAge)) {
+    if (!text || (!playlist_.has_ended() && read_clock_() - write_time_ > kMaxPlaylistAge)) {
       return server_.set_error(response, 503, "this origin has not played all of the last seconds of the stream");
     }
     response.set_header("Cache-Control", kPlaylistCacheControl);
@@ -91,6 +92,7 @@ class CdnOrigin::Server {
   }
 
   std::vector<Sha256Digest> secret_digests_;
+  std::function<std::chrono::steady_clock::time_point()> read_clock_;
   std::mutex mutex_;
   HlsPlaylist playlist_;
   TableCache table_cache_;

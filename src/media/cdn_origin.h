@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -12,6 +13,7 @@ struct CdnOriginConfig {
   std::string host;
   std::uint16_t port = 0;            // 0 selects a free port.
   std::vector<std::string> secrets;  // A request must carry one of them.
+  std::function<std::chrono::steady_clock::time_point()> read_clock = std::chrono::steady_clock::now;
 };
 
 // Returns the lines of a --cdn-secret-file. Throws a UserError that contains none of them.

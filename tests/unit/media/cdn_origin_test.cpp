@@ -26,7 +26,8 @@ class CdnOriginTest : public testing::Test {
     }
   }
 
-  CdnOrigin origin{{"127.0.0.1", 0, {kOldSecret, kNewSecret}}};
+  std::atomic<std::chrono::steady_clock::time_point> now;
+  CdnOrigin origin{{"127.0.0.1", 0, {kOldSecret, kNewSecret}, [this] { return now.load(); }}};
 };
 
 TEST_F(CdnOriginTest, ServesOnlyHlsAndOnlyWithASecret) {
@@ -51,7 +52,7 @@ TEST_F(CdnOriginTest, AllowsCachingOfEverythingButErrors) {
 
 TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {
   write_groups(8);
-  std::this_thread::sleep_for(1600ms);
+  now = now.load() + 1600ms;
   EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
   origin.end_stream();
   EXPECT_THAT(fetch_path("/stream.m3u8").body, testing::EndsWith("#EXT-X-ENDLIST\n"));
