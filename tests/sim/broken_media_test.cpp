@@ -114,6 +114,16 @@ TEST(BrokenMediaTest, IntegrityTripsOnAResumptionWithoutAKeyframe) {
   EXPECT_EQ(find_viewer_violations(14, 15, {1s}), "integrity");
 }
 
+TEST(BrokenMediaTest, DeadlineTripsOnAGapThatIsUnderstatedOverstatedOrReportedTwice) {
+  EXPECT_EQ(find_viewer_violations(14, 16, {1899ms}), "deadline");
+  EXPECT_EQ(find_viewer_violations(14, 16, {2101ms}), "deadline");
+  EXPECT_EQ(find_viewer_violations(14, 16, {2s, 2s}), "deadline");
+}
+
+TEST(BrokenMediaTest, DeadlineTripsOnPlayedMediaThatIsReportedUnderAnotherNumber) {
+  EXPECT_EQ(find_viewer_violations(14, 14, {1ms}), "deadline");
+}
+
 TEST(BrokenMediaTest, LiveEdgeTripsOnMediaThatIsDatedWhenItIsRead) {
   EXPECT_EQ(
       find_publisher_violations([](const SourceStream& /*source*/, FeedInput& input) { input.arrival_time += 500ms; }),

@@ -214,6 +214,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
   for (const ViewerRecord& viewer : records.viewers) {
     const ViewerMedia media(timeline, viewer);
     media.check_order(report.violations);
+    media.check_gap_reports(report.violations);
     const ViewerOutcome outcome = compute_outcome(timeline, viewer, media);
     unknown_segment_count += check_deadlines(timeline, viewer, media, report.violations);
     const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);

@@ -20,6 +20,10 @@ SourceStream::SourceStream(std::span<const std::int64_t> segment_sizes, const Se
   for (const std::int64_t size : segment_sizes) offsets_.push_back(offsets_.back() + size);
 }
 
+MediaTime SourceStream::get_end_time() const {
+  return kSourceSegmentDuration * get_segment_count() + std::max(get_encoder_phase(get_encoder(1)), 0us);
+}
+
 Duration SourceStream::compute_arrival_time(int publisher, MediaTime time) const {
   return std::chrono::floor<Duration>(time) - get_encoder_phase(get_encoder(publisher)) + get_feed_delay(publisher);
 }

@@ -42,6 +42,8 @@ class SourceStream {
   [[nodiscard]] int get_encoder(int publisher) const { return settings_.has_independent_encoders ? publisher : 0; }
   [[nodiscard]] Duration get_feed_delay(int publisher) const { return settings_.feed_delays.at(publisher); }
   [[nodiscard]] Duration get_queue_duration() const { return settings_.queue_duration; }
+  // Of the encoder that ends last.
+  [[nodiscard]] MediaTime get_end_time() const;
   // When the media of `time` reaches the machine of `publisher`.
   [[nodiscard]] Duration compute_arrival_time(int publisher, MediaTime time) const;
 

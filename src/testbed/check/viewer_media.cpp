@@ -71,4 +71,41 @@ void ViewerMedia::check_order(ViolationLog& violations) const {
   }
 }
 
+void ViewerMedia::check_gap_reports(ViolationLog& violations) const {
+  struct Gap {
+    MediaTime duration{};
+    bool is_upper_bound = false;
+    bool changes_encoder = false;  // That may be reported even if no media time is missing.
+    std::optional<MediaTime> reported_duration;
+  };
+  std::map<SegmentNumber, Gap> gaps;  // By the played segment that precedes each.
+  for (auto span = spans_.begin(); span != spans_.end(); ++span) {
+    const auto next = std::next(span);
+    Gap& gap = gaps[span->last->segment];
+    if (next != spans_.end() &&
+        (timeline_.get_config().observes_servers || next->media.encoder == span->media.encoder)) {
+      gap = {std::max(next->media.start_time - span->media.end_time, 0ns), false,
+             next->media.encoder != span->media.encoder};
+    } else if (timeline_.get_config().observes_servers) {
+      gap = {timeline_.get_config().source.get_end_time() - span->media.end_time, true};
+    } else {
+      gap = {kNoRecordTime, true};  // No viewer has played a later position of the same timeline.
+    }
+  }
+  for (const ReportedMedia& reported : reports_) {
+    std::optional<MediaTime>& duration = gaps[reported.report->previous_played_segment].reported_duration;
+    duration = duration.value_or(0ns) + reported.media.get_duration();
+  }
+  for (const auto& [number, gap] : gaps) {
+    const MediaTime reported_duration = gap.reported_duration.value_or(0ns);
+    const bool is_overstated = reported_duration > gap.duration + kGapTolerance ||
+                               (gap.reported_duration && gap.duration == 0ns && !gap.changes_encoder);
+    if (!is_overstated && (gap.is_upper_bound || reported_duration >= gap.duration - kGapTolerance)) continue;
+    violations.add_violation(
+        Promise::kDeadline, timeline_.find_numbered_segment(number)->deadline,
+        fmt::format("viewer {} reported {} ms as skipped after segment {}, where {} ms are missing",
+                    viewer_.profile.index, reported_duration / 1ms, number, gap.duration / 1ms));
+  }
+}
+
 }  // namespace braidcast

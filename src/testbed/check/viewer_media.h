@@ -19,6 +19,8 @@ class ViewerMedia {
 
   // `integrity`: no media is repeated or reordered, and playback starts and resumes at a keyframe.
   void check_order(ViolationLog& violations) const;
+  // `deadline`: the reports between two played segments add up to the media that is missing between them.
+  void check_gap_reports(ViolationLog& violations) const;
 
  private:
   // Played segments of one encoder with no media missing between them.

@@ -6,6 +6,9 @@
 namespace braidcast {
 namespace {
 
+// An unreported gap counts once, besides each of its segments that the viewer learned of.
+constexpr int kGapViolation = 1;
+
 TEST_F(PromiseCheckerTest, CleanRunPasses) {
   const Report report = check_records();
   EXPECT_TRUE(report.has_passed()) << format_report_summary(report);
@@ -43,9 +46,11 @@ TEST_F(PromiseCheckerTest, CrashedViewerSkipsTheRest) {
 TEST_F(PromiseCheckerTest, UnpublishedSegmentNeedsAReportIfTheViewerLearnedOfIt) {
   records.publishers[0].segments[20].publish_time = kNoRecordTime;
   skip_segment(20, std::nullopt);
-  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1 + kGapViolation);
   records.publishers[0].segments.erase(records.publishers[0].segments.begin() + 20);
   EXPECT_EQ(check_records().total.skips_by_reason.at("never_published"), 1);
+  EXPECT_EQ(count_violations(Promise::kDeadline), kGapViolation);
+  get_viewer().skips = {{kFirstNumber + 20, 25s, SkipReason::kUnpublished, 1s, kFirstNumber + 19}};
   EXPECT_TRUE(check_records().has_passed());
 }
 
@@ -76,17 +81,17 @@ TEST_F(PromiseCheckerTest, SegmentThatTheNextEpochFollowsNeedsAReport) {
   records.publishers[0].segments.resize(21);
   add_epoch(kSecondEpoch, kFirstNumber + 20, 21);
   switch_epoch(19, {kSecondEpoch, 19}, 22s);
-  EXPECT_EQ(count_violations(Promise::kDeadline), 2);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 2 + kGapViolation);
 }
 
 TEST_F(PromiseCheckerTest, SupersededSegmentNeedsAReportIfTheViewerLearnedOfIt) {
   records.publishers[0].segments.resize(21);
   add_epoch(kSecondEpoch, kFirstNumber + 19, 21);
   switch_epoch(20, {kSecondEpoch, 19}, 22s);
-  EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+  EXPECT_EQ(count_violations(Promise::kDeadline), kGapViolation);
   EXPECT_EQ(check_records().diagnostics.at("exempt_skips/deadline/never_learned"), 1);
   get_viewer().known_segments.push_back({kFirstNumber + 20, 20300ms});
-  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1 + kGapViolation);
 }
 
 TEST_F(PromiseCheckerTest, OfAnEpochThatTheViewerMissedOnlyTheLastSegmentIsKnown) {
@@ -94,9 +99,9 @@ TEST_F(PromiseCheckerTest, OfAnEpochThatTheViewerMissedOnlyTheLastSegmentIsKnown
   add_epoch(kSecondEpoch, kFirstNumber + 9, 10, 20);
   add_epoch(2 * kSecondEpoch, kSecondEpoch + 9, 20);
   switch_epoch(10, {2 * kSecondEpoch, 20}, 21s);
-  EXPECT_EQ(count_violations(Promise::kDeadline), 1);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 1 + kGapViolation);
   get_viewer().known_segments.push_back({kSecondEpoch, 10300ms});
-  EXPECT_EQ(count_violations(Promise::kDeadline), 10);
+  EXPECT_EQ(count_violations(Promise::kDeadline), 10 + kGapViolation);
 }
 
 TEST_F(PromiseCheckerTest, MediaWithTwoNumbersIsPlayedUnderOneAndSkippedUnderTheOther) {
