@@ -2,13 +2,14 @@
 """Measures Braidcast's limits other than viewers per seeder core."""
 
 import argparse
+import copy
 import json
 import operator
 import statistics
 import time
 from collections.abc import Callable
 
-from fanout.braidcast import UNLIMITED_CAP_MBPS, start_braidcast, start_load, start_pool
+from fanout.braidcast import MATCH_ARGUMENTS, UNLIMITED_CAP_MBPS, start_braidcast, start_load, start_pool
 from fanout.testbed import SERVER_HOST, Deployment, Testbed, add_testbed_arguments, measure_system
 from harness.environment import Row, create_parser, print_progress, run_benchmark, write_results
 from harness.pool import FIRST_SEEDER_PORT, Pool
@@ -19,6 +20,7 @@ from harness.usage import CpuMeter, get_memory_size
 WINDOW_FILL_TIME_S = 35  # Until then, a seeder's memory grows with its 30 s window.
 VIEWER_RATE_MBPS = 4.3  # On the wire of a clean link.
 HIGH_UTILIZATION = 0.9
+MATCH_CAP_MBPS = 20_000
 MEGABYTE = 1e6
 
 
@@ -120,6 +122,13 @@ def measure_lateness(arguments: argparse.Namespace) -> list[Row]:
     return [probe_seeder(arguments, upload_cap_mbps, join_rate=0, kills_neighbor=True)]
 
 
+def measure_match(arguments: argparse.Namespace) -> list[Row]:
+    """With 20,000 viewers, a tenth of the match at its true load per seeder."""
+    run_arguments = copy.copy(arguments)
+    run_arguments.load_arguments = MATCH_ARGUMENTS + arguments.load_arguments
+    return [probe_seeder(run_arguments, MATCH_CAP_MBPS, join_rate=0, kills_neighbor=True)]
+
+
 def measure_watch(arguments: argparse.Namespace) -> list[Row]:
     with Testbed(arguments, 1) as testbed:
         testbed.create_network()
@@ -140,7 +149,7 @@ def measure_watch(arguments: argparse.Namespace) -> list[Row]:
 
 MODES: dict[str, Callable[[argparse.Namespace], list[Row]]] = {
     "threads": measure_threads, "memory": measure_memory, "joins": measure_joins, "lateness": measure_lateness,
-    "watch": measure_watch}
+    "match": measure_match, "watch": measure_watch}
 
 
 def measure_limits(arguments: argparse.Namespace) -> None:

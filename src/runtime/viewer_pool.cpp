@@ -9,8 +9,8 @@
 namespace braidcast {
 namespace {
 
-constexpr Duration kPollIntervalPerViewer = 5us;
-constexpr Duration kMaxPollInterval = 5ms;
+constexpr Duration kPollIntervalPerViewer = 8us;
+constexpr Duration kMaxPollInterval = 8ms;
 
 }  // namespace
 
