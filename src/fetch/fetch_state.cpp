@@ -4,6 +4,8 @@
 #include <bit>
 #include <functional>
 
+#include "fetch/pool_delay.h"
+
 namespace braidcast {
 namespace {
 
@@ -39,6 +41,7 @@ int classify_path(const Path& path, Duration max_rtt, Duration max_margin) {
 }  // namespace
 
 void FetchState::update_senders() {
+  pool_delay = is_replica ? Duration{} : compute_pool_delay(paths);
   if (paths.empty()) return senders.clear();
   // The time budgets are for all senders, so one that is distant or overloaded must not be able to stretch them.
   const Duration margin =

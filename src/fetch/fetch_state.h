@@ -49,6 +49,7 @@ struct FetchState {
   Duration max_rtt = Duration::max();  // A path that takes longer is not waited for.
   Duration shortest_rtt{};
   Duration rtt{};             // The longest of the senders'.
+  Duration pool_delay{};      // See compute_pool_delay.
   Duration timeout_margin{};  // The median of the paths'.
   Duration round_duration{};  // From a request until the next can follow its failure.
 };

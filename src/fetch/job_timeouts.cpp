@@ -81,6 +81,11 @@ TimePoint compute_timeout(const FetchState& state, const Path& path, const Pendi
       (!state.is_replica || path.is_origin())) {
     timeout = std::max(timeout, compute_queue_timeout(state, path, job, expected_time));
   }
+  if (state.pool_delay > 0ms && job.received == 0) {
+    const TimePoint latest_time =
+        std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + path.get_backlog());
+    timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));
+  }
   return std::min(timeout, job.deadline);
 }
 

@@ -39,11 +39,12 @@ TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state) 
     for (const auto& path : state.paths) path->restart_polls(now);
   }
 
-  const TimePoint poll_time = std::max(find_first_due_time(state) + kPartMargin, receive_time + kMaxSilence);
+  const TimePoint poll_time =
+      std::max(find_first_due_time(state) + kPartMargin, receive_time + kMaxSilence) + state.pool_delay;
   TimePoint next_time = now < poll_time ? poll_time : kNever;
   for (const auto& path : state.paths) {
     if (path->is_suspected()) continue;
-    const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt();
+    const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt() + state.pool_delay;
     if (receive_time > answer_time + kPollTimeout) path->mark_suspected(0);
     if (now < poll_time) continue;
     if (path->get_unanswered_time() == kNever) path->schedule_poll();

@@ -63,6 +63,8 @@ struct ServerLoad {
   bool is_saturated = false;    // See kSaturationDuration. Only a Status carries it.
   float capacity_fraction = 1;  // What its link carries of its upload cap: above 0 and up to 1, in steps of 1/255.
   bool is_corrupting = false;   // Many of its viewers have reported corrupt packets.
+  // It is short of CPU time, so jobs may wait without a backlog notice. Only a Status carries it.
+  bool is_cpu_limited = false;
 };
 
 // The utilization up to which a server commits rates to playing viewers.

@@ -19,7 +19,7 @@ struct ReceiveQueueLimits {
 
 // By ReceiveQueue.
 inline constexpr std::array<ReceiveQueueLimits, 3> kReceiveQueues{
-    {{{8 << 20}, 512}, {{8 << 20}, 512}, {{1 << 20}, 64}}};
+    {{{8 << 20}, 512}, {{8 << 20}, 1024}, {{1 << 20}, 16}}};
 
 // The lowest bit of the byte at this offset is the client's Claims::Role. In a connection ID, the server has set it.
 inline constexpr std::size_t kHelloRoleOffset = 10;

@@ -129,7 +129,7 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
     const TimePoint start_time = read_clock();
     TimePoint now;
     const std::uint8_t* previous_end = nullptr;
-    for (const Datagram& datagram : batches.receive.receive_datagrams(queue ? queue->socket : *socket_)) {
+    for (const Datagram& datagram : batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count)) {
       ++statistics_.received_datagram_count;
       // The datagrams of one coalesced message are adjacent, and arrived together.
       if (datagram.payload.data() != previous_end) now = read_clock();
@@ -143,6 +143,7 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
       return;
     }
   }
+  loop_.skip_poll_interval();
 }
 
 void NodeHost::deliver_datagram(TimePoint now, const Datagram& datagram) {

@@ -25,7 +25,8 @@ ReceiveBatch::ReceiveBatch()
       slots_(kMessageCapacity),
       messages_(kMessageCapacity) {}
 
-std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socket) {
+std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socket, int max_count) {
+  max_count_ = std::min(max_count, kMessageCapacity);
   // Completions make the socket ready too.
   if (ZeroCopyArena* arena = socket.get_zero_copy_arena()) arena->read_completions();
   // The kernel overwrote the lengths of the messages that it filled.
@@ -39,7 +40,7 @@ std::span<const Datagram> ReceiveBatch::receive_datagrams(const UdpSocket& socke
                                 .msg_control = slot.control.data(),
                                 .msg_controllen = slot.control.size()};
   }
-  message_count_ = std::max(0, recvmmsg(socket.get_descriptor(), messages_.data(), kMessageCapacity, 0, nullptr));
+  message_count_ = std::max(0, recvmmsg(socket.get_descriptor(), messages_.data(), max_count_, 0, nullptr));
   datagrams_.clear();
   unix_time_offset_.reset();
   for (int index = 0; index < message_count_; ++index) {

@@ -20,10 +20,10 @@ class ReceiveBatch {
   ReceiveBatch();
 
   // Returns waiting datagrams, with coalesced (UDP_GRO) messages split. They are valid until the next call.
-  std::span<const Datagram> receive_datagrams(const UdpSocket& socket);
+  std::span<const Datagram> receive_datagrams(const UdpSocket& socket, int max_count = kMessageCapacity);
 
   // Whether the last call filled the batch, so that more datagrams may be waiting.
-  [[nodiscard]] bool is_full() const { return message_count_ == kMessageCapacity; }
+  [[nodiscard]] bool is_full() const { return message_count_ == max_count_; }
 
  private:
   struct Slot {
@@ -39,6 +39,7 @@ class ReceiveBatch {
   std::vector<Slot> slots_;
   std::vector<mmsghdr> messages_;
   int message_count_ = kMessageCapacity;
+  int max_count_ = kMessageCapacity;
   std::vector<Datagram> datagrams_;
   std::optional<Duration> unix_time_offset_;  // Read once per batch that has timestamps.
 };

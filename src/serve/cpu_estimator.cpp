@@ -18,6 +18,11 @@ constexpr Duration kMaxDeficit = 400ms;
 constexpr double kBaseUtilization = 0.05;
 // A thread that waits longer than this multiple of its running time has a late wakeup, not a lack of CPU time.
 constexpr double kMaxWaitRatio = 8;
+// Of the rate per core: for each sample in or after a saturation, and for each overload.
+constexpr double kSaturationDecay = 0.997;
+constexpr double kOverloadDecay = 0.7;
+// A thread that other work keeps busy must still admit some viewers, or it could never measure more.
+constexpr DataRate kMinRatePerCore = DataRate::from_mbps(200);
 
 }  // namespace
 
@@ -28,6 +33,7 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
   const bool is_first = std::exchange(interval_start_, now) == kDistantPast;
   const ThreadTimes start_times = std::exchange(start_times_, times);
   const DataRate send_rate = (sent_size - std::exchange(start_size_, sent_size)) / interval;
+  if (max_delay_ > kBacklogNoticeDelay) delay_time_ = now;
   const bool is_late = std::exchange(max_delay_, {}) > kSaturationDuration;
   if (is_first) return false;
 
@@ -35,36 +41,53 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
   const double running_fraction = to_seconds(times.running - start_times.running) / to_seconds(interval);
   const double idle_fraction = std::min(1.0, to_seconds(times.idle - start_times.idle) / to_seconds(interval));
   std::shift_right(samples_.begin(), samples_.end(), 1);
-  samples_.front() = {std::min(1 - idle_fraction, running_fraction * (1 + kMaxWaitRatio)), idle_fraction, send_rate,
-                      committed_rate};
+  samples_.front() = {running_fraction, std::min(1 - idle_fraction, running_fraction * (1 + kMaxWaitRatio)),
+                      idle_fraction,    send_rate,
+                      committed_rate,   std::exchange(setup_size_, {}) / interval};
 
-  if (is_late && saturated_count_ > 0 && committed_rate > DataRate{}) {
-    deficit_ = std::max(deficit_ + scale_duration(kMinInterval, 1 - send_rate / committed_rate), Duration{});
+  // Viewers take a delay for a failure and ask for more, which is no real demand.
+  demand_ = is_late ? std::min(demand_, committed_rate) : samples_[2].committed_rate;
+  if (is_late && saturated_count_ > 0 && demand_ > DataRate{}) {
+    deficit_ = std::max(deficit_ + scale_duration(kMinInterval, 1 - send_rate / demand_), Duration{});
   }
   if (!is_late) clear_deficit();
   saturated_count_ = is_late ? std::min(saturated_count_ + 1, kThroughputSampleCount) : 0;
-
-  const Sample mean = compute_mean(static_cast<int>(samples_.size()));
-  utilization_ = mean.busy_fraction > 0 ? mean.busy_fraction / (mean.busy_fraction + mean.idle_fraction) : 0;
-  capacity_.reset();
-  if (saturated_count_ == kThroughputSampleCount) {
-    capacity_ = compute_mean(kThroughputSampleCount).send_rate;
-  } else if (utilization_ > kBaseUtilization) {
-    capacity_ =
-        std::max(mean.send_rate, mean.committed_rate) * ((1 - kBaseUtilization) / (utilization_ - kBaseUtilization));
-  }
+  unsaturated_count_ = is_late ? 0 : std::min(unsaturated_count_ + 1, kSampleCount);
+  update_capacity();
   return true;
 }
 
-bool CpuEstimator::is_overloaded() const {
-  return saturated_count_ == kThroughputSampleCount && deficit_ > kMaxDeficit;
+void CpuEstimator::update_capacity() {
+  const Sample mean = compute_mean(has_lasting_saturation() ? kThroughputSampleCount : kSampleCount);
+  utilization_ = mean.busy_fraction > 0 ? mean.busy_fraction / (mean.busy_fraction + mean.idle_fraction) : 0;
+  capacity_.reset();
+  if (utilization_ <= kBaseUtilization) return;
+
+  const double core_share = mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization);
+  if (unsaturated_count_ == kSampleCount) {
+    rate_per_core_ = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
+  } else {
+    // The polls and repeated requests of a saturation end with it, so only a lasting one lowers the rate.
+    const bool is_unexplained = is_overloaded() && demand_ <= rate_per_core_ * core_share;
+    rate_per_core_ = std::max(rate_per_core_ * (is_unexplained ? kOverloadDecay : kSaturationDecay),
+                              (mean.send_rate + mean.setup_rate) / mean.running_fraction);
+  }
+  capacity_ = std::max(rate_per_core_, kMinRatePerCore) * core_share;
 }
+
+bool CpuEstimator::has_recent_delay() const { return interval_start_ - delay_time_ < kMinInterval * kSampleCount; }
+
+bool CpuEstimator::has_lasting_saturation() const { return saturated_count_ == kThroughputSampleCount; }
+
+bool CpuEstimator::is_overloaded() const { return has_lasting_saturation() && deficit_ > kMaxDeficit; }
 
 CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
   Sample mean{.idle_fraction = 0};
   for (const Sample& sample : std::span(samples_).first(sample_count)) {
+    mean.running_fraction += sample.running_fraction / sample_count;
     mean.busy_fraction += sample.busy_fraction / sample_count;
     mean.idle_fraction += sample.idle_fraction / sample_count;
+    mean.setup_rate += sample.setup_rate / static_cast<double>(sample_count);
     mean.send_rate += sample.send_rate / static_cast<double>(sample_count);
     mean.committed_rate += sample.committed_rate / static_cast<double>(sample_count);
   }

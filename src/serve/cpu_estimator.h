@@ -18,6 +18,8 @@ class CpuEstimator {
  public:
   // Records how long work has waited for the thread: a datagram in its queue, or bursts that the rate limit allows.
   void add_delay(Duration delay) { max_delay_ = std::max(max_delay_, delay); }
+  // Records work that does not recur, as the media that would take as long to send.
+  void add_setup_work(DataSize size) { setup_size_ += size; }
   // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
   bool update_estimate(TimePoint now, const ThreadTimes& times, DataSize sent_size, DataRate committed_rate);
 
@@ -25,30 +27,43 @@ class CpuEstimator {
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // Unknown while the thread is nearly idle.
   [[nodiscard]] std::optional<DataRate> get_capacity() const { return capacity_; }
+  // Whether work has waited for kBacklogNoticeDelay in the last 2 s.
+  [[nodiscard]] bool has_recent_delay() const;
   // Whether work has waited for kSaturationDuration in the last interval.
   [[nodiscard]] bool is_saturated() const { return saturated_count_ > 0; }
+  [[nodiscard]] bool has_lasting_saturation() const;
   // Whether the thread keeps falling behind the committed rates, so that all viewers would soon skip.
   [[nodiscard]] bool is_overloaded() const;
   // Must follow the removal of an overload's excess.
   void clear_deficit() { deficit_ = {}; }
 
  private:
+  static constexpr int kSampleCount = 20;
+
   struct Sample {
+    double running_fraction = 0;
     double busy_fraction = 0;
     double idle_fraction = 1;
     DataRate send_rate;
     DataRate committed_rate;
+    DataRate setup_rate;
   };
 
+  void update_capacity();
   [[nodiscard]] Sample compute_mean(int sample_count) const;
 
   TimePoint interval_start_ = kDistantPast;
+  TimePoint delay_time_ = kDistantPast;
   ThreadTimes start_times_;
   DataSize start_size_;
+  DataSize setup_size_;
   Duration max_delay_{};
-  std::array<Sample, 20> samples_{};  // Newest first.
-  int saturated_count_ = 0;           // Of the newest samples.
-  Duration deficit_{};                // The committed media time that was not sent during the saturation.
+  std::array<Sample, kSampleCount> samples_{};  // Newest first.
+  int saturated_count_ = 0;                     // Of the newest samples.
+  int unsaturated_count_ = kSampleCount;
+  DataRate demand_;  // The committed rate before the saturation, less what has left since.
+  DataRate rate_per_core_;
+  Duration deficit_{};  // The committed media time that was not sent during the saturation.
   double utilization_ = 0;
   std::optional<DataRate> capacity_;
 };

@@ -18,6 +18,9 @@ constexpr double kMinReductionFraction = 0.2;
 constexpr double kMaxReductionFraction = 0.5;
 constexpr Duration kReductionInterval = 500ms;  // Lets the client react to the last reduction.
 
+// What remains after an overload of the CPU, so that the backlog drains.
+constexpr double kCatchUpUtilization = 0.8;
+
 // Replication has priority, so on a seeder with a small cap it would otherwise leave nothing for viewers.
 constexpr double kMaxSeederShare = 0.5;
 
@@ -59,14 +62,14 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
   if (role == Claims::Role::kSeeder) {
     rate = capacity_ * kSeederUtilization - committed_rate_;
     if (accepts_viewers_) rate = std::min(rate, total_capacity_ * kMaxSeederShare - seeder_committed_rate_);
-  } else if (is_playing || cpu_limit_.admits_new_viewers) {
+  } else if ((is_playing && cpu_limit_.has_reserve) || cpu_limit_.admits_new_viewers) {
     const bool has_reserve = is_playing && !is_shedding_ && cpu_limit_.has_reserve;
     rate = get_viewer_capacity() * (has_reserve ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
   }
   return rate < kMinPartialRate ? DataRate{} : round_rate(rate);
 }
 
-bool GrantLedger::has_excess() const { return get_utilization() > kNewViewerUtilization; }
+bool GrantLedger::has_excess() const { return get_utilization() > kCatchUpUtilization; }
 
 DataRate GrantLedger::get_viewer_capacity() const {
   return std::min(capacity_, std::max(cpu_limit_.capacity.value_or(capacity_), kMinPartialRate));

@@ -62,7 +62,7 @@ class GrantLedger {
   [[nodiscard]] DataRate get_capacity() const { return capacity_; }
   // Of the scarcer resource, from 0 to 1.
   [[nodiscard]] double get_utilization() const { return std::min(1.0, committed_rate_ / get_viewer_capacity()); }
-  // Whether the committed rates are above the level up to which new viewers are admitted.
+  // Whether the committed rates leave too little to work off an overload.
   [[nodiscard]] bool has_excess() const;
 
  private:

@@ -35,6 +35,7 @@ class JobList {
   void add_job(TimePoint now, const Job& job, const std::optional<RequestTiming>& timing);
   // Also prevents the job from being added later, because requests may be reordered.
   void cancel_job(JobId id);
+  void discard_jobs() { jobs_.clear(); }
   void set_pacing_rate(DataRate rate) { pacing_rate_ = rate; }
 
   // Removes the jobs that have expired or select nothing. It must also run when the content that a job waits for

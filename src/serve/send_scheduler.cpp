@@ -10,9 +10,11 @@ constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
 // Until the CPU estimate includes a session's load.
 constexpr Duration kNewSessionDuration = 4s;
+// While the CPU is scarce, between a viewer's last Status and an announcement.
+constexpr Duration kMinAnnouncementInterval = 500ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
 constexpr int kMaxBurstCount = 64;
-constexpr int kMaxBackloggedStatusCount = 8;
+constexpr int kMaxBackloggedStatusCount = 16;
 // Seeders above their committed rates outrank viewers for this share of the capacity, and for all of it for as long as
 // restoring three holders may take.
 constexpr double kReplicationShare = 0.15;
@@ -48,20 +50,21 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
 
   if (!window.shares_all_entries(previous->window)) {
     holdings_ = window.get_holdings();
-    request_statuses(now, subscribers_,
-                     edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
-                         get_segment(newest_commit_) != get_segment(previous_commit));
+    const bool has_news = edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
+                          get_segment(newest_commit_) != get_segment(previous_commit);
+    const Duration interval = is_cpu_bound_ ? kMinAnnouncementInterval : Duration{};
+    request_statuses(now, subscribers_, has_news ? interval : Duration::max());
     scratch_entries_.assign(waiting_.get_entries().begin(), waiting_.get_entries().end());
     for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);
   }
-  if (content_->is_draining && !previous->is_draining) request_statuses(now, timers_, true);
+  if (content_->is_draining && !previous->is_draining) request_statuses(now, timers_, 0ms);
 }
 
-void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers) {
+void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence) {
   scratch_entries_.assign(connections.get_entries().begin(), connections.get_entries().end());
   for (const IndexedHeap::Entry& entry : scratch_entries_) {
     Connection& connection = connections_[entry.index];
-    if (connection.role == Claims::Role::kViewer && !includes_viewers) continue;
+    if (connection.role == Claims::Role::kViewer && now - connection.status_time < min_viewer_silence) continue;
     connection.needs_status = true;
     schedule_connection(now, entry.index);
   }
@@ -78,7 +81,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   connection.job_kind = schedule.kind;
   if (schedule.kind == JobKind::kForeground) {
     const TimePoint notice_time = compute_notice_time(connection);
-    connection.needs_status |= notice_time <= now && is_rate_limited();
+    connection.needs_status |= notice_time <= now && is_rate_limited() && cpu_backlog_time_ == kNever;
     timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeDelay : notice_time);
   }
   if (schedule.due_deadline != kNever || connection.needs_status) {
@@ -112,7 +115,7 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
   if (const TimePoint end_time = connection.session.start_time + kNewSessionDuration;
       is_viewer && is_cpu_bound_ && now < end_time) {
     timer = std::min(timer, end_time);
-    return connection.session.start_time + int{kNewSessionClass} * kPriorityClassOffset;
+    return deadline + int{kNewSessionClass} * kPriorityClassOffset;
   }
   int priority_class = is_viewer ? kViewerClass : kSeederClass;
   TimePoint refill_time = get_refill_time(connection);
@@ -171,6 +174,7 @@ void SendScheduler::send_due_messages(TimePoint now) {
   send_bursts(now);
   update_backlog(now);
   send_control_messages(now);
+  receive_delay_ = {};
 }
 
 void SendScheduler::update_backlog(TimePoint now) {
@@ -212,6 +216,10 @@ void SendScheduler::send_bursts(TimePoint now) {
     if (burst_time_ > now) return;
     const DataSize size = send_burst(now, connection, plan);
     ++burst_count;
+    if (connection.role == Claims::Role::kViewer) {
+      const bool is_new = now - connection.session.start_time < kNewSessionDuration;
+      viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
+    }
     if (connection.job_kind != JobKind::kSpare) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
@@ -248,9 +256,13 @@ DataSize SendScheduler::send_burst(TimePoint now, Connection& connection, const 
 }
 
 void SendScheduler::send_control_messages(TimePoint now) {
-  int remaining_count = cpu_backlog_time_ == kNever ? kMaxBurstCount : kMaxBackloggedStatusCount;
-  while (!statuses_.is_empty() && std::max(control_time_, output_.get_control_time()) <= now) {
-    if (--remaining_count == 0) control_time_ = now + 1us;
+  const bool has_backlog = cpu_backlog_time_ != kNever || receive_delay_ > kMinBacklog;
+  for (int count = 0; !statuses_.is_empty() && std::max(control_time_, output_.get_control_time()) <= now; ++count) {
+    const bool is_urgent = statuses_.get_first_time() <= now - kPriorityClassOffset;
+    if (count >= (has_backlog && !is_urgent ? kMaxBackloggedStatusCount : kMaxBurstCount)) {
+      control_time_ = now + 1us;
+      break;
+    }
     const std::uint32_t index = statuses_.get_first_index();
     Connection& connection = connections_[index];
     MessageBuffer buffer;
@@ -260,6 +272,16 @@ void SendScheduler::send_control_messages(TimePoint now) {
     statuses_.remove_index(index);
   }
   output_.flush_handshake_replies(now);
+}
+
+// A CPU backlog sends no notices, so it tells a viewer in advance how long its next job will wait.
+Duration SendScheduler::compute_backlog(TimePoint now, const Connection& connection) const {
+  const Duration own_backlog = now - std::min(now, connection.oldest_due_time);
+  if (connection.role != Claims::Role::kViewer || !is_cpu_bound_) return own_backlog;
+  if (cpu_backlog_time_ == kNever) return std::max(own_backlog, receive_delay_);
+  const bool is_new = now - connection.session.start_time < kNewSessionDuration;
+  return std::max({own_backlog, receive_delay_, viewer_delay_,
+                   is_new ? std::min<Duration>(now - cpu_backlog_time_, 1s) : Duration{}});
 }
 
 void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& status) const {
@@ -285,7 +307,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .request_sequence = connection.requests.get_highest(),
                 .request_mask = connection.requests.get_mask(),
                 .request_age = now - connection.request_time,
-                .backlog = now - std::min(now, connection.oldest_due_time),
+                .backlog = compute_backlog(now, connection),
                 .clock = content_->read_clock(now),
                 .edge = edge_,
                 .committed_rate = connection.grant.committed_rate,
@@ -294,7 +316,8 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .burst_packet_count = static_cast<std::uint8_t>(plan.packet_count),
                 .burst_job_count = static_cast<std::uint8_t>(plan.job_indexes.size()),
                 .sent_jobs = connection.jobs.get_sent_jobs()};
-  status.load.is_saturated = is_saturated(now);
+  status.load.is_saturated = is_saturated(now) || (is_cpu_bound_ && status.backlog > kSaturationDuration);
+  status.load.is_cpu_limited |= is_cpu_bound_ && status.load.is_saturated;
   const Commit* commit = plan.commit;
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;

@@ -4,7 +4,7 @@
 // the job became due, and moves 1 s earlier for a repair. The classes are: seeders within their committed rate or a
 // share that all seeders have in common, viewers within their committed rate, everything above those, and spare jobs.
 // While the CPU is the scarcer resource, a viewer above its message rate counts as above its committed rate, and new
-// sessions come after it, oldest first, so that admitting too many harms only the latest.
+// sessions come after it, so that admitting too many harms only the latest.
 #pragma once
 
 #include "common/indexed_heap.h"
@@ -32,6 +32,8 @@ class SendScheduler {
   [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const;
   void set_load(const ServerLoad& load) { load_ = load; }
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
+  // For the next send_due_messages: how long the latest request waited in the socket.
+  void set_receive_delay(Duration delay) { receive_delay_ = delay; }
   // For how long the thread has had more bursts to send than one call takes.
   [[nodiscard]] Duration get_cpu_backlog_duration(TimePoint now) const {
     return now - std::min(now, cpu_backlog_time_);
@@ -53,7 +55,7 @@ class SendScheduler {
   [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
-  void request_statuses(TimePoint now, const IndexedHeap& connections, bool includes_viewers);
+  void request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence);
   // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
   TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;
   void send_bursts(TimePoint now);
@@ -63,6 +65,7 @@ class SendScheduler {
   // From when the connection is within a rate that has priority.
   [[nodiscard]] TimePoint get_refill_time(const Connection& connection) const;
   void send_control_messages(TimePoint now);
+  [[nodiscard]] Duration compute_backlog(TimePoint now, const Connection& connection) const;
   // Adds the ingest record of the edge to a viewer's `status`, or removes the edge, unless the viewer knows it.
   void prove_edge(TimePoint now, Connection& connection, Status& status) const;
   ByteView encode_status(TimePoint now, Connection& connection, const BurstPlan& plan, MessageBuffer& buffer) const;
@@ -78,6 +81,8 @@ class SendScheduler {
   Holdings holdings_;
   ServerLoad load_;
   bool is_cpu_bound_ = false;
+  Duration receive_delay_{};
+  Duration viewer_delay_{};         // The mean lateness of the latest bursts, with 0 for those of new sessions.
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
 

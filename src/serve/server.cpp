@@ -8,6 +8,9 @@ namespace {
 // The client has repeated an older Hello or Request, so a reply would only be more work.
 constexpr Duration kMaxAnsweredAge = 500ms;
 
+// More than the interval of a viewer's polls.
+constexpr Duration kStallGracePeriod = 1s;
+
 // Bounds the work that one connection causes the seeder's main thread.
 constexpr Duration kMinCorruptionReportInterval = 200ms;
 
@@ -53,6 +56,7 @@ void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
 
 void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (datagram.payload.empty()) return;
+  detect_stall(now);
   update_estimates(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
@@ -76,6 +80,7 @@ std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, c
 }
 
 void Server::process_timeouts(TimePoint now) {
+  detect_stall(now);
   while (const auto index = scheduler_.find_elapsed_timer(now)) {
     connections_[*index].prefetch_state();
     if (connections_[*index].get_expiry_time() <= now) {
@@ -120,6 +125,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   if (!request) return;
   const TimePoint arrival_time = std::min(datagram.arrival_time, now);
   cpu_.add_delay(now - arrival_time);
+  scheduler_.set_receive_delay(now - arrival_time);
   std::optional<std::uint32_t> index;
   if (const auto entry = connection_indexes_.find(request->connection_id); entry == connection_indexes_.end()) {
     index = open_connection(now, datagram, *request);
@@ -240,6 +246,13 @@ void Server::close_denied_connections(TimePoint now, const Denials& denials) {
     close_connection(now, index);
     ++statistics_.denied_connection_count;
   }
+}
+
+// After a stall of the whole pool, reconnecting would take the CPU time that the viewers need to resume.
+void Server::detect_stall(TimePoint now) {
+  if (now - std::exchange(call_time_, now) < kStallGracePeriod || !ledger_.is_cpu_bound()) return;
+  for (Connection& connection : connections_)
+    connection.idle_start_time = std::max(connection.idle_start_time, now + kStallGracePeriod - kConnectionIdleTimeout);
 }
 
 void Server::update_estimates(TimePoint now) {

@@ -61,13 +61,14 @@ class Server {
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
   void close_connection(TimePoint now, std::uint32_t index);
   void close_denied_connections(TimePoint now, const Denials& denials);
+  void detect_stall(TimePoint now);
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
 
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
   [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
-  Duration assign_retry_delay(TimePoint now, double retries_per_second);
+  Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
   // Whether the client may take the place of another token's connection.
   [[nodiscard]] bool can_displace(const Claims& claims) const;
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;
@@ -89,6 +90,7 @@ class Server {
   PacedOutput output_;
   CpuEstimator cpu_;
   SheddingOrder shedding_order_;
+  TimePoint call_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   std::array<EventBudget, 2> refusal_budgets_;  // By Hello::is_playing.
   TimePoint last_retry_time_ = kDistantPast;    // The latest that a refused viewer was given.

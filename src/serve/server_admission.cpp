@@ -10,9 +10,15 @@ constexpr double kMinConnectionLimit = 4096;  // Not less than a large pool of s
 constexpr double kMaxConnectionLimit = 1 << 18;
 
 // A Welcome costs about half as much as a burst, so these refusals per second take a few percent of a full thread.
-constexpr double kMinRefusalRate = 200;
+constexpr double kMinRefusalRate = 100;
 constexpr double kRefusalRatePerConnection = 0.25;
 constexpr Duration kMinRetryDelay = 500ms;
+
+// As media of the same CPU time. An opening includes the small first bursts.
+constexpr DataSize kWelcomeCost{24'000};
+constexpr DataSize kOpeningCost{64'000};
+
+constexpr double kCpuLimitedUtilization = 0.5;
 
 // The most that one connection takes from another token.
 constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
@@ -31,7 +37,7 @@ constexpr Duration kViewerBucketDuration = 4s;
 void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
   if (!cpu_.update_estimate(now, times, output_.get_sent_size(), ledger_.get_committed_rate())) return;
   ledger_.set_cpu_limit({.capacity = cpu_.get_capacity(),
-                         .admits_new_viewers = !cpu_.is_saturated(),
+                         .admits_new_viewers = !cpu_.has_lasting_saturation(),
                          .has_reserve = now - shedding_time_ > kReserveClosureDuration});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
   if (!cpu_.is_overloaded()) return;
@@ -47,7 +53,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const bool is_refusal = is_viewer && available_rate == DataRate{} && ledger_.is_accepting();
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
   EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
-  const bool is_budgeted = is_viewer && ledger_.is_cpu_bound() && (is_refusal || cpu_.is_saturated());
+  const bool is_budgeted =
+      is_viewer && ledger_.is_cpu_bound() && (is_refusal || (hello->is_playing && cpu_.is_saturated()));
   if (is_budgeted && refusal_budget.is_exhausted(now)) return;
 
   MessageBuffer buffer;
@@ -71,11 +78,9 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .members = member_sampler_.draw_members(content.members,
                                                           std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
+  if (is_viewer && !is_refusal && !hello->is_playing) cpu_.add_setup_work(kWelcomeCost);
   if (is_budgeted) refusal_budget.add_event(now, max_rate);
-  if (is_refusal && !hello->is_playing) welcome.retry_delay = assign_retry_delay(now, max_rate / 2);
-  // Where only bytes are short, playing viewers keep partial grants, with which they resume sooner after a failure.
-  if (is_refusal && hello->is_playing && (ledger_.is_cpu_bound() || now - shedding_time_ < kReserveClosureDuration))
-    welcome.retry_delay = kMinRetryDelay;
+  if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
   if (!content.verdicts.empty() && welcome.members.size() > 1) {
     welcome.members.pop_back();
     welcome.verdicts = content.verdicts;
@@ -97,9 +102,13 @@ DataRate Server::compute_offer(const Hello& hello) const {
                                     : available_rate;
 }
 
-Duration Server::assign_retry_delay(TimePoint now, double retries_per_second) {
+// Where only bytes are short and few viewers ask, they need not wait: partial grants let them start or resume sooner.
+Duration Server::assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second) {
+  const bool is_contended = ledger_.is_cpu_bound() || now - shedding_time_ < kReserveClosureDuration;
+  const Duration min_delay = is_contended ? kMinRetryDelay : Duration{};
+  if (is_playing) return min_delay;
   last_retry_time_ =
-      std::clamp(last_retry_time_ + from_seconds(1 / retries_per_second), now + kMinRetryDelay, now + kMaxRetryDelay);
+      std::clamp(last_retry_time_ + from_seconds(1 / retries_per_second), now + min_delay, now + kMaxRetryDelay);
   return last_retry_time_ - now;
 }
 
@@ -130,6 +139,7 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
 
   const DataRate rate = connection.grant.committed_rate;
   if (rate == previous_rate) return;
+  if (previous_rate == DataRate{}) cpu_.add_setup_work(kOpeningCost);
   const bool is_seeder = connection.role == Claims::Role::kSeeder;
   connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : kViewerBucketDuration));
   if (!is_seeder) shedding_order_.add_committed_rate(connection.session.token_id, rate - previous_rate);
@@ -150,7 +160,7 @@ bool Server::shed_connection(TimePoint now) {
   release_grant(*index);
   Connection& connection = connections_[*index];
   connection.is_shed = connection.needs_status = true;
-  connection.jobs = {};
+  connection.jobs.discard_jobs();
   connection.end_time = std::min(connection.end_time, now + kShedConnectionLifetime);
   scheduler_.remove_connection(*index);
   scheduler_.schedule_connection(now, *index);
@@ -164,7 +174,9 @@ ServerLoad Server::get_load(TimePoint now) const {
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
           .is_draining = scheduler_.get_content().is_draining,
           .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
-          .is_corrupting = corruption_monitor_.is_corrupting(now)};
+          .is_corrupting = corruption_monitor_.is_corrupting(now),
+          .is_cpu_limited =
+              ledger_.is_cpu_bound() && (cpu_.get_utilization() > kCpuLimitedUtilization || cpu_.has_recent_delay())};
 }
 
 }  // namespace braidcast

@@ -19,11 +19,31 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
   refusal_margin_ += is_refusal ? 1 : -1;
   if (is_refusal) {
     refusal_time_ = now;
+    probes_.record_refusal(now);
     retry_delay_ = welcome.retry_delay;
     if (is_waiting()) schedule_retry(now);
   } else if (ticket.available_rate >= kTokenRate && ticket.hello_time > waiting_start_time_) {
     retry_time_ = kNever;
   }
+}
+
+void AdmissionController::detect_shedding(TimePoint now) {
+  for (const auto& path : fetcher_.get_paths()) {
+    // Only shedding takes a whole grant away, and it does not happen in a connection's first Status.
+    if (!path->is_open() || path->get_committed_rate() > DataRate{} || !path->is_full() ||
+        path->get_estimates().get_long_term_loss().get_packet_count() <= 0) {
+      continue;
+    }
+    refusal_time_ = now;
+    probes_.record_refusal(now);
+    discard_offers();
+    // One seeder may be overloaded alone.
+    if (now - std::exchange(shedding_time_, now) < kMaxYieldDelay) yield_time_ = now;
+  }
+}
+
+void AdmissionController::discard_offers() {
+  for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.ticket.available_rate = {};
 }
 
 bool AdmissionController::check_admission(TimePoint now) {
@@ -84,7 +104,7 @@ void AdmissionController::start_waiting(TimePoint now) {
     output_.emit_event(LogEvent{LogEvent::Level::kWarning, "the seeders have no capacity for this viewer; retrying"});
   }
   while (!fetcher_.get_paths().empty()) senders_.remove_sender(now, *fetcher_.get_paths().back());
-  for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.ticket.available_rate = {};
+  discard_offers();
   fetcher_.start_session(now);
   waiting_start_time_ = now;
   survey_time_ = shortage_time_ = yield_time_ = kNever;

@@ -12,6 +12,8 @@ class AdmissionController {
       : senders_(senders), fetcher_(fetcher), probes_(probes), random_(random), output_(output) {}
 
   void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
+  // Must precede the removal of senders without a grant.
+  void detect_shedding(TimePoint now);
   // Returns whether the viewer may take senders now.
   bool check_admission(TimePoint now);
   void mark_senders_sufficient() { shortage_time_ = kNever; }
@@ -21,6 +23,7 @@ class AdmissionController {
  private:
   bool check_new_viewer(TimePoint now);
   bool check_playing_viewer(TimePoint now);
+  void discard_offers();
   void start_waiting(TimePoint now);
   void schedule_retry(TimePoint now);
   [[nodiscard]] bool is_pool_overloaded() const;
@@ -34,6 +37,7 @@ class AdmissionController {
   TimePoint survey_time_ = kNever;    // When the probes for the first choice of senders were sent.
   TimePoint shortage_time_ = kNever;  // Since when the senders have not sufficed.
   TimePoint refusal_time_ = kDistantPast;
+  TimePoint shedding_time_ = kDistantPast;
   TimePoint yield_time_ = kNever;  // When a playing viewer starts to wait, unless it finds grants.
   TimePoint retry_time_ = kNever;
   TimePoint waiting_start_time_ = kNever;

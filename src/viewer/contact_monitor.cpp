@@ -2,11 +2,14 @@
 
 #include <algorithm>
 
+#include "fetch/pool_delay.h"
+
 namespace braidcast {
 namespace {
 
 // Bursts arrive many times a second, so a longer silence on all paths is the home link's, or an idle stream.
 constexpr Duration kContactTimeout = 500ms;
+constexpr Duration kResumptionDuration = 1500ms;
 
 }  // namespace
 
@@ -25,12 +28,20 @@ void ContactMonitor::record_receipts(TimePoint now) {
 }
 
 bool ContactMonitor::is_silent(const Path& path) const {
-  return contact_time_ - path.get_unanswered_time() > path.get_rtt() + kPollTimeout;
+  return contact_time_ - path.get_unanswered_time() > path.get_rtt() + kPollTimeout + compute_pool_delay(state_.paths);
+}
+
+bool ContactMonitor::is_pool_resuming(TimePoint now) const {
+  return now - contact_start_time_ < kResumptionDuration && std::ranges::any_of(state_.paths, [&](const auto& path) {
+           return path->get_creation_time() < contact_start_time_ - kContactTimeout && path->is_saturated() &&
+                  path->get_status().load.is_cpu_limited && path->get_last_receive_time() >= contact_start_time_ &&
+                  path->get_committed_rate() > DataRate{};
+         });
 }
 
 bool ContactMonitor::is_dead(const Path& path) const {
   const TimePoint silence_start_time = std::max(path.get_unanswered_time(), contact_start_time_);
-  return contact_time_ - silence_start_time > 2 * path.get_rtt() + kContactTimeout;
+  return contact_time_ - silence_start_time > 2 * path.get_rtt() + kContactTimeout + compute_pool_delay(state_.paths);
 }
 
 }  // namespace braidcast

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "viewer/load_balancing.h"
+
 namespace braidcast {
 namespace {
 
@@ -49,12 +51,19 @@ void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welc
   if (state_.newest_epoch != 0 && ticket.clock.epoch > state_.newest_epoch)
     probes_.start_epoch_search(now, ticket.clock.epoch);
   has_new_ticket_ = true;
+  ticket_source_ = ticket.endpoint;
   next_timeout_ = now;
 }
 
 void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   senders_.get_contact().record_receipts(now);
+  // Replacing senders or moving their shares would add to the backlog of all.
+  if (senders_.get_contact().is_pool_resuming(now)) {
+    next_timeout_ = now + kUpdateInterval;
+    return;
+  }
   const SenderRanking ranking(state_, share_rate_);
+  admission_.detect_shedding(now);
   evictor_.evict_senders(now, ranking);
   if (is_playing) add_emergency_sender(now, ranking);
   const bool has_enough_senders = admission_.check_admission(now) && add_senders(now, ranking);
@@ -71,6 +80,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   const bool lacks_headroom = senders_.lacks_headroom();
   if (lacks_headroom) replace_smallest_sender(now, ranking);
   if (is_playing && !lacks_headroom) improve_senders(now, ranking, has_enough_senders);
+  if (is_playing && has_enough_senders && !lacks_headroom) balance_load(now, ranking);
   has_new_ticket_ = false;
   share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
 
@@ -166,6 +176,15 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
     if (!is_surplus) senders_.add_sender(now, *candidate, share_rate_);
     change_time_ = now + (has_hysteresis ? scale_duration(kMeanChangeInterval, random_.draw_between(0.5, 1.5))
                                          : state_.profile.get_segment_duration());
+  }
+}
+
+void SenderSelector::balance_load(TimePoint now, const SenderRanking& ranking) {
+  Candidate* candidate = has_new_ticket_ ? senders_.get_pool().find_candidate(ticket_source_) : nullptr;
+  if (candidate == nullptr || !state_.policy.hysteresis || !state_.policy.grants) return;
+  if (Path* path = choose_sender_to_relieve(now, senders_, *candidate, ranking, random_)) {
+    senders_.retire_sender(*path, ranking);
+    senders_.add_sender(now, *candidate, share_rate_);
   }
 }
 

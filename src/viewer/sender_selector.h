@@ -29,6 +29,7 @@ class SenderSelector {
   bool add_senders(TimePoint now, const SenderRanking& ranking);
   void replace_smallest_sender(TimePoint now, const SenderRanking& ranking);
   void improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders);
+  void balance_load(TimePoint now, const SenderRanking& ranking);
   [[nodiscard]] double compute_score(const Path& path, const SenderRanking& ranking);
 
   Fetcher& fetcher_;
@@ -41,6 +42,7 @@ class SenderSelector {
   DataRate share_rate_;
   TimePoint next_timeout_ = kDistantPast;
   TimePoint change_time_ = kDistantPast;  // Before this, no healthy sender is replaced.
+  Endpoint ticket_source_;
   bool has_new_ticket_ = false;
 };
 

@@ -66,7 +66,10 @@ void Viewer::finish_viewer(TimePoint now, std::string error) {
   output_.emit_event(FinishedEvent{std::move(error)});
 }
 
-bool Viewer::is_isolated(TimePoint now) const { return now - selector_.get_contact_time() >= kIsolationTimeout; }
+// A waiting viewer asks rarely, and a full seeder answers only some Hellos.
+bool Viewer::is_isolated(TimePoint now) const {
+  return now - selector_.get_contact_time() >= (selector_.is_waiting() ? 5 * kMaxRetryDelay : kIsolationTimeout);
+}
 
 void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
   bootstrap_seeders_ = seeders;

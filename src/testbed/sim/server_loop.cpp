@@ -30,7 +30,8 @@ void ServerLoop::discard_datagrams() {
 LinkTime ServerLoop::get_next_step_time(LinkTime timer_time) const {
   if (is_iterating_) return cpu_.get_ready_time();
   const LinkTime input_time = datagram_count_ > 0 ? -kLinkNever : timer_time;
-  return std::max({cpu_.get_ready_time(), poll_time_ + kBusyPollInterval, input_time});
+  const bool has_unfinished_work = has_unread_datagrams_ || timer_time <= timer_run_time_ + 2us;
+  return std::max({cpu_.get_ready_time(), poll_time_ + (has_unfinished_work ? 0us : kBusyPollInterval), input_time});
 }
 
 ServerLoop::Step ServerLoop::begin_step(LinkTime now) {
@@ -38,12 +39,15 @@ ServerLoop::Step ServerLoop::begin_step(LinkTime now) {
   if (!std::exchange(is_iterating_, true)) {
     poll_time_ = now;
     queue_index_ = 0;
+    has_unread_datagrams_ = false;
   }
   for (; queue_index_ < buffers_.size(); ++queue_index_, read_count_ = 0) {
     if (buffers_[queue_index_].get_datagram_count() > 0 && read_count_++ < kReceiveQueues[queue_index_].max_read_count)
       return Step::kReadDatagram;
+    has_unread_datagrams_ |= buffers_[queue_index_].get_datagram_count() > 0;
   }
   is_iterating_ = false;
+  timer_run_time_ = now;
   return Step::kRunTimers;
 }
 

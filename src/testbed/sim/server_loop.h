@@ -48,9 +48,11 @@ class ServerLoop {
   int datagram_count_ = 0;            // In all buffers.
   LinkTime poll_time_ = -kLinkNever;  // When the latest iteration began.
   LinkTime send_time_ = -kLinkNever;
+  LinkTime timer_run_time_ = -kLinkNever;
   bool is_iterating_ = false;
-  std::size_t queue_index_ = 0;  // The queue that this iteration is reading.
-  int read_count_ = 0;           // From that queue.
+  bool has_unread_datagrams_ = false;  // A queue had more than one iteration reads.
+  std::size_t queue_index_ = 0;        // The queue that this iteration is reading.
+  int read_count_ = 0;                 // From that queue.
   LoopCounters counters_;
 };
 

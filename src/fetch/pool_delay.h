@@ -1,0 +1,23 @@
+#pragma once
+
+#include <algorithm>
+
+#include "fetch/path.h"
+
+namespace braidcast {
+
+// What to add to each timeout while most senders are short of CPU time. They send no backlog notices, and a viewer that
+// took their delay for a failure would multiply its messages. See journal/overload.md.
+inline Duration compute_pool_delay(const Paths& paths) {
+  constexpr Duration kBacklogGrowth = 400ms;  // Since the latest Status.
+  Duration backlog{};
+  int limited_count = 0;
+  for (const auto& path : paths) {
+    if (!path->get_status().load.is_cpu_limited) continue;
+    backlog = std::max(backlog, path->get_backlog());
+    ++limited_count;
+  }
+  return 2 * limited_count > std::ssize(paths) ? std::min<Duration>(backlog, 2s) + kBacklogGrowth : Duration{};
+}
+
+}  // namespace braidcast

@@ -1,0 +1,44 @@
+#include "viewer/load_balancing.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// Above the noise of a measured CPU utilization.
+constexpr double kMinUtilizationDifference = 0.1;
+
+}  // namespace
+
+Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidate& candidate,
+                               const SenderRanking& ranking, Random& random) {
+  const Paths& paths = senders.get_state().paths;
+  const auto is_settled = [&](const auto& path) {
+    return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) &&
+           path->get_endpoint() != candidate.get_endpoint();
+  };
+  if (paths.empty() || !std::ranges::all_of(paths, is_settled)) return nullptr;
+  const auto get_utilization = [](const auto& path) { return path->get_status().load.utilization; };
+  Path* path = std::ranges::max_element(paths, {}, get_utilization)->get();
+
+  const Ticket& ticket = candidate.ticket;
+  const DataRate rate = path->get_committed_rate();
+  // On a small seeder, the move itself changes the utilization.
+  const double difference =
+      get_utilization(path) - rate / path->get_upload_cap() - (ticket.load.utilization + rate / ticket.upload_cap);
+  // A change of sender costs a margin that lossy links lack, so the other viewers make the small corrections.
+  const double min_difference = kMinUtilizationDifference + 2 * senders.get_state().link.get_loss();
+  if (difference < min_difference || !ticket.is_valid(now) || ticket.available_rate < rate ||
+      ticket.clock.epoch < senders.get_state().newest_epoch ||
+      std::max(candidate.avoided_until, candidate.blocked_until) != kDistantPast) {
+    return nullptr;
+  }
+  // Balance is not worth a worse path. The same tie-break applies to both.
+  Candidate reference = candidate;
+  const Candidate* own_candidate = senders.get_pool().find_candidate(path->get_endpoint());
+  reference.tie_break = own_candidate != nullptr ? own_candidate->tie_break : 1;
+  if (ranking.compute_score(reference) > ranking.compute_score(*path, own_candidate)) return nullptr;
+  return random.draw_bernoulli(difference / get_utilization(path)) ? path : nullptr;
+}
+
+}  // namespace braidcast

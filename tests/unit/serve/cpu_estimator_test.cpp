@@ -1,0 +1,72 @@
+#include "serve/cpu_estimator.h"
+
+#include <gtest/gtest.h>
+
+namespace braidcast {
+namespace {
+
+// A thread that has committed 700 Mbit/s.
+class CpuEstimatorTest : public testing::Test {
+ protected:
+  CpuEstimatorTest() { run_thread(3s, 0.7, 0.3, 700); }
+
+  void add_sample(Duration interval, double running_fraction, double idle_fraction, double sent_mbps, Duration delay) {
+    now += interval;
+    times.running += scale_duration(interval, running_fraction);
+    times.idle += scale_duration(interval, idle_fraction);
+    sent_size += DataRate::from_mbps(sent_mbps) * interval;
+    estimator.add_delay(delay);
+    estimator.update_estimate(now, times, sent_size, DataRate::from_mbps(700));
+  }
+  void run_thread(Duration duration, double running_fraction, double idle_fraction, double sent_mbps,
+                  Duration delay = {}) {
+    for (; duration > 0ms; duration -= 100ms) add_sample(100ms, running_fraction, idle_fraction, sent_mbps, delay);
+  }
+  [[nodiscard]] double get_capacity_mbps() const { return estimator.get_capacity().value_or(DataRate{}).to_mbps(); }
+
+  TimePoint now{100s};
+  ThreadTimes times;
+  DataSize sent_size;
+  CpuEstimator estimator;
+};
+
+TEST_F(CpuEstimatorTest, ExtrapolatesTheSendRateToAFullThread) {
+  EXPECT_NEAR(estimator.get_utilization(), 0.7, 0.01);
+  EXPECT_NEAR(get_capacity_mbps(), 1000, 30);
+}
+
+TEST_F(CpuEstimatorTest, CountsTheWaitForACoreAsUtilization) {
+  run_thread(2s, 0.15, 0.1, 700);
+  EXPECT_NEAR(estimator.get_utilization(), 0.9, 0.01);
+}
+
+TEST_F(CpuEstimatorTest, LateWakeupsOfALightlyLoadedThreadLeaveItCapacity) {
+  run_thread(2s, 0.01, 0.2, 700);
+  EXPECT_GT(get_capacity_mbps(), 2000);
+}
+
+TEST_F(CpuEstimatorTest, StallAndItsBacklogAreNoOverload) {
+  add_sample(1s, 0, 0, 0, 1s);
+  run_thread(300ms, 1, 0, 200, 1s);
+  for (int index = 0; index < 30; ++index) {
+    run_thread(100ms, 1, 0, 900, 1s);
+    ASSERT_FALSE(estimator.is_overloaded());
+    ASSERT_GT(get_capacity_mbps(), 800);
+  }
+}
+
+TEST_F(CpuEstimatorTest, LossOfHalfTheCoreHalvesTheCapacityDespitePolls) {
+  run_thread(1100ms, 0.5, 0, 250, 1s);
+  EXPECT_TRUE(estimator.is_overloaded());
+  EXPECT_NEAR(get_capacity_mbps(), 490, 20);
+}
+
+TEST_F(CpuEstimatorTest, SlowerCoreLowersTheCapacityToTheThroughput) {
+  run_thread(2s, 1, 0, 500, 1s);
+  EXPECT_TRUE(estimator.is_overloaded());
+  EXPECT_LT(get_capacity_mbps(), 700);
+  EXPECT_GE(get_capacity_mbps(), 500);
+}
+
+}  // namespace
+}  // namespace braidcast
