@@ -5,9 +5,7 @@
 namespace braidcast {
 namespace {
 
-// A complete segment is released this long before its deadline, so that a late timer does not cost it.
-constexpr Duration kReleaseGuard = 200ms;
-// A segment that completes after that is played up to this long before its deadline: the time to decrypt and write it.
+// A segment that completes late is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
 
 }  // namespace
@@ -33,7 +31,8 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
-  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - kReleaseGuard) next_timeout_ = now;
+  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - release_guard_.get_duration())
+    next_timeout_ = now;
 }
 
 void Playout::process_timeouts(TimePoint now) {
@@ -51,7 +50,8 @@ void Playout::process_timeouts(TimePoint now) {
   reporter_.detect_pause(now);
   timeline_.update_entries(now);
   update_downloads(now);
-  next_timeout_ = release_entries(now);
+  release_guard_.record_delay(now, std::max(now - release_time_, Duration{}));
+  next_timeout_ = release_time_ = release_entries(now);
 }
 
 void Playout::update_downloads(TimePoint now) {
@@ -84,7 +84,8 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(entry));
-    if (now < deadline - kReleaseGuard) return std::min(deadline - kReleaseGuard, refresh_time);
+    const TimePoint release_time = deadline - release_guard_.get_duration();
+    if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       skip_first_entry(now, find_skip_reason(entry));
     } else if (entry.is_timed && entry.is_complete()) {

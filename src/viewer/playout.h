@@ -1,6 +1,7 @@
 #pragma once
 
 #include "viewer/part_reuse.h"
+#include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
 #include "viewer/start_selector.h"
 
@@ -45,7 +46,9 @@ class Playout {
   PlayoutTimeline timeline_{live_delay_, fetcher_};
   PartReuse part_reuse_{timeline_, fetcher_};
   SkipReporter reporter_{live_delay_, fetcher_, output_};
+  ReleaseGuard release_guard_{live_delay_};
   TimePoint next_timeout_ = kNever;
+  TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
   SegmentNumber received_segment_ = 0;   // The newest of which a manifest or the commit has arrived.
   std::optional<Commit> played_commit_;  // The latest.
   std::uint64_t played_count_ = 0;

@@ -247,5 +247,21 @@ TEST_F(PartReuseTest, PrefersTheWholeSegmentToOneThatALostFeedCutShort) {
   expect_played_media(1, 2 * kMediaSize);
 }
 
+TEST_F(PlayoutTest, ReleasesEarlierAfterALateTimeoutSoThatTheNextStallCostsNothing) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  playout.process_timeouts(now);
+  playout.process_timeouts(now = playout.get_next_timeout() + 150ms);
+  advance_time(3500ms);
+  playout.process_timeouts(now = kStartTime + 4100ms);
+  EXPECT_EQ(output.get_events<PlayedEvent>().size(), 1U);
+}
+
+TEST_F(PlayoutTest, ReleasesNoEarlierThanItMustWhenTimeoutsArePunctual) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  deliver_segment(seal_segment(describe_segment(1, kOldEpoch + 1)));
+  advance_time(4750ms);
+  EXPECT_EQ(output.get_events<PlayedEvent>().size(), 1U);
+}
+
 }  // namespace
 }  // namespace braidcast

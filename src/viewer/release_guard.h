@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/time.h"
+
+namespace braidcast {
+
+// How long before its deadline a complete segment is released, so that a late timer does not cost it. It follows the
+// scheduling delay that this viewer has observed. See journal/release-guard.md.
+class ReleaseGuard {
+ public:
+  explicit ReleaseGuard(Duration live_delay) : max_duration_(std::max(kMinDuration, live_delay / 4)) {}
+
+  // `delay` is how late a timeout ran.
+  void record_delay(TimePoint now, Duration delay) {
+    const Duration decayed = duration_ - (now - update_time_) / kDecayDivisor;
+    duration_ = std::clamp(std::max(decayed, kMinDuration + kDelayFactor * delay), kMinDuration, max_duration_);
+    update_time_ = now;
+  }
+
+  [[nodiscard]] Duration get_duration() const { return duration_; }
+
+ private:
+  static constexpr Duration kMinDuration = 200ms;
+  // A timeout sees only the rest of a stall, and the next stall may be longer.
+  static constexpr int kDelayFactor = 3;
+  // The guard shrinks by 2 ms a second, which no player notices.
+  static constexpr int kDecayDivisor = 500;
+
+  Duration max_duration_;
+  Duration duration_ = kMinDuration;
+  TimePoint update_time_ = kDistantPast;
+};
+
+}  // namespace braidcast
