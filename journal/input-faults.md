@@ -23,8 +23,10 @@ because only a live backlog runs out.
 Ending the segment at every lost packet would cost up to a keyframe interval for what a decoder conceals, so the limit is
 200 ms. Beyond it the input discards up to the next keyframe itself. If viewers did that, one outage would be two reports.
 
-Known miss: a 4-bit continuity counter looks right, or like a duplicate, after one outage in eight. Missing audio reveals
-such an outage if it is longer than 1 s, the skew that a multiplexer may put between two streams.
+A 4-bit continuity counter looks right, or like a duplicate, after one outage in eight. A true duplicate repeats its
+payload, which leaves one in 16. Missing audio reveals such an outage if it is longer than 1 s, the skew that a
+multiplexer may put between two streams. A shorter one was silent at first. It cannot be told from frames that an encoder
+dropped, and a gap would discard an intact group of pictures in that case, so it is passed on and named instead.
 
 ## Null packets
 

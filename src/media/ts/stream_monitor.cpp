@@ -11,6 +11,8 @@ constexpr Duration kLongKeyframeInterval = 4100ms;  // Above the 4 s that stream
 // Both are above the longest default interval of common encoders: 300 frames, at any frame rate.
 constexpr Duration kMaxKeyframeInterval = 20s;
 constexpr int kMaxFrameCountBetweenKeyframes = 400;
+// After this many frames at one rate, a pause is more likely a loss than a still picture.
+constexpr int kMinSteadyFrameCount = 50;
 constexpr Duration kRateWindow = 8s;
 constexpr double kReportedRateChange = 0.5;
 constexpr Duration kMaxTimeWithoutTables = 3s;
@@ -32,6 +34,7 @@ std::string format_program(const ProgramTracker& tables) {
 void StreamMonitor::observe_packet(const PacketAnalysis& analysis, const ProgramTracker& tables) {
   if (analysis.changes_program) observe_program(tables);
   if (analysis.follows_packet_loss) ++window_loss_count_;
+  has_counter_error_ |= analysis.follows_packet_loss;
   if (analysis.frame) observe_frame(*analysis.frame);
   if (analysis.clock) observe_clock(*analysis.clock);
   window_size_ += DataSize{kTsPacketSize};
@@ -68,6 +71,7 @@ void StreamMonitor::observe_frame(const Frame& frame) {
     log_warning(fmt::format("input has a discontinuity at {:.1f} s: the encoder restarted or its source changed",
                             to_seconds(frame.position)));
   }
+  observe_frame_interval(frame);
   if (frame.follows_loss) keyframe_position_ = std::min(keyframe_position_ + frame.interval, frame.position);
   const Duration interval = frame.position - keyframe_position_;
   ++frame_count_since_keyframe_;
@@ -79,6 +83,26 @@ void StreamMonitor::observe_frame(const Frame& frame) {
                    fmt::format("input has had no keyframe for {:.0f} s, so viewers now join at any frame and may see "
                                "no picture; set the encoder's keyframe interval to 1 or 2 s",
                                to_seconds(interval)));
+  }
+}
+
+// Names the losses that leave the 4-bit continuity counter intact.
+void StreamMonitor::observe_frame_interval(const Frame& frame) {
+  const Duration excess = frame.interval - std::exchange(frame_interval_, frame.interval);
+  const bool has_jump =
+      excess > kMaxConcealedLoss && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
+  steady_frame_count_ = abs(excess) < frame.interval / 2 ? steady_frame_count_ + 1 : 0;
+  if (!std::exchange(has_counter_error_, false) && (frame.follows_loss || has_jump)) {
+    missing_frames_position_ = frame.position;
+    report_problem(
+        Problem::kMissingFrames,
+        frame.follows_loss
+            ? "input lacks packets: they are lost before the publisher"
+            : fmt::format(
+                  "input lacks {:.2f} s of frames: packets are lost before the publisher, or the encoder drops frames",
+                  to_seconds(excess)));
+  } else if (frame.position - missing_frames_position_ > kRateWindow) {
+    problems_.erase(Problem::kMissingFrames);
   }
 }
 

@@ -24,13 +24,21 @@ class StreamMonitor {
 
  private:
   // In descending order of severity.
-  enum class Problem : std::uint8_t { kNoFrames, kSilentStream, kNoKeyframes, kNoParameterSets, kPacketLoss };
+  enum class Problem : std::uint8_t {
+    kNoFrames,
+    kSilentStream,
+    kNoKeyframes,
+    kNoParameterSets,
+    kPacketLoss,
+    kMissingFrames
+  };
 
   // Logs `message` when the problem begins.
   void report_problem(Problem problem, const std::string& message);
   void observe_program(const ProgramTracker& tables);
   void observe_keyframe(const Frame& frame);
   void observe_frame(const Frame& frame);
+  void observe_frame_interval(const Frame& frame);
   void observe_clock(const ClockSample& clock);
   void log_warning(std::string message) const;
 
@@ -43,6 +51,10 @@ class StreamMonitor {
   bool has_reported_parameter_sets_ = false;
   std::optional<TimePoint> last_arrival_time_;
   Duration time_without_frames_{};  // Excludes stalls.
+  Duration frame_interval_{};
+  int steady_frame_count_ = 0;  // Consecutive frames with `frame_interval_`.
+  Duration missing_frames_position_{};
+  bool has_counter_error_ = false;  // Since the last frame.
   std::optional<Duration> window_start_;
   DataSize window_size_;
   int window_loss_count_ = 0;

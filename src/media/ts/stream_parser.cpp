@@ -51,7 +51,6 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
 
   const ByteView payload = packet.get_payload();
   analysis.has_boundary_payload = pid == program.boundary_stream.pid && !payload.empty() && !is_duplicate(packet);
-  if (analysis.has_boundary_payload) previous_payload_.assign(payload.begin(), payload.end());
   const bool has_counter_jump = !payload.empty() && advance_continuity_counter(packet);
   // The indicator permits the jump (ITU-T H.222.0, Section 2.4.3.5).
   analysis.follows_packet_loss = has_counter_jump && !packet.has_discontinuity_indicator();
@@ -120,13 +119,13 @@ void StreamParser::reset_continuity_counters() {
   for (const ElementaryStream& stream : program.streams) continuity_counters_.try_emplace(stream.pid);
 }
 
-// One outage in eight leaves a plausible continuity counter. Unlike a still picture, it also takes the audio.
+// One outage in 16 leaves a plausible continuity counter. Unlike a still picture, it also takes the audio.
 bool StreamParser::is_outage(std::uint64_t frame_timestamp) const {
   const Ticks step = subtract_timestamps(frame_timestamp, frame_timeline_.get_timestamp());
   const Duration last_step = frame_timeline_.get_last_step();
   if (!has_frame_timestamps_ || step <= kMaxSkew || last_step == 0s || last_step > kMaxConcealedLoss) return false;
   const bool has_audio = std::ranges::any_of(tables_.get_program().streams, [&](const ElementaryStream& stream) {
-    return stream.kind == StreamKind::kAudio && continuity_counters_.at(stream.pid).has_value();
+    return stream.kind == StreamKind::kAudio && continuity_counters_.at(stream.pid).value.has_value();
   });
   return has_audio && silence_detector_.get_elapsed_time() < step / 2;
 }
@@ -134,6 +133,7 @@ bool StreamParser::is_outage(std::uint64_t frame_timestamp) const {
 Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   const PartialFrame frame = std::exchange(partial_frame_, std::nullopt).value();
   if (frame.timestamp && is_outage(*frame.timestamp)) record_loss();
+  const Ticks other_stream_progress = silence_detector_.get_elapsed_time();
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
   has_frames_ = true;
@@ -147,22 +147,28 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
           .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
           .timestamp = frame_timeline_.get_timestamp(),
           .follows_loss = std::exchange(has_loss_, false),
+          .follows_silence = other_stream_progress < frame_timeline_.get_last_step() / 2,
           .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
 }
 
 // A packet may be sent twice (ITU-T H.222.0, Section 2.4.3.3). A restarted encoder may also repeat the counter.
 bool StreamParser::is_duplicate(TsPacket packet) const {
-  return continuity_counters_.at(packet.get_pid()) == packet.get_continuity_counter() &&
-         std::ranges::equal(packet.get_payload(), previous_payload_);
+  const ContinuityCounter& counter = continuity_counters_.at(packet.get_pid());
+  return counter.value == packet.get_continuity_counter() && std::ranges::equal(packet.get_payload(), counter.payload);
 }
 
-// Returns whether the counter jumped.
+// Returns whether the counter jumped. With a new payload, a repeated counter is a jump, unless it never advances.
 bool StreamParser::advance_continuity_counter(TsPacket packet) {
   const auto entry = continuity_counters_.find(packet.get_pid());
-  if (entry == continuity_counters_.end()) return false;
-  const std::uint8_t counter = packet.get_continuity_counter();
-  const std::optional<std::uint8_t> previous = std::exchange(entry->second, counter);
-  return previous && !ts_check_duplicate(counter, *previous) && ts_check_discontinuity(counter, *previous);
+  if (entry == continuity_counters_.end() || is_duplicate(packet)) return false;
+  ContinuityCounter& counter = entry->second;
+  const std::uint8_t value = packet.get_continuity_counter();
+  const std::optional<std::uint8_t> previous_value = std::exchange(counter.value, value);
+  const ByteView payload = packet.get_payload();
+  counter.payload.assign(payload.begin(), payload.end());
+  if (!previous_value) return false;
+  const bool had_advanced = std::exchange(counter.has_advanced, value != *previous_value);
+  return counter.has_advanced ? ts_check_discontinuity(value, *previous_value) : had_advanced;
 }
 
 // Returns whether the frame is a keyframe, once that is known.

@@ -13,6 +13,7 @@ struct Frame {
   bool is_discontinuity = false;
   std::uint64_t timestamp = 0;        // The stream's own value at `position`, in 90 kHz ticks.
   bool follows_loss = false;          // Packets are missing since the previous frame's start.
+  bool follows_silence = false;       // No other stream continued during `interval`.
   bool lacks_parameter_sets = false;  // Set only for a keyframe.
 };
 
@@ -52,6 +53,12 @@ class StreamParser {
     int pes_count = 0;
   };
 
+  struct ContinuityCounter {
+    std::optional<std::uint8_t> value;
+    Bytes payload;  // Of the packet with `value`.
+    bool has_advanced = false;
+  };
+
   bool track_activity(TsPacket packet);
   void reset_boundary_stream();
   void reset_continuity_counters();
@@ -65,8 +72,7 @@ class StreamParser {
   Timeline frame_timeline_;
   Timeline clock_timeline_;
   std::optional<PartialFrame> partial_frame_;
-  std::map<std::uint16_t, std::optional<std::uint8_t>> continuity_counters_;  // For each PID of the program.
-  Bytes previous_payload_;                                                    // Of the boundary stream.
+  std::map<std::uint16_t, ContinuityCounter> continuity_counters_;  // For each PID of the program.
   SilenceDetector silence_detector_;
   std::optional<std::uint64_t> last_pcr_;
   bool has_frame_timestamps_ = false;  // In the current boundary stream.

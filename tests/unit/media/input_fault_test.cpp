@@ -67,6 +67,7 @@ TEST_P(InterruptionTest, BecomesOneGapFromTheLastWholeFrameToTheNextKeyframe) {
 const Interruption kInterruptions[] = {
     {"overflow", Continuity::kBroken, 0, 0s},
     {"udp_outage", Continuity::kContinuous, 5, 0s},
+    {"udp_outage_that_repeats_the_counter", Continuity::kContinuous, 15, 0s},
     {"rtp_outage_of_16_packets", Continuity::kAfterLoss, 0, 0s},
     {"standby_encoder", Continuity::kBroken, 5, 500s},
     {"new_encoder", Continuity::kNewSender, 5, -50s},
@@ -96,6 +97,41 @@ TEST_F(InputFaultTest, TellsAnOutageWithMatchingCountersFromAStillPictureByTheAu
   finish_stream();
   EXPECT_THAT(recorder.gaps, ElementsAre(5s));
   EXPECT_THAT(recorder.log, testing::Not(HasSubstr("keyframe interval")));
+}
+
+TEST_F(InputFaultTest, NamesAShortOutageWithMatchingCounters) {
+  send_video(0s, 3s);
+  send_video(3400ms, 4s);
+  EXPECT_THAT(recorder.log, HasSubstr("warning: input lacks 0.40 s of frames"));
+  EXPECT_THAT(get_problem(), HasSubstr("lacks 0.40 s of frames"));
+  send_video(4s, 12s);
+  EXPECT_EQ(get_problem(), "");
+  finish_stream();
+}
+
+TEST_F(InputFaultTest, NamesALossThatOnlyTheTransportShows) {
+  send_video(0s, 1s);
+  send_video(1040ms, 2s, Continuity::kAfterLoss);
+  EXPECT_THAT(get_problem(), HasSubstr("lacks packets"));
+}
+
+TEST_F(InputFaultTest, AcceptsAStillPictureAndADuplicatePacket) {
+  clock_offset = 0s;
+  send_video(0s, 3s);
+  send_audio(3s, 4s);
+  const Bytes audio = builder.build_pes(builder.audio_pid, 4s, Bytes(100));
+  send_packets(4s, join_bytes({audio, audio}));
+  send_video(4s, 9s);
+  EXPECT_THAT(recorder.log, testing::Not(HasSubstr("warning")));
+}
+
+TEST_F(InputFaultTest, AcceptsACounterThatNeverAdvances) {
+  for (Duration time{}; time < 9s; time += 1s) {
+    send_video(time, time + 1s);
+    builder.counters[builder.audio_pid] = 0;
+    send_packets(time + 990ms, builder.build_pes(builder.audio_pid, time, Bytes(100)));
+  }
+  EXPECT_THAT(recorder.log, testing::Not(HasSubstr("warning")));
 }
 
 TEST_F(InputFaultTest, ResumesWithTheTablesThatTheGapTook) {
