@@ -14,3 +14,6 @@ target_link_libraries(ngtcp2 PUBLIC PkgConfig::webtransport_libraries)
 # Private, so that the compile commands of other modules do not depend on these libraries.
 add_module(webtransport braidcast_protocol)
 target_link_libraries(braidcast_webtransport PRIVATE ngtcp2)
+if(BUILD_TESTING)
+  target_link_libraries(webtransport_test PRIVATE ngtcp2)
+endif()

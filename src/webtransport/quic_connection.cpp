@@ -20,6 +20,8 @@ constexpr std::size_t kMaxBatchPacketCount = 64;
 // Never raised, so they bound what a peer can make this side buffer. Media travels in datagrams.
 constexpr std::uint64_t kMaxStreamDataSize = 16'384;
 constexpr std::uint64_t kMaxStreamCount = 8;
+// For each encryption level. QUIC has no flow control for it. A ClientHello with a post-quantum key has 2 kB.
+constexpr std::uint64_t kMaxCryptoDataSize = 16'384;
 
 // Shared by the connections of a thread, so that it stays in the cache.
 std::uint8_t* get_batch_buffer() {
@@ -180,6 +182,16 @@ ngtcp2_callbacks QuicConnection::Implementation::make_callbacks() {
     std::copy_n(removed->data, id.size(), id.begin());
     get_self(self).observer_.handle_connection_id(id, false);
     return 0;
+  };
+  callbacks.recv_crypto_data = [](ngtcp2_conn* connection, ngtcp2_encryption_level level, std::uint64_t offset,
+                                  const std::uint8_t* data, std::size_t size, void* self) {
+    // GnuTLS would obey a KeyUpdate, which RFC 9001, Section 6 forbids, and make ngtcp2 install its keys twice.
+    const bool is_forbidden = ngtcp2_conn_is_server(connection) != 0 && level == NGTCP2_ENCRYPTION_LEVEL_1RTT;
+    if (is_forbidden || offset + size > kMaxCryptoDataSize) {
+      ngtcp2_conn_set_tls_alert(connection, GNUTLS_A_UNEXPECTED_MESSAGE);
+      return NGTCP2_ERR_CRYPTO;
+    }
+    return ngtcp2_crypto_recv_crypto_data_cb(connection, level, offset, data, size, self);
   };
   callbacks.recv_tx_key = [](ngtcp2_conn*, ngtcp2_encryption_level level, void* self) {
     if (level == NGTCP2_ENCRYPTION_LEVEL_1RTT) get_self(self).observer_.handle_application_keys();
