@@ -49,6 +49,12 @@ continues until the queue is empty. The socket's send buffer is fixed at 128 kB,
 lag. With eight connected players that never read, `watch` stayed at 24 MB for the last 20 of 40 s, from 21 MB without
 them.
 
+Three rules conflict when a pipe stalls within a segment: events are in order, a skip is reported promptly, and only a
+written segment counts as played. Reporting the queue as played gave two events for a segment that was never written.
+Events out of order would break their readers, and waiting would hide the skips for the whole stall. So the queued
+segments become skips, and `F_SETPIPE_SZ` makes room for the rest of the current one. The cost is up to two more skips
+for a reader that pauses for 3 s and then catches up. An always large pipe would hide 1 MiB of lag from the queue.
+
 ## HLS
 
 A group of pictures is known to be whole only when the next keyframe arrives, and players start three segments back:

@@ -1,43 +1,58 @@
 #include "cli/playback_reporter.h"
 
+#include <algorithm>
+
 #include "runtime/log.h"
 
 namespace braidcast {
 
 void PlaybackReporter::add_queued_segment(const PlayerSegment& segment) {
-  queued_segments_.push_back({segment, read_unix_time()});
+  pending_reports_.push_back({segment, read_unix_time()});
   confirm_writes(0);
 }
 
 void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
-  for (; !queued_segments_.empty(); queued_segments_.pop_front()) {
-    QueuedSegment& queued = queued_segments_.front();
-    if (queued.segment.number > last_segment && !queued.segment.media->empty()) return;
-    report_play(queued);
+  for (; !pending_reports_.empty(); pending_reports_.pop_front()) {
+    const auto& [segment, unix_time, skip_reason] = pending_reports_.front();
+    if (!skip_reason.empty()) {
+      if (event_log_ != nullptr) event_log_->write_skipped(segment.number, skip_reason, segment.duration, unix_time);
+      continue;
+    }
+    if (segment.number > last_segment && !segment.media->empty()) return;
+    if (event_log_ != nullptr) event_log_->write_played(segment.number, *segment.media, unix_time);
+    const bool follows_skip = last_played_segment_ < last_skipped_segment_ && last_skipped_segment_ < segment.number;
+    if (follows_skip || played_count_ == 0) log_info("playing from segment {}", segment.number);
+    last_played_segment_ = segment.number;
+    ++played_count_;
   }
 }
 
-void PlaybackReporter::fail_writes() {
-  for (const QueuedSegment& queued : std::exchange(queued_segments_, {})) {
-    if (queued.is_reported) --played_count_;
-    report_skip(queued.segment.number, "write_failed", queued.segment.duration);
+void PlaybackReporter::cancel_writes(SegmentNumber first_segment, const std::string& reason) {
+  for (Report& report : pending_reports_) {
+    if (report.segment.number < first_segment || !report.skip_reason.empty()) continue;
+    report.skip_reason = reason;
+    count_skip(report);
   }
+  confirm_writes(0);
 }
 
 void PlaybackReporter::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
-  // A skip's report is due now, and cannot wait for a stalled player to read what was queued before it.
-  for (QueuedSegment& queued : queued_segments_) report_play(queued);
-  if (!std::exchange(is_skipping_, true)) log_warning("skipping from segment {}: {}", segment, reason);
-  ++skipped_count_;
-  if (event_log_ != nullptr) event_log_->write_skipped(segment, reason, duration);
+  const PlayerSegment skipped_segment{.number = segment, .duration = duration};
+  pending_reports_.push_back({skipped_segment, read_unix_time(), reason});
+  count_skip(pending_reports_.back());
+  confirm_writes(0);
 }
 
-void PlaybackReporter::report_play(QueuedSegment& queued) {
-  if (std::exchange(queued.is_reported, true)) return;
-  const PlayerSegment& segment = queued.segment;
-  if (event_log_ != nullptr) event_log_->write_played(segment.number, *segment.media, queued.unix_time);
-  if (std::exchange(is_skipping_, false) || played_count_ == 0) log_info("playing from segment {}", segment.number);
-  ++played_count_;
+bool PlaybackReporter::has_pending_skip() const {
+  return std::ranges::any_of(pending_reports_, [](const Report& report) { return !report.skip_reason.empty(); });
+}
+
+void PlaybackReporter::count_skip(const Report& report) {
+  if (last_skipped_segment_ <= last_played_segment_) {
+    log_warning("skipping from segment {}: {}", report.segment.number, report.skip_reason);
+  }
+  last_skipped_segment_ = std::max(last_skipped_segment_, report.segment.number);
+  ++skipped_count_;
 }
 
 }  // namespace braidcast

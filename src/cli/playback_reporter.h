@@ -7,7 +7,7 @@
 
 namespace braidcast {
 
-// Reports each segment of `watch` as played or skipped, in order, in the log and the events file.
+// Reports each segment of `watch` as played or skipped, once and in order, in the log and the events file.
 class PlaybackReporter {
  public:
   // `event_log` may be null.
@@ -17,27 +17,30 @@ class PlaybackReporter {
   void add_queued_segment(const PlayerSegment& segment);
   // Reports the queued segments up to `last_segment` as played.
   void confirm_writes(SegmentNumber last_segment);
-  // Reports all queued segments as skipped.
-  void fail_writes();
+  // Reports the queued segments from `first_segment` on as skipped.
+  void cancel_writes(SegmentNumber first_segment, const std::string& reason);
+  // Logs and counts the skip at once. Its event waits for the reports of the queued segments.
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
 
+  [[nodiscard]] bool has_pending_skip() const;
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
-  struct QueuedSegment {
+  struct Report {
     PlayerSegment segment;
     Duration unix_time{};
-    bool is_reported = false;
+    std::string skip_reason;  // Empty for a queued segment.
   };
 
-  void report_play(QueuedSegment& queued);
+  void count_skip(const Report& report);
 
   EventLog* event_log_;
-  std::deque<QueuedSegment> queued_segments_;
+  std::deque<Report> pending_reports_;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
-  bool is_skipping_ = false;
+  SegmentNumber last_played_segment_ = 0;
+  SegmentNumber last_skipped_segment_ = 0;
 };
 
 }  // namespace braidcast

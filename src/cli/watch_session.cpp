@@ -12,6 +12,7 @@ constexpr Duration kDelayWarningInterval = 30s;
 constexpr Duration kRestartDelay = 500ms;
 // How long a stalled player can delay the exit after a signal.
 constexpr Duration kShutdownTimeout = 3s;
+constexpr const char* kStalledReason = "player_stalled";
 
 }  // namespace
 
@@ -102,7 +103,7 @@ void WatchSession::end_stream() {
 }
 
 void WatchSession::finish_output(const std::string& error) {
-  reporter_.fail_writes();
+  reporter_.cancel_writes(0, "write_failed");
   process_.finish_run(viewer_error_);
   process_.finish_run(error);
 }
@@ -124,7 +125,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const bool is_served = (http_output_ && http_output_->write_segment(segment)) || cdn_origin_;
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
-    return report_skip(segment.number, "player_stalled", commit.duration);
+    return report_skip(segment.number, kStalledReason, commit.duration);
   }
   reporter_.add_queued_segment(segment);
   if (!file_output_) reporter_.confirm_writes(segment.number);
@@ -137,6 +138,13 @@ void WatchSession::report_skip(SegmentNumber segment, const std::string& reason,
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
+// Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.
+void WatchSession::flush_pending_skips() {
+  if (!file_output_ || !reporter_.has_pending_skip()) return;
+  const std::optional<SegmentNumber> first_segment = file_output_->drop_stalled_segments();
+  if (first_segment) reporter_.cancel_writes(*first_segment, kStalledReason);
+}
+
 void WatchSession::begin_shutdown() {
   is_shutting_down_ = true;
   shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
@@ -147,6 +155,7 @@ void WatchSession::begin_shutdown() {
 void WatchSession::update_status() {
   const TimePoint now = read_clock();
   status_timer_.set_deadline(now + kStatusInterval);
+  flush_pending_skips();
   const ViewerStatistics statistics = get_statistics();
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);

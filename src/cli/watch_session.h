@@ -43,6 +43,7 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
+  void flush_pending_skips();
   void begin_shutdown();
   void update_status();
   [[nodiscard]] MonitorSnapshot take_snapshot();

@@ -18,6 +18,8 @@ namespace {
 
 // At destruction, a reader that takes nothing for this long is abandoned.
 constexpr Duration kStallTimeout = 500ms;
+// No event tells that a pipe's content fits a smaller size.
+constexpr Duration kPipeResizeInterval = 20ms;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ class FileOutput::Writer {
     }
     if (isatty(file_.get()) != 0) throw UserError("{} is a terminal; expected a file or a pipe to a player", name_);
     is_regular_file_ = S_ISREG(status.st_mode);
+    pipe_size_ = fcntl(file_.get(), F_GETPIPE_SZ);
     is_resumed_recording_ = is_regular_file_ && path != "-" && status.st_size > 0;
     thread_ = std::jthread([this](const std::stop_token& stop) { run_thread(stop); });
   }
@@ -43,6 +46,7 @@ class FileOutput::Writer {
   }
 
   PlayerQueue& get_queue() { return queue_; }
+  [[nodiscard]] bool is_pipe() const { return pipe_size_ > 0; }
 
  private:
   void run_thread(const std::stop_token& stop) {
@@ -59,6 +63,7 @@ class FileOutput::Writer {
         if (std::exchange(is_resumed_recording_, false)) error = pad_partial_packet(file_.get());
         if (error == 0) error = write_media(*segment->media, stop);
         if (error == 0) handlers_.handle_write(segment->number);
+        if (error == 0) restore_pipe_size(stop);
         queue_.pop_segment();
       }
     }
@@ -71,6 +76,9 @@ class FileOutput::Writer {
   // Returns 0 or an errno value.
   int write_media(ByteView media, const std::stop_token& stop) {
     for (std::size_t offset = 0; offset < media.size();) {
+      if (is_pipe() && !is_pipe_enlarged_ && queue_.is_dropping()) {
+        is_pipe_enlarged_ = fcntl(file_.get(), F_SETPIPE_SZ, pipe_size_ + static_cast<int>(media.size() - offset)) > 0;
+      }
       if (!wait_for_descriptor(file_.get(), POLLOUT, kStallTimeout)) {
         if (stop.stop_requested()) return ECANCELED;
         continue;
@@ -88,6 +96,14 @@ class FileOutput::Writer {
     return 0;
   }
 
+  // A large pipe would hide the reader's lag from the queue.
+  void restore_pipe_size(const std::stop_token& stop) {
+    if (!std::exchange(is_pipe_enlarged_, false)) return;
+    while (fcntl(file_.get(), F_SETPIPE_SZ, pipe_size_) < 0 && errno == EBUSY && !stop.stop_requested()) {
+      if (wait_for_descriptor(file_.get(), POLLERR, kPipeResizeInterval)) return;
+    }
+  }
+
   void remove_partial_segment(std::size_t size) const {
     std::ignore = ftruncate(file_.get(), lseek(file_.get(), -static_cast<off_t>(size), SEEK_CUR));
   }
@@ -95,6 +111,8 @@ class FileOutput::Writer {
   std::string name_;
   Handlers handlers_;
   FileDescriptor file_;
+  int pipe_size_ = -1;  // The original one.
+  bool is_pipe_enlarged_ = false;
   bool is_regular_file_ = false;
   bool is_resumed_recording_ = false;  // And nothing has been appended to it yet.
   PlayerQueue queue_;
@@ -108,6 +126,11 @@ FileOutput::~FileOutput() = default;
 
 bool FileOutput::write_segment(const PlayerSegment& segment) {
   return writer_->get_queue().push_segment(std::chrono::steady_clock::now(), segment);
+}
+
+std::optional<SegmentNumber> FileOutput::drop_stalled_segments() {
+  if (!writer_->is_pipe()) return std::nullopt;
+  return writer_->get_queue().drop_stalled_segments(std::chrono::steady_clock::now());
 }
 
 void FileOutput::close_stream() { writer_->get_queue().close_queue(); }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "media/player_segment.h"
@@ -28,6 +29,9 @@ class FileOutput {
   // Returns false if the segment is dropped because the reader has fallen behind; report it as skipped. Segments are
   // then dropped until the reader has caught up and one starts with a keyframe.
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
+  // If the reader of a pipe has fallen behind, drops the queued segments of which nothing is written, and returns the
+  // first of them. The pipe is enlarged for the rest of the current segment, so its write ends without the reader.
+  std::optional<SegmentNumber> drop_stalled_segments();
   void close_stream();
 
  private:

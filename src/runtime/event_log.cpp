@@ -43,10 +43,11 @@ void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix
               unix_time);
 }
 
-void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration) {
+void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration, Duration unix_time) {
   write_event("skipped", segment,
               fmt::format(R"(,"reason":"{}","duration_ms":{})", reason,
-                          std::chrono::round<std::chrono::milliseconds>(duration).count()));
+                          std::chrono::round<std::chrono::milliseconds>(duration).count()),
+              unix_time);
 }
 
 bool EventLog::wait_until_written() {

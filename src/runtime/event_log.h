@@ -15,9 +15,10 @@ class EventLog {
   void write_published(const PublishedEvent& event);
   void write_stored(SegmentNumber segment) { write_event("stored", segment, {}); }
   void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
-  // `unix_time` is when the player got the segment.
+  // `unix_time` is when the segment was released or skipped.
   void write_played(SegmentNumber segment, ByteView media, Duration unix_time = read_unix_time());
-  void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration);
+  void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration,
+                     Duration unix_time = read_unix_time());
 
   // Returns whether every event so far is in the file. A failure has been logged.
   bool wait_until_written();

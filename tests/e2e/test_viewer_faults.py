@@ -59,6 +59,14 @@ def test_stalled_player_costs_reported_skips_and_no_memory(deployment, publisher
     assert_consistent_output(viewer, [publisher], output.result())
 
 
+def test_player_that_never_reads_gets_exactly_the_segments_reported_as_played(deployment, publisher):
+    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)
+    viewer.wait_for_events("skipped", 1)
+    viewer.terminate()
+    assert viewer.wait(30) == 1
+    assert_consistent_output(viewer, [publisher], viewer.stdout.read())
+
+
 def test_output_failures_give_clear_errors_and_exit_status_1(deployment, publisher):
     full_disk = deployment.start_viewer("--output", "/dev/full")
     closed_pipe = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)

@@ -9,13 +9,25 @@ bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   if (is_dropping_) {
     is_dropping_ = !entries_.empty() || !segment.flags.starts_with_keyframe;
   } else if (!entries_.empty()) {
-    is_dropping_ = now - entries_.front().push_time > kMaxLag || size_ + segment.media->size() > kMaxSize;
+    is_dropping_ = has_lag(now) || size_ + segment.media->size() > kMaxSize;
   }
   if (is_dropping_ || is_closed_) return false;
   size_ += segment.media->size();
   entries_.push_back({now, std::move(segment)});
   changed_.notify_one();
   return true;
+}
+
+std::optional<SegmentNumber> PlayerQueue::drop_stalled_segments(SteadyTime now) {
+  const std::lock_guard lock(mutex_);
+  if (!has_lag(now)) return std::nullopt;
+  std::optional<SegmentNumber> first_segment;
+  for (; entries_.size() > 1; entries_.pop_back()) {
+    first_segment = entries_.back().segment.number;
+    size_ -= entries_.back().segment.media->size();
+  }
+  is_dropping_ = true;
+  return first_segment;
 }
 
 void PlayerQueue::close_queue() {
@@ -34,6 +46,11 @@ void PlayerQueue::pop_segment() {
   const std::lock_guard lock(mutex_);
   size_ -= entries_.front().segment.media->size();
   entries_.pop_front();
+}
+
+bool PlayerQueue::is_dropping() const {
+  const std::lock_guard lock(mutex_);
+  return is_dropping_;
 }
 
 bool PlayerQueue::is_closed() const {
