@@ -2,16 +2,16 @@
 
 The rules had passed promtool with invented series, and missed real faults. `tests/e2e/check_alerts.py` therefore runs
 nine streams of six seeders and 30 viewers under one Prometheus, each with one fault. All figures are from real processes
-on one busy machine.
+on one busy machine, and the table has the last two runs.
 
 | fault | alert | fires after | ends after the repair |
 | --- | --- | --- | --- |
 | the publisher is killed, beside eight healthy streams | `NothingPublished` | 18 s | |
-| all viewers are cut off | `AudienceDropped` | 26 s | 15 s |
-| 60 more viewers than fit | `ViewersRefused` | 20 s | 12 s |
-| one seeder is blocked inbound, outbound, or from its start | `SeederUnreachable` | 33 to 35 s | 2 s |
-| one seeder loses 8% towards viewers | `SeederLinkLossy` | 26 s | 23 s |
-| one seeder loses 15% towards everyone | `SeederLinkLossy` | 24 s | before it: all viewers had left |
+| all viewers are cut off | `AudienceDropped` | 27 s | 15 to 16 s |
+| 60 more viewers join a pool of 240 Mbit/s | `ViewersRefused` | 17 to 18 s | at once |
+| one seeder is blocked inbound, outbound, or from its start | `SeederUnreachable` | 24 to 28 s | 0 to 2 s |
+| one seeder loses 8% towards viewers | `SeederLinkLossy` | 25 to 26 s | 30 to 45 s |
+| one seeder loses 15% towards everyone | `SeederLinkLossy` | 24 s | 3 to 21 s |
 | a seeder is added | none | | |
 
 ## Masking
@@ -36,6 +36,11 @@ viewers are told fades too, but only while the seeder's probes to its peers all 
 
 The cost is that the alert also ends when all viewers have left a link that is still lossy. `SeederUnreachable` at first
 fired for such a seeder, and stayed on after the repair, so it now exempts a seeder with recent loss.
+
+## An unreachable seeder
+
+A new seeder has no viewers either, but gets their probes, so the rule looks for missing Hellos. With a window of a
+minute it missed, for the 70 s of one run, a blocked seeder that had had only 8 of 120 connections. The window is now 30 s.
 
 ## Not covered
 

@@ -100,13 +100,13 @@ groups:
         expr: >-
           braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
-          and (increase(braidcast_seeder_viewer_hellos_total[1m]) < 0.02 * instance:braidcast_expected_connections:count
+          and (increase(braidcast_seeder_viewer_hellos_total[30s]) < 0.01 * instance:braidcast_expected_connections:count
                or braidcast_seeder_viewer_connections == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
-                   > 0.5 * instance:braidcast_expected_connections:count
+                   > 0.25 * instance:braidcast_expected_connections:count
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
                unless max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02)
-        for: 30s
+        for: 20s
         labels: {severity: warning}
         annotations:
           summary: "Seeder {{ $labels.instance }} is healthy, but viewers do not reach it or have all left it"

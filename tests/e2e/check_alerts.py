@@ -1,6 +1,6 @@
 """Checks the alert rules against real processes, real faults and one Prometheus. It takes about 3 minutes.
 
-It needs nftables and a network namespace of its own, so `make test` does not run it:
+It needs two idle cores, nftables and a network namespace of its own, so `make test` does not run it:
     unshare --map-root-user --net python3 -m pytest -s tests/e2e/check_alerts.py
 """
 import contextlib
