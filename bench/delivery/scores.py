@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from delivery.trial import TrialResult
 from delivery.variants import SYSTEM_TITLES
 from harness.environment import Row
+from harness.link import LinkClass
 from harness.stream import count_misses
 
 USABLE_MISS_RATIO = 0.0025  # One segment of 480.
@@ -25,14 +26,16 @@ class Score:
     missed_count: int
     kill_count: int
     wire_ratio: float
+    has_outages: bool = False
 
 
-def compute_score(system: str, variant: str, link: str, live_delay_s: float, results: Sequence[TrialResult]) -> Score:
+def compute_score(system: str, variant: str, link: LinkClass, live_delay_s: float,
+                  results: Sequence[TrialResult]) -> Score:
     kill_count = sum(result.kill_count for result in results)
     delays_s = [delay_s for result in results for delay_s in result.segment_delays_s]
-    return Score(system, variant, link, kill_count > 0, live_delay_s, len(delays_s),
+    return Score(system, variant, link.format_label(), kill_count > 0, live_delay_s, len(delays_s),
                  count_misses(delays_s, live_delay_s), kill_count,
-                 statistics.mean(result.wire_ratio for result in results))
+                 statistics.mean(result.wire_ratio for result in results), link.outage_s > 0)
 
 
 def tabulate_misses(scores: Sequence[Score], live_delays_s: Sequence[float]) -> list[Row]:

@@ -14,7 +14,7 @@ VIEWER_HOST = "10.1.0.1"
 SETUP_TIME_S = 4
 WARMUP_SEGMENT_COUNT = 10
 KILL_INTERVAL_S = 15.13  # Not whole seconds, so that kills fall on different positions in a segment.
-FIRST_KILL_S = 3.0
+FIRST_FAULT_S = 3.0  # After the warmup.
 WATCHDOG_TIMEOUT_S = 0.2
 
 
@@ -70,7 +70,8 @@ def run_trial(trial: Trial) -> TrialResult:
         scorer = start_scorer(sandbox, viewer, start_s)
         assert scorer.popen.stdin is not None
         tap_descriptor = scorer.popen.stdin.fileno() if trial.system_type.is_scored_on_the_wire else None
-        link = EmulatedLink(sandbox, servers, viewer, trial.link_class, trial.seed, tap_descriptor)
+        first_fault_time_s = start_s + WARMUP_SEGMENT_COUNT + FIRST_FAULT_S + trial.seed * 0.37 % 1
+        link = EmulatedLink(sandbox, servers, viewer, trial.link_class, trial.seed, tap_descriptor, first_fault_time_s)
         viewer.configure_network(f"address add {VIEWER_HOST}/32 dev tun0")
         system = trial.create_system(Context(sandbox, servers, viewer, scorer, start_s, trial.live_delay_s,
                                              trial.link_class.rtt_ms, trial.has_kills))
@@ -83,8 +84,7 @@ def run_trial(trial: Trial) -> TrialResult:
         segments = range(WARMUP_SEGMENT_COUNT, WARMUP_SEGMENT_COUNT + trial.segment_count)
         kill_count = int(trial.segment_count / KILL_INTERVAL_S + 0.5) if trial.has_kills else 0
         for index in range(kill_count):
-            phase_s = trial.seed * 0.37 % 1
-            senders.replace_busiest_sender(start_s + segments.start + FIRST_KILL_S + phase_s + index * KILL_INTERVAL_S)
+            senders.replace_busiest_sender(first_fault_time_s + index * KILL_INTERVAL_S)
         sleep_until(start_s + segments.stop + trial.live_delay_s)
         sandbox.check_processes()
         send_rate = link.get_send_rate(start_s + segments.start, start_s + segments.stop)

@@ -8,6 +8,7 @@ from harness.sandbox import Namespace, Sandbox
 from harness.stream import make_tool_command
 
 DEVICE_QUEUE_LENGTH = 10_000  # So that only the emulator drops packets.
+OUTAGE_INTERVAL_S = 12.2  # Five outages in a row begin at five evenly spaced phases of a 1 s segment.
 
 
 @dataclass(frozen=True)
@@ -16,24 +17,27 @@ class LinkClass:
     rtt_ms: float
     loss_burst_packets: float = 1
     downlink_mbps: float = 50
+    outage_s: float = 0  # The duration of a total outage that recurs every OUTAGE_INTERVAL_S.
     uplink_mbps: float = 5
     queue_ms: float = 100
 
     def format_label(self) -> str:
         bursts = f" in bursts of {self.loss_burst_packets:g}" if self.loss_burst_packets > 1 else ""
-        return f"{self.loss_percent:g}%{bursts}, {self.rtt_ms:g} ms"
+        outages = f", {self.downlink_mbps:g} Mbit/s, outages of {self.outage_s:g} s" if self.outage_s else ""
+        return f"{self.loss_percent:g}%{bursts}, {self.rtt_ms:g} ms{outages}"
 
 
 class EmulatedLink:
     """Routes all traffic of both namespaces through their tun0 devices."""
 
     def __init__(self, sandbox: Sandbox, servers: Namespace, viewer: Namespace, link_class: LinkClass, seed: int,
-                 tap_descriptor: int | None = None) -> None:
+                 tap_descriptor: int | None = None, first_outage_time_s: float | None = None) -> None:
         for namespace in (servers, viewer):
             namespace.configure_network("tuntap add tun0 mode tun", "link set tun0 up",
                                         f"link set tun0 txqueuelen {DEVICE_QUEUE_LENGTH}", "route add default dev tun0")
         command = make_tool_command("link_emulator", server_namespace=servers.name, viewer_namespace=viewer.name,
-                                    seed=seed, tap_descriptor=tap_descriptor, **asdict(link_class))
+                                    seed=seed, tap_descriptor=tap_descriptor, first_outage_time_s=first_outage_time_s,
+                                    outage_interval_s=OUTAGE_INTERVAL_S, **asdict(link_class))
         self._process = sandbox.start_process(servers, command, descriptors=[tap_descriptor] if tap_descriptor else [])
 
     def get_sent_sizes(self) -> Counter[str]:

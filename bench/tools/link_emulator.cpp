@@ -11,6 +11,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <deque>
 #include <map>
 #include <random>
@@ -36,6 +37,9 @@ struct Config {
   double downlink_mbps = 50;
   double uplink_mbps = 5;
   double queue_ms = 100;
+  double outage_s = 0;
+  double first_outage_time_s = 0;
+  double outage_interval_s = INFINITY;
   int seed = 1;
   int tap_descriptor = -1;
 };
@@ -43,6 +47,7 @@ struct Config {
 using Packet = std::vector<std::uint8_t>;
 
 // One direction: a drop-tail queue, a fixed rate, random loss (so a lost packet still uses capacity), then a delay.
+// An outage loses every packet that leaves the queue while it lasts.
 class Direction {
  public:
   Direction(const Config& config, double rate_mbps, int seed)
@@ -52,7 +57,8 @@ class Direction {
     const double start_s = std::max(now_s, idle_time_s_);
     if (start_s - now_s > config_.queue_ms / 1000) return;
     idle_time_s_ = start_s + static_cast<double>(packet.size()) / bytes_per_s_;
-    if (!draw_loss()) packets_.emplace_back(idle_time_s_ + config_.rtt_ms / 2000, packet);
+    if (!draw_loss() && !is_in_outage(idle_time_s_))
+      packets_.emplace_back(idle_time_s_ + config_.rtt_ms / 2000, packet);
   }
 
   std::optional<Packet> dequeue_packet(double now_s) {
@@ -65,6 +71,11 @@ class Direction {
   [[nodiscard]] double get_next_time_s() const { return packets_.empty() ? INFINITY : packets_.front().first; }
 
  private:
+  [[nodiscard]] bool is_in_outage(double time_s) const {
+    return time_s >= config_.first_outage_time_s &&
+           std::fmod(time_s - config_.first_outage_time_s, config_.outage_interval_s) < config_.outage_s;
+  }
+
   // A Gilbert model with the configured mean loss and mean run length. A run length of 1 means independent loss.
   bool draw_loss() {
     double probability = config_.loss_percent / 100;
@@ -171,6 +182,9 @@ int main(int argc, char** argv) {
                       {"--downlink-mbps", &config.downlink_mbps, "Rate toward the viewer"},
                       {"--uplink-mbps", &config.uplink_mbps, "Rate from the viewer"},
                       {"--queue-ms", &config.queue_ms, "Drop-tail queue in each direction"},
+                      {"--outage-s", &config.outage_s, "Duration of each total outage of both directions"},
+                      {"--first-outage-time-s", &config.first_outage_time_s, "On the monotonic clock"},
+                      {"--outage-interval-s", &config.outage_interval_s, "From the start of one outage to the next"},
                       {"--seed", &config.seed, "Seed of the loss"},
                       {"--tap-descriptor", &config.tap_descriptor, "Receives the TS packets that reach the viewer"}},
                      [&] { forward_packets(config); });
