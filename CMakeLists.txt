@@ -20,7 +20,7 @@ find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 # In dependency order: a module links only to modules before it.
-foreach(module common protocol fetch serve publisher seeder viewer media webtransport runtime capi testbed cli)
+foreach(module common protocol fetch serve replicate publisher seeder viewer media webtransport runtime capi testbed cli)
   add_subdirectory(src/${module})
 endforeach()
 

@@ -34,8 +34,7 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       handshaker_(config.credential, config.entropy, output),
       former_senders_(output),
       jobs_(state_, output),
-      request_scheduler_(state_, jobs_, Random(derive_random_seed(config.entropy, "phase")).draw_fraction()),
-      replica_scheduler_(state_, jobs_, derive_random_seed(config.entropy, "sources")) {}
+      request_scheduler_(state_, jobs_, Random(derive_random_seed(config.entropy, "phase")).draw_fraction()) {}
 
 Path* Fetcher::find_path(const Endpoint& endpoint) const {
   for (const auto& path : state_.paths) {
@@ -125,10 +124,6 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   if (!state_.is_replica) state_.record_outcome(now, *download);
   if (jobs_.drop_jobs(now, segment)) schedule_timeout(now);
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
-}
-
-void Fetcher::set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments) {
-  if (backfill_scheduler_.set_segments(std::move(segments))) schedule_timeout(now);
 }
 
 void Fetcher::report_segment(bool is_played) {
@@ -270,8 +265,7 @@ void Fetcher::process_timeouts(TimePoint now) {
   state_.link.update_rates(now, state_.paths, state_.profile.get_rate());
   next_timeout_ = state_.is_replica ? kNever : outage_detector_.check_senders(now, state_);
   jobs_.finish_jobs(now);
-  schedule_timeout(backfill_scheduler_.update_jobs(now));
-  schedule_timeout(state_.is_replica ? replica_scheduler_.schedule_jobs(now) : request_scheduler_.schedule_jobs(now));
+  schedule_timeout(schedule_jobs(now));
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
   schedule_timeout(find_next_job_timeout(state_));

@@ -1,12 +1,10 @@
 #pragma once
 
-#include "fetch/backfill_scheduler.h"
 #include "fetch/clock_estimator.h"
 #include "fetch/edge_verifier.h"
 #include "fetch/former_senders.h"
 #include "fetch/outage_detector.h"
 #include "fetch/packet_receiver.h"
-#include "fetch/replica_scheduler.h"
 #include "fetch/schedule/request_scheduler.h"
 
 namespace braidcast {
@@ -32,12 +30,11 @@ class FetchObserver {
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
 };
 
-// The receiver-driven download logic. Its owner chooses the senders and the segments. With a seeder credential it
-// fetches as fast as the senders allow, and asks a sender only for parts in its announced Holdings, unless that sender
-// is the origin, which gets jobs ahead of time.
+// The receiver-driven download logic. Its owner chooses the senders and the segments.
 class Fetcher {
  public:
   Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer);
+  virtual ~Fetcher() = default;
   Fetcher(const Fetcher&) = delete;
   Fetcher& operator=(const Fetcher&) = delete;
 
@@ -60,8 +57,6 @@ class Fetcher {
   void remove_segment(TimePoint now, SegmentNumber segment);
   // Treats the part of an added `segment` at the index of `part` as complete. `part` may have another segment number.
   void supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part);
-  // For a seeder: replaces the segments that it fetches in the background. They are newest first, and none is added.
-  void set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments);
   [[nodiscard]] bool has_segment(SegmentNumber segment) const { return find_segment(segment) != nullptr; }
   [[nodiscard]] const Download* find_segment(SegmentNumber segment) const;
 
@@ -97,6 +92,13 @@ class Fetcher {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
+ protected:
+  // Creates the jobs for the missing packets. Returns when to call it again if no job ends before.
+  virtual TimePoint schedule_jobs(TimePoint now) { return request_scheduler_.schedule_jobs(now); }
+  void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
+  [[nodiscard]] JobTable& get_job_table() { return jobs_; }
+  [[nodiscard]] FetchState& get_mutable_state() { return state_; }
+
  private:
   void detect_pause(TimePoint now);
   void receive_packet(TimePoint now, Path& path, const Datagram& datagram);
@@ -111,7 +113,6 @@ class Fetcher {
   [[nodiscard]] bool is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const;
   void mark_announced_parts(TimePoint now, const Path& path, Download& download);
   void send_requests(TimePoint now);
-  void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
 
   TimePoint next_timeout_ = kNever;
   FetchState state_;
@@ -127,8 +128,6 @@ class Fetcher {
   JobTable jobs_;
   OutageDetector outage_detector_;
   RequestScheduler request_scheduler_;
-  ReplicaScheduler replica_scheduler_;
-  BackfillScheduler backfill_scheduler_{state_};
   // The newest commits, oldest first. They usually arrive before their segments are added.
   absl::InlinedVector<Commit, 3> recent_commits_;
   TimePoint newest_commit_time_{};

@@ -150,7 +150,7 @@ void JobTable::record_silence(TimePoint now, Path& path, const PendingJob& job, 
 }
 
 bool JobTable::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
-  if (job.backfill_priority || now < compute_earliest_timeout(state_, path, job)) return false;
+  if (is_background(job.priority) || now < compute_earliest_timeout(state_, path, job)) return false;
   Download* download = find_download(state_.downloads, job.segment);
   if (job.part_index == kCommitPartIndex) return download->has_commit() || now >= job.deadline;
   job.packets &= make_position_mask(job.part_index, download->get_packet_count());

@@ -98,7 +98,7 @@ TimePoint find_next_job_timeout(const FetchState& state) {
   TimePoint timeout = kNever;
   for (const auto& path : state.paths) {
     for (const PendingJob& job : path->get_jobs()) {
-      if (job.backfill_priority) continue;
+      if (is_background(job.priority)) continue;
       if (job.part_index == kCommitPartIndex || compute_earliest_timeout(state, *path, job) > timeout) continue;
       timeout = std::min(timeout, compute_timeout(state, *path, job, *find_download(state.downloads, job.segment)));
     }

@@ -71,7 +71,7 @@ void Path::add_job(PendingJob job, int request_copy_count) {
   job.id = next_job_id_++;
   job.request_sequence = connection_->get_next_sequence();
   // The sender paces background jobs, many of which are canceled unsent.
-  if (!job.backfill_priority) budget_.add_packets(job.send_time, std::popcount(job.packets));
+  if (!is_background(job.priority)) budget_.add_packets(job.send_time, std::popcount(job.packets));
   for (PendingJob& other : jobs_) {
     if (other.segment == job.segment && other.part_index == job.part_index &&
         (other.packets & ~other.received & job.packets) != 0)
@@ -306,7 +306,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                             .packets = job.packets,
                             .send_delay = compute_job_delay(now, job.send_time),
                             .deadline_delay = compute_job_delay(now, job.deadline - transit_time),
-                            .is_train = job.train_interval > 0us});
+                            .is_train = job.train_interval > 0us,
+                            .priority = job.priority});
   }
   const int copy_count = state.has_exact_timing ? 1 : std::max(request_copy_count_, 1);
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {

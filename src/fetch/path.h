@@ -4,7 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "fetch/backfill_segment.h"
 #include "fetch/client_connection.h"
 #include "fetch/path_estimates.h"
 #include "fetch/request_budget.h"
@@ -23,7 +22,7 @@ struct PendingJob {
   TimePoint send_time{};  // When a request would have to leave for the sender to send at once.
   TimePoint deadline{};
   Duration train_interval{};                          // Between its packets; 0 for a burst.
-  std::optional<BackfillPriority> backfill_priority;  // Of a job that the BackfillScheduler manages.
+  JobPriority priority = JobPriority::kLive;  // The creator of a background job also ends it.
 
   JobId id = 0;
   std::uint32_t request_sequence = 0;  // Of the first request that carries it.

@@ -109,15 +109,23 @@ using JobId = std::uint16_t;  // Consecutive per connection, with wraparound.
 
 inline constexpr std::uint8_t kCommitPartIndex = 0xFF;
 inline constexpr int kMaxPendingJobCount = 64;  // Per connection. The server discards jobs beyond it.
-inline constexpr int kMaxRequestJobCount = 40;
+inline constexpr int kMaxRequestJobCount = 38;
 inline constexpr int kJobIdWindow = 1024;  // The server ignores an ID that it has seen, or that is this far behind.
 
-// A seeder's job with a later deadline is a background job, which is ordered by that deadline less this delay.
-inline constexpr Duration kBackgroundDeadlineDelay = 30s;
-// One with a deadline up to this restores three holders, so other background jobs cannot use up its priority.
-inline constexpr Duration kRestorationDeadlineDelay = 36s;
-// One with a later deadline than this also yields to all viewer traffic.
-inline constexpr Duration kSpareDeadlineDelay = 45s;
+// In descending order. All but kLive are the priorities of background jobs, which copy segments between servers.
+enum class JobPriority : std::uint8_t {
+  kLive,          // For a viewer, or for a seeder at the live edge.
+  kFirstCopy,     // The segment lacks holders, and the client is to fetch the part for the other seeders.
+  kRequiredCopy,  // The client is to become one of the holders that the segment lacks.
+  kJoin,          // Viewers that join the client now need the segment.
+  kFallbackCopy,  // Replaces the job of a seeder that is too slow with its first or required copy.
+  kSpareCopy,     // Follows all viewer traffic.
+};
+
+constexpr bool is_background(JobPriority priority) { return priority != JobPriority::kLive; }
+constexpr bool is_restoration(JobPriority priority) {
+  return priority == JobPriority::kFirstCopy || priority == JobPriority::kRequiredCopy;
+}
 
 // Asks for packets of one part, as one burst. If the server lacks the part, the job waits for it. Packets past the end
 // of the segment are ignored. With kCommitPartIndex, it asks for the segment's commit and `packets` is 0.
@@ -127,8 +135,9 @@ struct Job {
   std::uint8_t part_index = 0;
   PacketMask packets = 0;
   Duration send_delay{};      // From the request's arrival; whole milliseconds, up to 65 s.
-  Duration deadline_delay{};  // The same. Orders the jobs that are due, and the server discards the job after it.
+  Duration deadline_delay{};  // The same. Orders the due jobs of one priority; the job is discarded after it.
   bool is_train = false;      // Its packets leave one by one, as the request's RequestTiming says.
+  JobPriority priority = JobPriority::kLive;
 };
 
 inline constexpr Duration kMaxTrainInterval{UINT16_MAX};

@@ -66,6 +66,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
     writer.write_u64(job.packets);
     write_milliseconds(writer, job.send_delay);
     write_milliseconds(writer, job.deadline_delay);
+    writer.write_u8(static_cast<std::uint8_t>(job.priority));
     previous_segment = job.segment;
   }
   write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxPendingJobCount);
@@ -97,6 +98,7 @@ void read_message(WireReader& reader, Request& request) {
   for (Job& job : request.jobs) {
     job = {reader.read_u16(), reader.read_delta(previous_segment), reader.read_u8(),
            reader.read_u64(), read_milliseconds(reader),           read_milliseconds(reader)};
+    job.priority = static_cast<JobPriority>(reader.read_bounded(static_cast<int>(JobPriority::kSpareCopy)));
     reader.require_condition(job.part_index < kMaxPartCount || job.part_index == kCommitPartIndex);
     previous_segment = job.segment;
   }

@@ -1,1 +1,1 @@
-add_module(publisher braidcast_fetch braidcast_serve)
+add_module(publisher braidcast_replicate)

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "fetch/backfill_sources.h"
 #include "publisher/feed_selection.h"
+#include "replicate/backfill_sources.h"
 
 namespace braidcast {
 namespace {
@@ -56,8 +56,8 @@ void WindowMirror::update_plan(TimePoint now, const Registrations& registrations
   segments.reserve(numbers.size());
   for (const SegmentNumber number : numbers) {
     // The seeders' own copies precede these, so a sole holder still sends each part once.
-    const BackfillPriority priority =
-        is_scarce(now, registrations, number) ? BackfillPriority::kTakeover : BackfillPriority::kSpareCopy;
+    const JobPriority priority =
+        is_scarce(now, registrations, number) ? JobPriority::kFallbackCopy : JobPriority::kSpareCopy;
     segments.push_back({number, get_window().get_part_mask(number), priority, priority});
   }
   fetcher_.set_backfill_segments(now, std::move(segments));

@@ -3,9 +3,9 @@
 // that have under three holders, or will once the draining seeders exit.
 #pragma once
 
-#include "fetch/fetcher.h"
 #include "publisher/commit_locator.h"
 #include "publisher/registration.h"
+#include "replicate/replica_fetcher.h"
 #include "serve/replica_store.h"
 #include "serve/server.h"
 
@@ -38,7 +38,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   Server& server_;
   CommitLocator& locator_;
   ReplicaStore store_{*this};
-  Fetcher fetcher_;
+  ReplicaFetcher fetcher_;
   TimePoint now_ = kDistantPast;
   TimePoint rotation_time_ = kDistantPast;
   Endpoint last_added_endpoint_;

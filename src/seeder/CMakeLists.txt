@@ -1,1 +1,1 @@
-add_module(seeder braidcast_fetch braidcast_serve)
+add_module(seeder braidcast_replicate)

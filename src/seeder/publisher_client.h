@@ -2,8 +2,8 @@
 
 #include "common/random.h"
 #include "protocol/node.h"
+#include "replicate/member_table.h"
 #include "seeder/heartbeat_session.h"
-#include "seeder/member_table.h"
 #include "seeder/report_buffer.h"
 #include "seeder/stream_clock.h"
 #include "seeder/stream_position.h"

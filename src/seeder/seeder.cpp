@@ -74,7 +74,7 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
     if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
     fetcher_.receive_datagram(now, datagram);
     // While it catches up, any announcement may bring new work.
-    has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || coordinator_.get_newest_missing_segment() != 0);
+    has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || replicator_.get_newest_missing_segment() != 0);
   }
   apply_changes(now);
 }
@@ -98,7 +98,7 @@ void Seeder::process_timeouts(TimePoint now) {
   while (const auto publisher = publisher_client_.take_silent_publisher()) fetcher_.send_probe(now, *publisher, 0);
   if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
   if (now >= prober_.get_next_timeout()) prober_.send_train(now, *members_.get_members(), get_own_endpoint());
-  has_changes_ |= now >= coordinator_.get_next_timeout();
+  has_changes_ |= now >= replicator_.get_next_timeout();
   apply_changes(now);
   while (now >= fetcher_.get_next_timeout()) {
     fetcher_.process_timeouts(now);
@@ -109,7 +109,7 @@ void Seeder::process_timeouts(TimePoint now) {
 
 TimePoint Seeder::get_next_timeout() const {
   return std::min({next_update_time_, server_.get_next_timeout(), fetcher_.get_next_timeout(),
-                   publisher_client_.get_next_timeout(), get_monitor_timeout(), coordinator_.get_next_timeout(),
+                   publisher_client_.get_next_timeout(), get_monitor_timeout(), replicator_.get_next_timeout(),
                    prober_.get_next_timeout()});
 }
 
@@ -139,7 +139,7 @@ void Seeder::handle_part(TimePoint now, const PartPointer& part) {
     completed_segments_.push_back(descriptor.segment);
     if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
   }
-  coordinator_.record_part(now, descriptor.segment);
+  replicator_.record_part(now, descriptor.segment);
   has_changes_ = true;
 }
 
@@ -226,13 +226,13 @@ void Seeder::advance_time(TimePoint now) {
 void Seeder::apply_changes(TimePoint now) {
   if (!std::exchange(has_changes_, false)) return;
   if (std::exchange(applied_epoch_, position_.epoch) != position_.epoch) {
-    coordinator_.handle_new_epoch(now);
+    replicator_.handle_new_epoch(now);
     publisher_client_.handle_new_epoch(now);
   }
   for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
   completed_segments_.clear();
-  if (std::exchange(are_sources_due_, false)) coordinator_.update_sources(now, get_own_endpoint());
-  coordinator_.update_plans(now, prober_.get_rate());
+  if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, get_own_endpoint());
+  replicator_.update_plans(now, prober_.get_rate());
   update_currency(now);
   update_content(now);
 }
@@ -249,7 +249,7 @@ void Seeder::update_currency(TimePoint now) {
   const bool has_asked_peers = now - resume_time_ > kPauseThreshold && newest_segment != 0;
   const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ || has_asked_peers;
   // The segments before the newest are on their way, and a viewer's job waits for its part.
-  const SegmentNumber missing_segment = coordinator_.get_newest_missing_segment();
+  const SegmentNumber missing_segment = replicator_.get_newest_missing_segment();
   if (is_informed && store_.is_settled(newest_segment) && missing_segment <= newest_segment) current_time_ = now;
   // The previous epoch's last segment may be scarce or lost, and viewers need senders before the new one's first
   // commit.

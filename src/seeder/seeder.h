@@ -4,7 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/node.h"
-#include "seeder/fetch_coordinator.h"
+#include "replicate/replicator.h"
 #include "seeder/viewer_counter.h"
 #include "serve/revocation_exchange.h"
 #include "serve/server.h"
@@ -98,7 +98,7 @@ class Seeder : public Node, private FetchObserver {
   MacKey control_key_;
   Server server_;
   UplinkProber prober_;
-  Fetcher fetcher_;
+  ReplicaFetcher fetcher_;
   StreamPosition position_;
   MemberTable members_;
   ReplicaStore store_;
@@ -109,7 +109,7 @@ class Seeder : public Node, private FetchObserver {
   RevocationExchange revocations_;
   ViewerCounter viewer_counter_{control_key_, capped_output_};
   Denials denials_;
-  FetchCoordinator coordinator_{position_, store_, members_, publisher_client_, monitor_, selector_, fetcher_};
+  Replicator replicator_{position_, store_, members_, publisher_client_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
 
   TimePoint now_ = kDistantPast;

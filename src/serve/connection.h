@@ -18,7 +18,7 @@ struct Connection {
   bool needs_status = false;
   bool has_sent_media = false;
   bool is_shed = false;
-  JobKind job_kind = JobKind::kSpare;  // As JobSchedule::kind.
+  JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;

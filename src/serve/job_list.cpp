@@ -14,7 +14,9 @@ constexpr Duration kUrgencyHorizon = 1s;
 constexpr int kMaxRepairPacketCount = 8;
 // Under a backlog, a burst takes only the jobs this close to its most urgent one. The others would overtake other
 // clients' jobs, and leave gaps between bursts that look like a failure.
-constexpr Duration kMaxPriorityGap = 100ms;
+constexpr Duration kMaxSortKeyGap = 100ms;
+// Longer than any deadline delay, so that a job's priority decides before its deadline.
+constexpr Duration kPriorityOffset = 2min;
 
 // A delayed train makes up for a coarse timer. Making up for more would overflow the client's link.
 constexpr int kMaxTrainBurstSize = 2;
@@ -31,11 +33,14 @@ void JobList::add_job(TimePoint now, const Job& job, const std::optional<Request
   if (jobs_.size() >= kMaxPendingJobCount || !replay_filter_.add_id(job.id)) return;
   const TimePoint deadline = now + job.deadline_delay;
   auto* position = jobs_.end();
-  while (position != jobs_.begin() && (position - 1)->deadline > deadline) --position;
+  while (position != jobs_.begin() &&
+         std::tie((position - 1)->priority, (position - 1)->deadline) > std::tie(job.priority, deadline))
+    --position;
   // A train goes ahead of the queue too: it takes one packet at a time, and a delay would turn it into a burst.
   const bool is_repair = job.is_train || (job.send_delay == 0ms && std::popcount(job.packets) <= kMaxRepairPacketCount);
   const TimePoint due_time = now + std::max<Duration>(job.send_delay - compute_origin_age(now, timing), 0ms);
-  position = jobs_.insert(position, {job.segment, job.packets, due_time, deadline, job.id, job.part_index, is_repair});
+  position = jobs_.insert(
+      position, {job.segment, job.packets, due_time, deadline, job.id, job.part_index, job.priority, is_repair});
   if (job.is_train && timing) position->train_interval_us = static_cast<std::uint16_t>(timing->train_interval.count());
   if (position != jobs_.begin() && !job.is_train && pacing_rate_ > DataRate{})
     (position - 1)->awaits_next_part |= is_one_burst(*(position - 1), *position);
@@ -68,9 +73,9 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
     }
     const TimePoint due_time = get_due_time(job);
     if (due_time <= now) {
-      schedule.due_deadline = std::min(schedule.due_deadline, get_priority(job));
+      schedule.due_deadline = std::min(schedule.due_deadline, get_sort_key(job));
       schedule.oldest_due_time = std::min(schedule.oldest_due_time, due_time);
-      schedule.kind = std::min(schedule.kind, get_kind(job));
+      schedule.priority = std::min(schedule.priority, job.priority);
     } else {
       schedule.next_due_time = std::min(schedule.next_due_time, due_time);
     }
@@ -83,11 +88,11 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
 
 BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count) const {
   BurstPlan plan;
-  const TimePoint priority_limit = compute_priority_limit(now);
+  const TimePoint sort_key_limit = compute_sort_key_limit(now);
   for (int index = 0; index < std::ssize(jobs_) && plan.job_indexes.size() < kStatusJobCount; ++index) {
     const PendingJob& job = jobs_[index];
     if (get_due_time(job) > now) continue;
-    if (get_priority(job) > priority_limit) continue;
+    if (get_sort_key(job) > sort_key_limit) continue;
     if (job.part_index == kCommitPartIndex) {
       if (plan.commit != nullptr) continue;
       plan.commit = window.find_commit(job.segment);
@@ -157,29 +162,22 @@ int JobList::count_due_packets(TimePoint now, const PendingJob& job) {
   return std::min(1 + static_cast<int>((now - job.due_time).count() / job.train_interval_us), kMaxTrainBurstSize);
 }
 
-JobKind JobList::get_kind(const PendingJob& job) {
-  const Duration delay = job.deadline - job.due_time;
-  if (delay <= kBackgroundDeadlineDelay) return JobKind::kForeground;
-  if (delay <= kRestorationDeadlineDelay) return JobKind::kRestoration;
-  return delay <= kSpareDeadlineDelay ? JobKind::kBackground : JobKind::kSpare;
-}
-
 TimePoint JobList::get_due_time(const PendingJob& job) { return job.state == State::kWaiting ? kNever : job.due_time; }
 
-TimePoint JobList::get_priority(const PendingJob& job) {
-  if (get_kind(job) != JobKind::kForeground) return job.deadline - kBackgroundDeadlineDelay;
+TimePoint JobList::get_sort_key(const PendingJob& job) {
+  if (is_background(job.priority)) return job.deadline + kPriorityOffset * static_cast<int>(job.priority);
   return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
 }
 
-TimePoint JobList::compute_priority_limit(TimePoint now) const {
-  TimePoint first_priority = kNever;
+TimePoint JobList::compute_sort_key_limit(TimePoint now) const {
+  TimePoint first_key = kNever;
   bool has_backlog = false;
   for (const PendingJob& job : jobs_) {
     if (get_due_time(job) > now) continue;
-    first_priority = std::min(first_priority, get_priority(job));
-    has_backlog |= now - get_due_time(job) > kMaxPriorityGap;
+    first_key = std::min(first_key, get_sort_key(job));
+    has_backlog |= now - get_due_time(job) > kMaxSortKeyGap;
   }
-  return has_backlog ? first_priority + kMaxPriorityGap : kNever;
+  return has_backlog ? first_key + kMaxSortKeyGap : kNever;
 }
 
 void JobList::record_sent_job(JobId id) {

@@ -8,15 +8,12 @@
 
 namespace braidcast {
 
-// By the time from when a job is due until its deadline, in descending order of priority.
-enum class JobKind : std::uint8_t { kForeground, kRestoration, kBackground, kSpare };
-
 struct JobSchedule {
   TimePoint due_deadline = kNever;     // Of the most urgent due job. Orders the connections.
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint next_due_time = kNever;    // Of the other jobs, except those that wait for content.
   bool is_waiting_for_content = false;
-  JobKind kind = JobKind::kSpare;  // Of the most urgent due job.
+  JobPriority priority = JobPriority::kSpareCopy;  // Of the most urgent due job.
 };
 
 struct BurstPlan {
@@ -64,9 +61,10 @@ class JobList {
     TimePoint deadline;
     JobId id = 0;
     std::uint8_t part_index = 0;
-    bool is_repair = false;
+    JobPriority priority = JobPriority::kLive;
+    bool is_repair : 1 = false;
+    bool awaits_next_part : 1 = false;
     State state = State::kScheduled;
-    bool awaits_next_part = false;
     std::uint16_t train_interval_us = 0;  // If not 0, `due_time` is that of the next packet only.
   };
 
@@ -74,19 +72,18 @@ class JobList {
   bool resolve_job(TimePoint now, const SegmentWindow& window, PendingJob& job) const;
   // How many may leave now. Requires a due job. The result may exceed its size.
   [[nodiscard]] static int count_due_packets(TimePoint now, const PendingJob& job);
-  [[nodiscard]] static JobKind get_kind(const PendingJob& job);
   // Whether they are one range across the boundary of two parts, which should leave as one message.
   [[nodiscard]] static bool is_one_burst(const PendingJob& first, const PendingJob& second);
   [[nodiscard]] static TimePoint get_due_time(const PendingJob& job);
   // Lower is more urgent. Requires a due job.
-  [[nodiscard]] static TimePoint get_priority(const PendingJob& job);
-  // The highest get_priority() of a job in the next burst.
-  [[nodiscard]] TimePoint compute_priority_limit(TimePoint now) const;
+  [[nodiscard]] static TimePoint get_sort_key(const PendingJob& job);
+  // The highest get_sort_key() of a job in the next burst.
+  [[nodiscard]] TimePoint compute_sort_key_limit(TimePoint now) const;
   void record_sent_job(JobId id);
 
   DataRate pacing_rate_;
   absl::InlinedVector<JobId, kStatusJobCount> sent_jobs_;
-  absl::InlinedVector<PendingJob, 4> jobs_;  // By deadline.
+  absl::InlinedVector<PendingJob, 4> jobs_;  // By priority, then by deadline.
   JobReplayFilter replay_filter_;
 };
 

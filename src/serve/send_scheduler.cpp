@@ -5,7 +5,7 @@
 namespace braidcast {
 namespace {
 
-// Longer than any deadline delay, so that adding it to a deadline moves a connection to the next priority class.
+// Longer than the range of JobSchedule::due_deadline, so that adding it moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
 // Until the CPU estimate includes a session's load.
@@ -78,8 +78,8 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   bool can_send_status = false;
 
   connection.oldest_due_time = schedule.oldest_due_time;
-  connection.job_kind = schedule.kind;
-  if (schedule.kind == JobKind::kForeground) {
+  connection.job_priority = schedule.priority;
+  if (schedule.priority == JobPriority::kLive) {
     const TimePoint notice_time = compute_notice_time(connection);
     connection.needs_status |= notice_time <= now && is_rate_limited() && cpu_backlog_time_ == kNever;
     timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeDelay : notice_time);
@@ -110,7 +110,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
 
 TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& connection, TimePoint deadline,
                                           TimePoint& timer) const {
-  if (connection.job_kind == JobKind::kSpare) return deadline + int{kSpareClass} * kPriorityClassOffset;
+  if (connection.job_priority == JobPriority::kSpareCopy) return deadline + int{kSpareClass} * kPriorityClassOffset;
   const bool is_viewer = connection.role == Claims::Role::kViewer;
   if (const TimePoint end_time = connection.session.start_time + kNewSessionDuration;
       is_viewer && is_cpu_bound_ && now < end_time) {
@@ -130,9 +130,9 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
 TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
   // Within committed rates, one seeder's background jobs would pass another's that are more urgent.
   const TimePoint refill_time =
-      connection.job_kind == JobKind::kForeground ? connection.committed_bucket.get_refill_time({1}) : kNever;
+      connection.job_priority == JobPriority::kLive ? connection.committed_bucket.get_refill_time({1}) : kNever;
   if (connection.role != Claims::Role::kSeeder) return refill_time;
-  const TokenBucket& bucket = connection.job_kind == JobKind::kRestoration ? restoration_bucket_ : replication_bucket_;
+  const TokenBucket& bucket = is_restoration(connection.job_priority) ? restoration_bucket_ : replication_bucket_;
   return std::min(refill_time, bucket.get_refill_time({1}));
 }
 
@@ -179,7 +179,8 @@ void SendScheduler::send_due_messages(TimePoint now) {
 
 void SendScheduler::update_backlog(TimePoint now) {
   // Spare jobs delay no one.
-  const bool has_backlog = !ready_.is_empty() && connections_[ready_.get_first_index()].job_kind != JobKind::kSpare;
+  const bool has_backlog =
+      !ready_.is_empty() && connections_[ready_.get_first_index()].job_priority != JobPriority::kSpareCopy;
   rate_limit_time_ = has_backlog ? std::min(rate_limit_time_, now) : kNever;
   output_.set_media_backlog(has_backlog);
   const bool is_seeder = !ready_.is_empty() && connections_[ready_.get_first_index()].role == Claims::Role::kSeeder;
@@ -220,7 +221,7 @@ void SendScheduler::send_bursts(TimePoint now) {
       const bool is_new = now - connection.session.start_time < kNewSessionDuration;
       viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
     }
-    if (connection.job_kind != JobKind::kSpare) charge_burst(now, connection, size);
+    if (connection.job_priority != JobPriority::kSpareCopy) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
   burst_time_ = kNever;
@@ -230,12 +231,12 @@ void SendScheduler::send_bursts(TimePoint now) {
 void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize size) {
   // What a viewer takes while no one waits is at no one's expense.
   if (connection.role == Claims::Role::kViewer && !is_saturated(now)) return;
-  if (connection.job_kind == JobKind::kForeground && connection.committed_bucket.has_tokens(now, {1})) {
+  if (connection.job_priority == JobPriority::kLive && connection.committed_bucket.has_tokens(now, {1})) {
     connection.committed_bucket.consume_tokens(now, size);
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
     replication_bucket_.consume_tokens(now, size);
   }
-  if (connection.job_kind == JobKind::kRestoration && restoration_bucket_.has_tokens(now, {1})) {
+  if (is_restoration(connection.job_priority) && restoration_bucket_.has_tokens(now, {1})) {
     restoration_bucket_.consume_tokens(now, size);
   }
 }

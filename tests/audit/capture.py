@@ -109,7 +109,7 @@ def decode_request(payload):
         job_id, = read_fields("H")
         delta = read_varint()
         segment += -(delta + 1) // 2 if delta % 2 else delta // 2
-        part_index, mask, delay_ms, _ = read_fields("BQHH")
+        part_index, mask, delay_ms, _, _ = read_fields("BQHHB")
         jobs.append((job_id, segment, part_index, mask, delay_ms / 1000))
     canceled_ids = read_fields("H" * read_fields("B")[0])
     if flags & 0x40:  # The timing.

@@ -67,7 +67,7 @@ class Client:
         for index, part_index in enumerate(part_indexes):
             self.job_id += 1
             message += (struct.pack("<H", self.job_id) + encode_varint(0 if index else 2 * segment)
-                        + struct.pack("<BQHH", part_index, ALL_PACKETS, index * interval_ms, 2500))
+                        + struct.pack("<BQHHB", part_index, ALL_PACKETS, index * interval_ms, 2500, 0))
         message += bytes(2)  # No canceled job, and a known segment with the delta 0.
         return self.socket.send(message + compute_mac(self.key, message))
 

@@ -80,7 +80,7 @@ std::optional<ObservedRequest> observe_request(ByteView payload) {
     reader.skip_bytes(1);  // Part index.
     job.packet_count = std::popcount(reader.read_integer<std::uint64_t>());
     job.send_delay = std::chrono::milliseconds{reader.read_integer<std::uint16_t>()};
-    reader.skip_bytes(sizeof(std::uint16_t));  // Deadline.
+    reader.skip_bytes(sizeof(std::uint16_t) + 1);  // Deadline and priority.
   }
   for (int remaining_count = reader.read_integer<std::uint8_t>(); remaining_count > 0; --remaining_count) {
     request.canceled_job_ids.push_back(reader.read_integer<std::uint16_t>());

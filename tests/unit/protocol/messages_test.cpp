@@ -74,15 +74,15 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
                         .needs_status = true,
                         .is_playing = true,
                         .report = {0.1F, 0.002F, 6, 7},
-                        .jobs = {{8, 100, 1, 0xF0, 9ms, 10ms}, {9, 99, kCommitPartIndex}},
+                        .jobs = {{8, 100, 1, 0xF0, 9ms, 10ms, false, JobPriority::kJoin}, {9, 99, kCommitPartIndex}},
                         .canceled_jobs = {4},
                         .known_segment = 101};
   MessageBuffer buffer;
   const ByteView payload = encode_message(request, kKey, buffer);
   EXPECT_EQ(format_hex(payload.first(payload.size() - kMacSize)),
             "0502010000000000000300000014ac020064000200060702"
-            "0800c80101f00000000000000009000a00"
-            "090001ff000000000000000000000000"
+            "0800c80101f00000000000000009000a0003"
+            "090001ff00000000000000000000000000"
             "010400"
             "04");
 }
@@ -93,6 +93,12 @@ TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
       encode_message(Request{.jobs = {{}, {.is_train = true}}, .timing = RequestTiming{0x01020304, 5us}}, kKey, buffer);
   EXPECT_EQ(payload[13], 0x40);
   EXPECT_EQ(format_hex(payload.last(9 + kMacSize).first(9)), "010403020105000200");
+}
+
+TEST(MessageTest, RejectsAJobOfAnUnknownPriority) {
+  MessageBuffer buffer;
+  const Request request{.jobs = {{.priority = JobPriority{6}}}};
+  EXPECT_FALSE(decode_message<Request>(encode_message(request, kKey, buffer)).has_value());
 }
 
 TEST(MessageTest, LargestRequestRoundTrips) {
@@ -110,7 +116,8 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                   {0.5F, 1, 1, 2, true}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
-                            static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0});
+                            static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0,
+                            static_cast<JobPriority>(index % 6)});
   }
   request.canceled_jobs.assign(kMaxPendingJobCount, 65'535);
   request.known_segment = std::uint64_t{1} << 63;
@@ -127,7 +134,8 @@ TEST(MessageTest, LargestRequestRoundTrips) {
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));
   const auto get_job_fields = [](const Job& job) {
-    return std::tie(job.id, job.segment, job.part_index, job.packets, job.send_delay, job.deadline_delay, job.is_train);
+    return std::tie(job.id, job.segment, job.part_index, job.packets, job.send_delay, job.deadline_delay, job.is_train,
+                    job.priority);
   };
   EXPECT_TRUE(std::ranges::equal(decoded.jobs, request.jobs, {}, get_job_fields, get_job_fields));
 }

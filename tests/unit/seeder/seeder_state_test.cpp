@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "common/random.h"
+#include "replicate/member_table.h"
 #include "seeder/heartbeat_session.h"
-#include "seeder/member_table.h"
 #include "seeder/stream_clock.h"
 #include "serve/replica_store.h"
 #include "support/control_output.h"

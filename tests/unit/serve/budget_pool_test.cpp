@@ -74,16 +74,16 @@ class SharedCapTest : public testing::TestWithParam<int> {
     }
   }
 
-  // The seeders ask for more than the cap, unless `deadline` is absent. Clears what was sent before.
-  void run_servers(Duration duration, std::optional<Duration> deadline) {
+  // The seeders ask for more than the cap, unless `priority` is absent. Clears what was sent before.
+  void run_servers(Duration duration, std::optional<JobPriority> priority) {
     for (ServerHarness& each : servers_) each.sent.clear();
     for (Duration time{}; time < duration; time += 1ms) {
       for (int index = 0; index < kViewerCount; ++index) {
         if (time % kRequestInterval != index * 4ms) continue;
         request_rate(servers_[index % GetParam()], viewers_[index], kViewerRate, kRequestInterval, 500ms);
       }
-      if (deadline && time % 10ms == 0ms)
-        request_rate(servers_[0], seeders_.at(time / 10ms % 2), kSharedCap * 1.1, 10ms, *deadline);
+      if (priority && time % 10ms == 0ms)
+        request_rate(servers_[0], seeders_.at(time / 10ms % 2), kSharedCap * 1.1, 10ms, 4s, *priority);
       for (ServerHarness& each : servers_) each.advance_time(1ms);
       if (pool_.set_replication_backlog(servers_[0].server.get_replication_backlog(servers_[0].now)) ||
           time % 100ms == 0ms) {
@@ -118,7 +118,7 @@ class SharedCapTest : public testing::TestWithParam<int> {
 
 TEST_P(SharedCapTest, RestorationTakesTheWholeCapAndViewersKeepTheirGrants) {
   run_servers(1s, std::nullopt);
-  run_servers(1500ms, kBackgroundDeadlineDelay + 4s);
+  run_servers(1500ms, JobPriority::kFirstCopy);
   EXPECT_GT(get_seeder_share(1500ms), 0.92);
   for (int index = 0; index < kViewerCount; ++index) {
     const std::vector<Status> statuses = servers_[index % GetParam()].get_messages<Status>(viewers_[index]);
@@ -133,7 +133,7 @@ TEST_P(SharedCapTest, RestorationTakesTheWholeCapAndViewersKeepTheirGrants) {
 
 TEST_P(SharedCapTest, SpareJobsTakeUncommittedRateOfAllServers) {
   run_servers(1s, std::nullopt);
-  run_servers(2s, kSpareDeadlineDelay + 2s);
+  run_servers(2s, JobPriority::kSpareCopy);
   EXPECT_GT(get_seeder_share(2s), 0.18);
   expect_served_viewers(2s);
 }

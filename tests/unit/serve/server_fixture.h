@@ -200,10 +200,11 @@ class ServerHarness : public NodeOutput {
 
 // Asks for `rate` during the next `interval`.
 inline void request_rate(ServerHarness& harness, TestClient& client, DataRate rate, Duration interval,
-                         Duration deadline) {
+                         Duration deadline, JobPriority priority = JobPriority::kLive) {
   Request request;
   for (int count = static_cast<int>(rate * interval / kMaxIpPacketSize); count > 0; count -= 26) {
     request.jobs.push_back(client.make_job(0, make_prefix_mask(std::min(count, 26)), {}, deadline));
+    request.jobs.back().priority = priority;
   }
   harness.send_request(client, request);
 }

@@ -94,19 +94,19 @@ TEST(ServerReplicationTest, OtherBackgroundJobsDoNotUseUpThePriorityOfRestoratio
   harness.add_all_parts();
   TestClient viewer = harness.connect_client(10);
   std::array seeders{harness.connect_client(0.1, kSeederClaims), harness.connect_client(0.1, kSeederClaims)};
-  const auto measure_seeder_share = [&](TestClient& seeder, Duration deadline) {
+  const auto measure_seeder_share = [&](TestClient& seeder, JobPriority priority) {
     harness.sent.clear();
     for (int step = 0; step < 15; ++step) {
       for (TestClient& each : seeders) harness.send_request(each);
-      request_rate(harness, seeder, DataRate::from_mbps(18), 100ms, deadline);
+      request_rate(harness, seeder, DataRate::from_mbps(18), 100ms, 40s, priority);
       request_rate(harness, viewer, DataRate::from_mbps(10), 100ms, 200ms);
       harness.advance_time(100ms);
     }
     return sum_sizes(harness.get_bursts(seeder)) / sum_sizes(harness.sent);
   };
-  EXPECT_GT(measure_seeder_share(seeders[0], kRestorationDeadlineDelay + 4s), 0.85);
-  EXPECT_LT(measure_seeder_share(seeders[0], kRestorationDeadlineDelay + 4s), 0.8);
-  EXPECT_GT(measure_seeder_share(seeders[1], kRestorationDeadlineDelay), 0.85);
+  EXPECT_GT(measure_seeder_share(seeders[0], JobPriority::kFallbackCopy), 0.85);
+  EXPECT_LT(measure_seeder_share(seeders[0], JobPriority::kFallbackCopy), 0.8);
+  EXPECT_GT(measure_seeder_share(seeders[1], JobPriority::kRequiredCopy), 0.85);
 }
 
 TEST_F(ServerRatesTest, ViewerCannotExceedItsBurstRate) {
@@ -188,11 +188,14 @@ TEST(BackgroundJobTest, RestorationPrecedesViewersAndSpareCopiesFollowThem) {
   TestClient viewer = harness.connect_client(0.1);
   TestClient second = harness.connect_client(0, kSeederClaims);
   TestClient first = harness.connect_client(0, kSeederClaims);
-  for (const auto& [client, deadline_delay] : {std::pair<TestClient*, Duration>{&spare, kSpareDeadlineDelay + 1s},
-                                               {&viewer, 2s},
-                                               {&second, kBackgroundDeadlineDelay + 4s},
-                                               {&first, kBackgroundDeadlineDelay + 2s}}) {
-    harness.send_request(*client, {.jobs = {client->make_job(0, ~PacketMask{0}, 0ms, deadline_delay)}});
+  for (const auto& [client, priority] : {std::pair{&spare, JobPriority::kSpareCopy},
+                                         {&viewer, JobPriority::kLive},
+                                         {&second, JobPriority::kRequiredCopy},
+                                         {&first, JobPriority::kFirstCopy}}) {
+    // The deadlines are in the opposite order of the priorities.
+    Job job = client->make_job(0, ~PacketMask{0}, 0ms, 60s - 10s * static_cast<int>(priority));
+    job.priority = priority;
+    harness.send_request(*client, {.jobs = {job}});
   }
   harness.advance_time(1s);
   std::vector<Endpoint> destinations;

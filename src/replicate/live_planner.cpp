@@ -1,4 +1,4 @@
-#include "seeder/live_planner.h"
+#include "replicate/live_planner.h"
 
 #include <algorithm>
 

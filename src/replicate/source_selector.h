@@ -4,7 +4,7 @@
 
 #include "common/random.h"
 #include "fetch/fetcher.h"
-#include "seeder/member_table.h"
+#include "replicate/member_table.h"
 
 namespace braidcast {
 

@@ -1,19 +1,19 @@
 #pragma once
 
-#include "seeder/backfill_planner.h"
-#include "seeder/live_planner.h"
+#include "replicate/backfill_planner.h"
+#include "replicate/live_planner.h"
+#include "replicate/source_selector.h"
 #include "seeder/publisher_client.h"
-#include "seeder/source_selector.h"
 
 namespace braidcast {
 
 // Decides which senders a seeder needs, and divides the missing segments between its live and backfill planners.
-class FetchCoordinator {
+class Replicator {
  public:
   // The references must outlive the coordinator.
-  FetchCoordinator(const StreamPosition& position, const ReplicaStore& store, const MemberTable& members,
-                   const PublisherClient& publisher_client, const HolderMonitor& monitor, SourceSelector& selector,
-                   Fetcher& fetcher)
+  Replicator(const StreamPosition& position, const ReplicaStore& store, const MemberTable& members,
+             const PublisherClient& publisher_client, const HolderMonitor& monitor, SourceSelector& selector,
+             ReplicaFetcher& fetcher)
       : position_(position),
         store_(store),
         members_(members),
@@ -48,7 +48,7 @@ class FetchCoordinator {
   const PublisherClient& publisher_client_;
   const HolderMonitor& monitor_;
   SourceSelector& selector_;
-  Fetcher& fetcher_;
+  ReplicaFetcher& fetcher_;
   LivePlanner live_planner_;
   BackfillPlanner backfill_planner_;
   TimePoint epoch_time_{};              // When it learned of the highest epoch.

@@ -1,13 +1,13 @@
-#include "fetch/backfill_scheduler.h"
+#include "replicate/backfill_scheduler.h"
 
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 #include <bit>
 
-#include "fetch/backfill_sources.h"
 #include "fetch/job_timeouts.h"
-#include "fetch/origin_preference.h"
+#include "replicate/backfill_sources.h"
+#include "replicate/origin_preference.h"
 
 namespace braidcast {
 namespace {
@@ -15,8 +15,8 @@ namespace {
 // Several Statuses share one pass and one request.
 constexpr Duration kMinUpdateInterval = 10ms;
 constexpr Duration kMaxUpdateInterval = 20ms;
-// A job passes those of the next lower priority unless they have waited this long. Repairs lead their priority.
-constexpr Duration kPriorityStep = 2s;
+// Deadlines order the jobs of one priority, repairs first. The earliest is still later than kJobTimeout.
+constexpr Duration kDeadlineDelay = 4s;
 constexpr Duration kRepairLead = 1s;
 // A segment that may expire follows the other jobs of its priority, those of other clients too.
 constexpr Duration kExpiringSegmentLag = 1s;
@@ -30,26 +30,23 @@ constexpr Duration kCongestedJobDelay = 200ms;
 constexpr double kRepairRisk = 0.02;
 constexpr int kMaxRepairCopyCount = 4;
 
-Duration get_deadline_delay(BackfillPriority priority) {
-  if (priority == BackfillPriority::kSpareCopy) return kSpareDeadlineDelay + kPriorityStep;
-  return kBackgroundDeadlineDelay + kPriorityStep * (static_cast<int>(priority) + 2);
-}
-
 bool is_overdue(TimePoint now, const Path& path, const PendingJob& job) {
-  return job.backfill_priority && now - std::max(job.send_time + path.get_rtt(), job.last_arrival_time) > kOverdueDelay;
+  return is_background(job.priority) &&
+         now - std::max(job.send_time + path.get_rtt(), job.last_arrival_time) > kOverdueDelay;
 }
 
 bool is_queued(TimePoint now, const Path& path, const PendingJob& job) {
-  return job.backfill_priority && job.received == 0 && now - job.send_time > path.get_rtt();
+  return is_background(job.priority) && job.received == 0 && now - job.send_time > path.get_rtt();
 }
 
-// A server sends one client's due jobs in the order of their deadlines, which stands in for a lost Status.
+// A server sends one client's due jobs by priority and deadline, which replaces a lost Status.
 void infer_sent_jobs(Path& path) {
   std::vector<PendingJob>& jobs = path.get_jobs();
   for (auto job = jobs.begin(); job != jobs.end(); ++job) {
-    if (!job->backfill_priority || job->received == 0) continue;
+    if (!is_background(job->priority) || job->received == 0) continue;
     for (PendingJob& earlier_job : std::span(jobs.begin(), job)) {
-      if (!earlier_job.backfill_priority || earlier_job.deadline > job->deadline ||
+      if (!is_background(earlier_job.priority) ||
+          std::tie(earlier_job.priority, earlier_job.deadline) > std::tie(job->priority, job->deadline) ||
           earlier_job.send_time > job->send_time)
         continue;
       earlier_job.sent_report_time = std::min(earlier_job.sent_report_time, job->first_arrival_time);
@@ -60,7 +57,7 @@ void infer_sent_jobs(Path& path) {
 // A Status shows whether the jobs are queued, or they or their bursts were lost.
 void poll_silent_sender(TimePoint now, Path& path) {
   const auto job =
-      std::ranges::find_if(path.get_jobs(), [](const PendingJob& each) { return each.backfill_priority.has_value(); });
+      std::ranges::find_if(path.get_jobs(), [](const PendingJob& each) { return is_background(each.priority); });
   if (job == path.get_jobs().end() || path.get_unanswered_time() != kNever) return;
   if (now - std::max(job->send_time + path.get_rtt(), path.get_last_receive_time()) > kPollDelay) path.schedule_poll();
 }
@@ -77,7 +74,7 @@ int compute_copy_count(const Path& path, PacketMask packets) {
 
 }  // namespace
 
-bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
+void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
   const std::vector<BackfillSegment> previous_segments = std::exchange(segments_, std::move(segments));
   for (const BackfillSegment& previous : previous_segments) {
     if (std::ranges::binary_search(segments_, previous.segment, std::greater{}, &BackfillSegment::segment)) continue;
@@ -87,8 +84,8 @@ bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
       path->cancel_jobs([&](const PendingJob& job) {
         if (job.segment != previous.segment) return false;
         // The download stays if its segment is now fetched as a live one.
-        if (job.backfill_priority) download->get_part(job.part_index).pending &= ~job.packets;
-        return download->is_backfill || job.backfill_priority;
+        if (is_background(job.priority)) download->get_part(job.part_index).pending &= ~job.packets;
+        return download->is_backfill || is_background(job.priority);
       });
     }
     if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
@@ -97,11 +94,10 @@ bool BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
   for (const BackfillSegment& segment : segments_) {
     if (segment.held_part_mask != 0) add_download(segment.segment);
   }
-  return !segments_.empty();
 }
 
 TimePoint BackfillScheduler::update_jobs(TimePoint now) {
-  if (state_.is_replica) cancel_reserved_jobs(state_);
+  cancel_reserved_jobs(state_);
   if (segments_.empty()) return kNever;
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
@@ -119,7 +115,7 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   const std::vector<Candidate> candidates = find_candidates(now);
   int missing_count = 0;
   for (const Candidate& candidate : candidates) {
-    if (candidate.priority != BackfillPriority::kSpareCopy) missing_count += std::popcount(candidate.packets);
+    if (candidate.priority != JobPriority::kSpareCopy) missing_count += std::popcount(candidate.packets);
   }
   // Only a sender that has room after all new jobs takes over those of others.
   for (const bool may_change_source : {false, true}) {
@@ -143,7 +139,7 @@ Download& BackfillScheduler::add_download(SegmentNumber segment) {
 }
 
 bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJob& job) {
-  if (!job.backfill_priority) return false;
+  if (!is_background(job.priority)) return false;
   Download& download = add_download(job.segment);
   const PacketMask packets = job.packets & make_position_mask(job.part_index, download.get_packet_count());
   if (job.sent_report_time != kNever) {
@@ -205,15 +201,15 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       if (const auto origin = std::ranges::find_if(candidate.sources, &Path::is_origin);
           segment.is_first_at_origin && origin != candidate.sources.end()) {
         candidate.sources = {*origin};
-        candidate.priority = BackfillPriority::kFirstCopy;
+        candidate.priority = JobPriority::kFirstCopy;
       }
       if (candidate.packets == 0 || candidate.sources.empty()) continue;
       candidates.push_back(std::move(candidate));
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.priority, candidate.priority == BackfillPriority::kTakeover ? candidate.segment : 0,
-                      candidate.priority == BackfillPriority::kSpareCopy ? candidate.spare_order : 0);
+    return std::tuple(candidate.priority, candidate.priority == JobPriority::kFallbackCopy ? candidate.segment : 0,
+                      candidate.priority == JobPriority::kSpareCopy ? candidate.spare_order : 0);
   });
   return candidates;
 }
@@ -222,7 +218,7 @@ void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& can
   Download* download = find_download(state_.downloads, candidate.segment);
   const auto is_obsolete = [&](Path& path, const PendingJob& job) {
     // The group has changed, or another seeder has the part already.
-    if (is_queued(now, path, job) && job.backfill_priority != candidate.priority) return true;
+    if (is_queued(now, path, job) && job.priority != candidate.priority) return true;
     if (!is_overdue(now, path, job)) return false;
     const Path* source = may_change_source && candidate.sources != PathList{&path}
                              ? select_source(now, candidate.sources, candidate.priority)
@@ -253,19 +249,19 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
   const bool is_repair = part.assembler.get_stored_mask() != 0;
   // In the last round trip a loss costs more time than the copies do.
-  const bool is_final = candidate.priority != BackfillPriority::kSpareCopy &&
+  const bool is_final = candidate.priority != JobPriority::kSpareCopy &&
                         missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
   const bool is_delayed = must_delay_job(now, *path, candidate.priority);
-  const Duration deadline_delay = get_deadline_delay(candidate.priority) - (is_repair ? kRepairLead : 0ms) +
-                                  (candidate.may_expire ? kExpiringSegmentLag : 0ms);
+  const Duration deadline_delay =
+      kDeadlineDelay - (is_repair ? kRepairLead : 0ms) + (candidate.may_expire ? kExpiringSegmentLag : 0ms);
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
     path->add_job({.segment = candidate.segment,
                    .part_index = static_cast<std::uint8_t>(candidate.part_index),
                    .packets = packets,
                    .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
                    .deadline = now + deadline_delay,
-                   .backfill_priority = candidate.priority},
+                   .priority = candidate.priority},
                   is_final ? 2 : 1);
   }
   part.pending |= packets;

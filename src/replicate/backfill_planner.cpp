@@ -1,4 +1,4 @@
-#include "seeder/backfill_planner.h"
+#include "replicate/backfill_planner.h"
 
 #include <algorithm>
 #include <cmath>
@@ -62,7 +62,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     BackfillSegment& segment =
         segments.emplace_back(BackfillSegment{number, store_.get_window().get_part_mask(number)});
     if (scope.serves_viewers && number + kJoinSegmentCount > scope.newest_published_segment) {
-      segment.holder_only_priority = segment.shared_priority = BackfillPriority::kJoin;
+      segment.holder_only_priority = segment.shared_priority = JobPriority::kJoin;
     }
     segment.is_first_at_origin = serves_newest_first && number + kJoinSegmentCount >= scope.end_segment;
     if (number < scope.first_pending_segment) {
@@ -127,11 +127,11 @@ void BackfillPlanner::assign_pending_copy(Invitations invitations, BackfillSegme
   };
   if (invitations.empty() || std::ranges::any_of(fetcher_.get_paths(), is_origin_source)) {
     if (compute_own_rank(segment.segment, *members_.get_members()) == kMaxCopyRank) return;
-    segment.holder_only_priority = segment.shared_priority = BackfillPriority::kFirstCopy;
+    segment.holder_only_priority = segment.shared_priority = JobPriority::kFirstCopy;
   } else {
     const bool is_first = compute_own_rank(segment.segment, invitations.front()->group) == 0;
-    segment.holder_only_priority = is_first ? BackfillPriority::kFirstCopy : BackfillPriority::kTakeover;
-    segment.shared_priority = BackfillPriority::kRequiredCopy;
+    segment.holder_only_priority = is_first ? JobPriority::kFirstCopy : JobPriority::kFallbackCopy;
+    segment.shared_priority = JobPriority::kRequiredCopy;
   }
 }
 
@@ -151,7 +151,7 @@ void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, Backfi
     holder_count = std::max(holder_count, 1);
     const int copy_count = static_cast<int>((*invitation)->group.size() - candidates.size());
     segment.holder_count = std::clamp(holder_count - copy_count, 1, kMinHolderCount - 1);
-    segment.holder_only_priority = BackfillPriority::kSpareCopy;
+    segment.holder_only_priority = JobPriority::kSpareCopy;
     const auto is_older = [&](SegmentNumber other) { return other < segment.segment; };
     segment.may_expire =
         std::ranges::count_if((*invitation)->segments.list_segments(), is_older) < kExpiringSegmentCount;
@@ -167,16 +167,16 @@ void BackfillPlanner::assign_copy(TimePoint now, Invitations invitations, Backfi
   const int rank = compute_own_rank(segment.segment, candidates);
   // With two holders the second seeder needs no copy, but still replaces a slow first one.
   if (rank == 1 && segment.holder_count > 1) {
-    segment.holder_only_priority = BackfillPriority::kTakeover;
-    segment.shared_priority = std::min(segment.shared_priority, BackfillPriority::kTakeover);
+    segment.holder_only_priority = JobPriority::kFallbackCopy;
+    segment.shared_priority = std::min(segment.shared_priority, JobPriority::kFallbackCopy);
   }
   if (rank >= kMinHolderCount - holder_count) return;
   // A segment of which no sender has the commit was most likely discarded, so it goes last.
   const bool is_published = is_announced(fetcher_.get_paths(), segment.segment);
-  segment.shared_priority = is_published ? BackfillPriority::kRequiredCopy : BackfillPriority::kTakeover;
+  segment.shared_priority = is_published ? JobPriority::kRequiredCopy : JobPriority::kFallbackCopy;
   // A peer's part waits for the first seeder to pass it on. The origin's need not.
-  segment.holder_only_priority = holder_count == 0 ? segment.shared_priority : BackfillPriority::kTakeover;
-  if (rank == 0 && is_published) segment.holder_only_priority = BackfillPriority::kFirstCopy;
+  segment.holder_only_priority = holder_count == 0 ? segment.shared_priority : JobPriority::kFallbackCopy;
+  if (rank == 0 && is_published) segment.holder_only_priority = JobPriority::kFirstCopy;
 }
 
 }  // namespace braidcast

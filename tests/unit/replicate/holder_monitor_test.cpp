@@ -1,8 +1,8 @@
-#include "seeder/holder_monitor.h"
+#include "replicate/holder_monitor.h"
 
 #include <gmock/gmock.h>
 
-#include "seeder/backfill_planner.h"
+#include "replicate/backfill_planner.h"
 #include "support/control_output.h"
 #include "support/sample_segment.h"
 

@@ -7,8 +7,8 @@
 
 #include <set>
 
-#include "fetch/fetcher.h"
-#include "seeder/holder_monitor.h"
+#include "replicate/holder_monitor.h"
+#include "replicate/replica_fetcher.h"
 
 namespace braidcast {
 
@@ -39,7 +39,8 @@ struct BackfillScope {
 class BackfillPlanner {
  public:
   // The references must outlive the planner.
-  BackfillPlanner(const ReplicaStore& store, const MemberTable& members, const HolderMonitor& monitor, Fetcher& fetcher)
+  BackfillPlanner(const ReplicaStore& store, const MemberTable& members, const HolderMonitor& monitor,
+                  ReplicaFetcher& fetcher)
       : store_(store), members_(members), monitor_(monitor), fetcher_(fetcher) {}
 
   // Plans the announced segments in `scope` that have no live fetch.
@@ -66,7 +67,7 @@ class BackfillPlanner {
   const ReplicaStore& store_;
   const MemberTable& members_;
   const HolderMonitor& monitor_;
-  Fetcher& fetcher_;
+  ReplicaFetcher& fetcher_;
   SegmentNumber newest_missing_segment_ = 0;
   TimePoint next_update_time_ = kDistantPast;
   bool is_update_due_ = false;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "fetch/fetch_state.h"
+#include "replicate/backfill_segment.h"
 
 namespace braidcast {
 
@@ -12,8 +13,8 @@ class BackfillScheduler {
  public:
   explicit BackfillScheduler(FetchState& state) : state_(state) {}
 
-  // Replaces the segments to fetch, which are newest first and have no other download. Returns whether there are any.
-  bool set_segments(std::vector<BackfillSegment> segments);
+  // Replaces the segments to fetch, which are newest first and have no other download.
+  void set_segments(std::vector<BackfillSegment> segments);
   // Ends, moves and adds jobs. Returns when it must be called again.
   TimePoint update_jobs(TimePoint now);
 
@@ -23,7 +24,7 @@ class BackfillScheduler {
     SegmentNumber segment = 0;
     int part_index = 0;
     PacketMask packets = 0;  // Not yet stored.
-    BackfillPriority priority = BackfillPriority::kSpareCopy;
+    JobPriority priority = JobPriority::kSpareCopy;
     PathList sources;
     bool may_expire = false;
     double spare_order = 0;

@@ -1,4 +1,4 @@
-#include "seeder/holder_monitor.h"
+#include "replicate/holder_monitor.h"
 
 #include <algorithm>
 #include <bit>

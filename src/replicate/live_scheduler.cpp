@@ -1,10 +1,10 @@
-#include "fetch/replica_scheduler.h"
+#include "replicate/live_scheduler.h"
 
 #include <algorithm>
 #include <bit>
 
-#include "fetch/origin_preference.h"
 #include "fetch/schedule/repair_policy.h"
+#include "replicate/origin_preference.h"
 
 namespace braidcast {
 namespace {
@@ -21,7 +21,7 @@ constexpr double kCostPerJob = 0.03;  // Also the range of the random term, whic
 
 }  // namespace
 
-TimePoint ReplicaScheduler::schedule_jobs(TimePoint now) {
+TimePoint LiveScheduler::schedule_jobs(TimePoint now) {
   if (state_.senders.empty()) return kNever;
   absl::InlinedVector<const Download*, 8> downloads;
   for (const Download& download : state_.downloads) {
@@ -41,7 +41,7 @@ TimePoint ReplicaScheduler::schedule_jobs(TimePoint now) {
   return next_time;
 }
 
-PathList ReplicaScheduler::rank_sources(TimePoint now, const Download& download) {
+PathList LiveScheduler::rank_sources(TimePoint now, const Download& download) {
   const bool is_urgent = state_.compute_round_count(now, download.deadline) <= kUrgentRoundCount;
   absl::InlinedVector<std::pair<double, Path*>, 12> costs;
   for (Path* path : state_.senders) {
@@ -57,7 +57,7 @@ PathList ReplicaScheduler::rank_sources(TimePoint now, const Download& download)
   return sources;
 }
 
-void ReplicaScheduler::request_standing_jobs(TimePoint now, Path& origin, const Download& download) {
+void LiveScheduler::request_standing_jobs(TimePoint now, Path& origin, const Download& download) {
   const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
   if (download.has_end() || download.get_segment() < newest_segment) return;
   const auto is_pending = [&](int index) {
@@ -72,7 +72,7 @@ void ReplicaScheduler::request_standing_jobs(TimePoint now, Path& origin, const 
   }
 }
 
-void ReplicaScheduler::request_missing_packets(TimePoint now, const Download& download) {
+void LiveScheduler::request_missing_packets(TimePoint now, const Download& download) {
   const int missing_count = download.get_missing_count();
   if (missing_count == 0) return;
   const int round_count = state_.compute_round_count(now, download.deadline);
@@ -95,8 +95,8 @@ void ReplicaScheduler::request_missing_packets(TimePoint now, const Download& do
   }
 }
 
-void ReplicaScheduler::request_copy(TimePoint now, const Download& download, int part_index, PacketMask packets,
-                                    const PathList& sources) {
+void LiveScheduler::request_copy(TimePoint now, const Download& download, int part_index, PacketMask packets,
+                                 const PathList& sources) {
   const SegmentNumber segment = download.get_segment();
   const PartDownload& part = download.get_parts()[part_index];
   // The peers' capacity is left to the segments that the origin lacks.
@@ -119,7 +119,7 @@ void ReplicaScheduler::request_copy(TimePoint now, const Download& download, int
 }
 
 // Every source attaches a new commit to one Status, so a request is needed only when those are overdue or lost.
-TimePoint ReplicaScheduler::request_commit(TimePoint now, const Download& download) {
+TimePoint LiveScheduler::request_commit(TimePoint now, const Download& download) {
   if (download.has_commit()) return kNever;
   const SegmentNumber segment = download.get_segment();
   const int round_count = state_.compute_round_count(now, download.deadline);
@@ -142,8 +142,8 @@ TimePoint ReplicaScheduler::request_commit(TimePoint now, const Download& downlo
   return now + retry_interval;
 }
 
-void ReplicaScheduler::request_packets(TimePoint now, Path& path, const Download& download, int part_index,
-                                       PacketMask packets, int request_copy_count) {
+void LiveScheduler::request_packets(TimePoint now, Path& path, const Download& download, int part_index,
+                                    PacketMask packets, int request_copy_count) {
   jobs_.add_job(now, path,
                 {download.get_segment(), static_cast<std::uint8_t>(part_index), packets, now, download.deadline},
                 request_copy_count);

@@ -1,4 +1,4 @@
-#include "seeder/inventory_validator.h"
+#include "replicate/inventory_validator.h"
 
 namespace braidcast {
 

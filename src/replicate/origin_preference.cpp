@@ -1,4 +1,4 @@
-#include "fetch/origin_preference.h"
+#include "replicate/origin_preference.h"
 
 #include <algorithm>
 
@@ -18,10 +18,9 @@ bool is_far_faster(const Path& origin, DataRate peer_rate) {
 }
 
 bool is_reserved_for_origin(const FetchState& state, const Path& peer, SegmentNumber segment, int part_index) {
-  return state.is_replica && !peer.is_origin() && std::ranges::any_of(state.senders, [&](const Path* path) {
-           return path->is_origin() && is_far_faster(*path, peer.get_burst_rate()) &&
-                  path->holds_part(segment, part_index);
-         });
+  return !peer.is_origin() && std::ranges::any_of(state.senders, [&](const Path* path) {
+    return path->is_origin() && is_far_faster(*path, peer.get_burst_rate()) && path->holds_part(segment, part_index);
+  });
 }
 
 void cancel_reserved_jobs(FetchState& state) {

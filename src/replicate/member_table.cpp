@@ -1,4 +1,4 @@
-#include "seeder/member_table.h"
+#include "replicate/member_table.h"
 
 #include <algorithm>
 

@@ -7,8 +7,8 @@
 
 #include "common/random.h"
 #include "protocol/node.h"
-#include "seeder/inventory_validator.h"
-#include "seeder/member_table.h"
+#include "replicate/inventory_validator.h"
+#include "replicate/member_table.h"
 #include "serve/replica_store.h"
 #include "serve/token_bucket.h"
 

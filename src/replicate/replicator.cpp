@@ -1,8 +1,8 @@
-#include "seeder/fetch_coordinator.h"
+#include "replicate/replicator.h"
 
 #include <algorithm>
 
-#include "fetch/origin_preference.h"
+#include "replicate/origin_preference.h"
 
 namespace braidcast {
 namespace {
@@ -18,17 +18,17 @@ constexpr std::size_t kMaxInvitedPeerCount = 12;
 
 }  // namespace
 
-void FetchCoordinator::record_part(TimePoint now, SegmentNumber segment) {
+void Replicator::record_part(TimePoint now, SegmentNumber segment) {
   live_planner_.record_progress(now, segment);
   part_time_ = now;
 }
 
-void FetchCoordinator::handle_new_epoch(TimePoint now) {
+void Replicator::handle_new_epoch(TimePoint now) {
   epoch_time_ = now;
   selector_.remove_origin(now);
 }
 
-void FetchCoordinator::update_plans(TimePoint now, DataRate upload_rate) {
+void Replicator::update_plans(TimePoint now, DataRate upload_rate) {
   const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
@@ -56,7 +56,7 @@ void FetchCoordinator::update_plans(TimePoint now, DataRate upload_rate) {
   backfill_planner_.update_plan(now, scope);
 }
 
-void FetchCoordinator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
+void Replicator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
   // The origin holds nothing from before its epoch.
   const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
   const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
@@ -81,7 +81,7 @@ void FetchCoordinator::update_sources(TimePoint now, const Endpoint& own_endpoin
             .has_invitations = has_invitations});
 }
 
-std::vector<Endpoint> FetchCoordinator::find_invited_peers(TimePoint now) const {
+std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now) const {
   std::vector<Endpoint> peers;
   const auto add_peer = [&](const Endpoint& endpoint) {
     if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
@@ -103,7 +103,7 @@ std::vector<Endpoint> FetchCoordinator::find_invited_peers(TimePoint now) const 
   return peers;
 }
 
-const Path* FetchCoordinator::find_origin_with_segments(TimePoint now, const SegmentSet& segments) const {
+const Path* Replicator::find_origin_with_segments(TimePoint now, const SegmentSet& segments) const {
   const std::optional<Endpoint> endpoint = publisher_client_.get_origin(now);
   const Path* origin =
       endpoint && publisher_client_.is_origin_responsive(now) ? fetcher_.find_path(*endpoint) : nullptr;

@@ -1,4 +1,4 @@
-#include "seeder/source_selector.h"
+#include "replicate/source_selector.h"
 
 #include <fmt/core.h>
 

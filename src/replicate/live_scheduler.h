@@ -6,9 +6,9 @@ namespace braidcast {
 
 // Fetches the segments at the live edge for a seeder, as fast as its sources allow. The origin gets jobs ahead of time,
 // and a peer only for the parts that it has announced.
-class ReplicaScheduler {
+class LiveScheduler {
  public:
-  ReplicaScheduler(const FetchState& state, JobTable& jobs, std::uint64_t random_seed)
+  LiveScheduler(const FetchState& state, JobTable& jobs, std::uint64_t random_seed)
       : state_(state), jobs_(jobs), random_(random_seed) {}
 
   // Returns when to call again if no job ends before.

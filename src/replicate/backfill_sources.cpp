@@ -1,4 +1,4 @@
-#include "fetch/backfill_sources.h"
+#include "replicate/backfill_sources.h"
 
 #include <algorithm>
 #include <bit>
@@ -23,7 +23,7 @@ constexpr double kCongestionLoss = 0.25;
 // Loss this soon after a corrupt packet is attributed to corruption.
 constexpr Duration kCorruptionDuration = 1500ms;
 
-int count_pending_packets(const Path& path, BackfillPriority min_priority) {
+int count_pending_packets(const Path& path, JobPriority min_priority) {
   int packet_count = 0;
   for (const PendingJob& job : path.get_jobs()) {
     if (has_priority(job, min_priority)) packet_count += std::popcount(job.packets & ~job.received);
@@ -36,7 +36,7 @@ double get_link_loss(TimePoint now, const Path& path) {
   return now - path.get_corruption_time() < kCorruptionDuration ? 0 : path.get_estimates().get_recent_loss().get_loss();
 }
 
-bool is_urgent(BackfillPriority priority) { return priority < BackfillPriority::kTakeover; }
+bool is_urgent(JobPriority priority) { return priority < JobPriority::kFallbackCopy; }
 
 }  // namespace
 
@@ -44,12 +44,12 @@ bool is_silent(TimePoint now, const Path& path) {
   return now - path.get_unanswered_time() >= path.get_rtt() + kSilenceTimeout;
 }
 
-bool has_priority(const PendingJob& job, BackfillPriority min_priority) {
-  return job.backfill_priority && *job.backfill_priority <= min_priority;
+bool has_priority(const PendingJob& job, JobPriority min_priority) {
+  return is_background(job.priority) && job.priority <= min_priority;
 }
 
 // An overflowing link drops all priorities alike, so the windows of the lower ones shrink first: by half at 6% loss.
-int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriority priority) {
+int compute_window_packet_count(TimePoint now, const Path& path, JobPriority priority) {
   const double delivery_ratio = 1 - get_link_loss(now, path);
   const DataSize size = path.get_upload_cap() * (path.get_rtt() + kQueueDuration);
   const double packet_count = std::clamp<double>(size / kMaxIpPacketSize, kMinWindowPacketCount, kMaxPacketCount);
@@ -58,11 +58,11 @@ int compute_window_packet_count(TimePoint now, const Path& path, BackfillPriorit
   return std::max(static_cast<int>(packet_count * share), kMinWindowPacketCount);
 }
 
-bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
+bool can_add_job(TimePoint now, const Path& path, JobPriority priority) {
   // Jobs of a low priority may wait for long, so they leave room for the others.
-  const int reserved_count = kLiveJobCount * (priority == BackfillPriority::kSpareCopy     ? 6
-                                              : priority > BackfillPriority::kRequiredCopy ? 3
-                                                                                           : 1);
+  const int reserved_count = kLiveJobCount * (priority == JobPriority::kSpareCopy     ? 6
+                                              : priority > JobPriority::kRequiredCopy ? 3
+                                                                                      : 1);
   const std::vector<PendingJob>& jobs = path.get_jobs();
   return std::ssize(jobs) < kMaxPendingJobCount - reserved_count &&
          std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
@@ -70,15 +70,14 @@ bool can_add_job(TimePoint now, const Path& path, BackfillPriority priority) {
          count_pending_packets(path, priority) < compute_window_packet_count(now, path, priority);
 }
 
-bool must_delay_job(TimePoint now, const Path& path, BackfillPriority priority) {
+bool must_delay_job(TimePoint now, const Path& path, JobPriority priority) {
   return !is_urgent(priority) && get_link_loss(now, path) > kCongestionLoss;
 }
 
 // A lost share counts as that share of a second.
-Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority priority) {
+Duration estimate_job_duration(TimePoint now, const Path& path, JobPriority priority) {
   Duration delay = path.get_rtt();
-  if (path.is_saturated() && !path.is_origin() && priority != BackfillPriority::kFirstCopy)
-    delay += kSaturatedPeerDelay;
+  if (path.is_saturated() && !path.is_origin() && priority != JobPriority::kFirstCopy) delay += kSaturatedPeerDelay;
   for (const PendingJob& job : path.get_jobs()) {
     if (has_priority(job, priority)) delay = std::max(delay, now - job.send_time);
   }
@@ -86,7 +85,7 @@ Duration estimate_job_duration(TimePoint now, const Path& path, BackfillPriority
          from_seconds(path.get_estimates().get_recent_loss().get_loss());
 }
 
-Path* select_source(TimePoint now, const PathList& sources, BackfillPriority priority) {
+Path* select_source(TimePoint now, const PathList& sources, JobPriority priority) {
   Path* best_path = nullptr;
   Duration best_duration = Duration::max();
   Duration min_duration = Duration::max();
@@ -98,7 +97,7 @@ Path* select_source(TimePoint now, const PathList& sources, BackfillPriority pri
       std::tie(best_path, best_duration) = std::pair{path, duration};
   }
   if (best_duration <= min_duration + kMaxExtraDuration) return best_path;
-  if (priority > BackfillPriority::kRequiredCopy) return nullptr;
+  if (priority > JobPriority::kRequiredCopy) return nullptr;
   // An idle source adds capacity however lossy it is, and its loss is measured only while it sends.
   const auto idle_source = std::ranges::find_if(sources, [&](const Path* path) {
     return count_pending_packets(*path, priority) < kMinWindowPacketCount && can_add_job(now, *path, priority);

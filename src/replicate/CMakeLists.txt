@@ -1,0 +1,1 @@
+add_module(replicate braidcast_fetch braidcast_serve)
