@@ -1,12 +1,9 @@
-// Chooses the segments behind the live edge that a seeder fetches, and how urgent each is.
-//
-// The seeders that lack a scarce segment rank themselves by a hash of its number, and all get the same order. The first
-// fetches it from its holder, the next from the first as the parts arrive, and the others with what capacity is left.
-// Each byte then leaves a sole holder once.
+// Chooses the segments behind the live edge that a seeder fetches, and the priority of each.
 #pragma once
 
 #include <set>
 
+#include "replicate/copy_assignment.h"
 #include "replicate/holder_monitor.h"
 #include "replicate/replica_fetcher.h"
 
@@ -15,13 +12,6 @@ namespace braidcast {
 // A viewer that connects now may need this many of the newest published segments. The next older one is past the
 // default play deadline.
 inline constexpr SegmentNumber kJoinSegmentCount = 3;
-
-// Members of a lower rank give a segment its quorum: the largest one, and two for members that have failed.
-inline constexpr int kMaxCopyRank = 7;
-
-// How many of `members` precede the one at `endpoint` for `segment`: at most kMaxCopyRank, which is also the rank of a
-// non-member. A member is first for a share of the segments in proportion to its upload cap, so it can pass them on.
-int compute_copy_rank(SegmentNumber segment, const Endpoint& endpoint, std::span<const MemberRecord> members);
 
 // Whether any of `paths` announces `segment` as published.
 bool is_announced(const Paths& paths, SegmentNumber segment);
@@ -56,13 +46,12 @@ class BackfillPlanner {
 
   // Descending.
   std::set<SegmentNumber, std::greater<>> find_missing_segments(const BackfillScope& scope, Invitations invitations);
-  // Sets the priorities that restore three holders, if the segment has fewer.
-  void assign_copy(TimePoint now, Invitations invitations, BackfillSegment& segment) const;
-  // Sets the priorities that give the segment its quorum.
-  void assign_pending_copy(Invitations invitations, BackfillSegment& segment) const;
+  // The copies that a published segment lacks for three holders. Also sets its `holder_count`.
+  [[nodiscard]] CopyDeficit find_holder_deficit(TimePoint now, Invitations invitations, BackfillSegment& segment) const;
+  // The copies that a pending segment may lack for its quorum.
+  [[nodiscard]] CopyDeficit find_quorum_deficit(Invitations invitations, SegmentNumber segment) const;
   // Whether the origin can send all fed seeders the newest segments first, and still restore the whole window in time.
   [[nodiscard]] bool has_fast_origin(int fed_count) const;
-  [[nodiscard]] int compute_own_rank(SegmentNumber segment, std::span<const MemberRecord> members) const;
 
   const ReplicaStore& store_;
   const MemberTable& members_;

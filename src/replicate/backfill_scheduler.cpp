@@ -15,11 +15,11 @@ namespace {
 // Several Statuses share one pass and one request.
 constexpr Duration kMinUpdateInterval = 10ms;
 constexpr Duration kMaxUpdateInterval = 20ms;
-// Deadlines order the jobs of one priority, repairs first. The earliest is still later than kJobTimeout.
-constexpr Duration kDeadlineDelay = 4s;
-constexpr Duration kRepairLead = 1s;
-// A segment that may expire follows the other jobs of its priority, those of other clients too.
-constexpr Duration kExpiringSegmentLag = 1s;
+// Deadlines order the jobs of one priority at a sender, those of different clients too: fewest holders first, and a
+// repair before a first transmission. The earliest is still later than kJobTimeout.
+constexpr Duration kMinDeadlineDelay = 3s;
+constexpr Duration kDeadlineStep = 1s;
+constexpr int kMaxHolderCount = 8;  // Parts with more are equally safe.
 // The following are in addition to the round trip.
 constexpr Duration kPollDelay = 25ms;
 constexpr Duration kOverdueDelay = 100ms;
@@ -90,7 +90,7 @@ void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
     }
     if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
   }
-  // Such a segment may lack only its commit, which the repair planner requests.
+  // Such a segment may lack only its commit, which the LiveScheduler requests.
   for (const BackfillSegment& segment : segments_) {
     if (segment.held_part_mask != 0) add_download(segment.segment);
   }
@@ -191,15 +191,15 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
         if ((parts >> part_index & 1) != 0) candidate.sources.push_back(path);
       }
       const bool is_copied = std::ssize(candidate.sources) > segment.holder_count;
-      candidate.priority = is_copied ? segment.shared_priority : segment.holder_only_priority;
-      candidate.may_expire = segment.may_expire;
-      candidate.spare_order = segment.spare_order;
+      candidate.priority = is_copied ? segment.copied_priority : segment.holder_only_priority;
+      candidate.holder_count = std::min(static_cast<int>(candidate.sources.size()), kMaxHolderCount);
+      candidate.score = segment.score;
       const auto is_reserved = [&](const Path* path) {
         return is_reserved_for_origin(state_, *path, segment.segment, part_index);
       };
       candidate.sources.erase(std::ranges::remove_if(candidate.sources, is_reserved).begin(), candidate.sources.end());
       if (const auto origin = std::ranges::find_if(candidate.sources, &Path::is_origin);
-          segment.is_first_at_origin && origin != candidate.sources.end()) {
+          segment.is_origin_only && origin != candidate.sources.end()) {
         candidate.sources = {*origin};
         candidate.priority = JobPriority::kFirstCopy;
       }
@@ -208,8 +208,7 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.priority, candidate.priority == JobPriority::kFallbackCopy ? candidate.segment : 0,
-                      candidate.priority == JobPriority::kSpareCopy ? candidate.spare_order : 0);
+    return std::tuple(candidate.priority, candidate.holder_count, candidate.score);
   });
   return candidates;
 }
@@ -253,8 +252,7 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
                         missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
   const bool is_delayed = must_delay_job(now, *path, candidate.priority);
-  const Duration deadline_delay =
-      kDeadlineDelay - (is_repair ? kRepairLead : 0ms) + (candidate.may_expire ? kExpiringSegmentLag : 0ms);
+  const Duration deadline_delay = kMinDeadlineDelay + kDeadlineStep * (candidate.holder_count - (is_repair ? 1 : 0));
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
     path->add_job({.segment = candidate.segment,
                    .part_index = static_cast<std::uint8_t>(candidate.part_index),

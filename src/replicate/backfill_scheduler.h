@@ -1,7 +1,7 @@
 // Fetches the segments behind the live edge for a seeder, part by part, from whichever senders announce them.
 //
-// Its jobs are background jobs, which a server orders by their priority. A scarce sender therefore serves the most
-// useful job of all its clients, and the others wait in its queue until it is idle or they move to another sender.
+// Parts are requested by priority, then fewest holders first, then by the segment's score. A sender orders the jobs of
+// all its clients by the first two, so a redundant job waits in its queue until it is idle or the job is canceled.
 #pragma once
 
 #include "fetch/fetch_state.h"
@@ -26,8 +26,8 @@ class BackfillScheduler {
     PacketMask packets = 0;  // Not yet stored.
     JobPriority priority = JobPriority::kSpareCopy;
     PathList sources;
-    bool may_expire = false;
-    double spare_order = 0;
+    int holder_count = 0;
+    double score = 0;
   };
 
   Download& add_download(SegmentNumber segment);

@@ -19,8 +19,6 @@ constexpr double kProbeShare = 0.001;
 constexpr double kSearchShare = 0.01;
 // Without two peers nothing is published or restored, so finding them is worth more.
 constexpr double kUrgentSearchShare = 0.05;
-// An unanswered probe is repeated at kProbeInterval, whatever the cap and the size of the pool.
-constexpr int kRetryCount = 3;
 // Covers a whole member table in under half a second.
 constexpr int kMaxSearchCount = 16;
 // A pool this small also needs the members that return without reaching a publisher, as relays and for its quorum.
@@ -81,11 +79,14 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   }
   // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
   const bool has_lost_segments = 2 * inventory.segments.count_segments() < contact->segments.count_segments();
-  if (has_lost_segments && scarce_segments_.is_empty()) next_timeout_ = now;
+  if (has_lost_segments && scarce_segments_.is_empty()) next_update_time_ = now;
   contact->cookie = inventory.cookie;
   contact->needs_records = inventory.needs_records;
   contact->segments = inventory.segments;
   contact->report_time = now;
+  contact->timer.record_answer();
+  if (inventory.kind != Inventory::Kind::kProbe) contact->timer.set_rtt(now - inventory.echo.value().issue_time);
+  update_next_timeout();
   contact->invitation = {inventory.sender, inventory.scarce_segments};
   for (const MemberRecord& member : std::span(inventory.members).first(inventory.group_size)) {
     if (members_.find_record(member.endpoint) != nullptr) contact->invitation.group.push_back(member);
@@ -100,19 +101,28 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
 void HolderMonitor::process_timeouts(TimePoint now) {
   std::erase_if(contacts_, [&](const Contact& contact) { return !is_responsive(now, contact); });
   const bool has_new_group = assess_holders(now);
-  next_timeout_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
+  next_update_time_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
-    const bool is_unanswered = contact.is_witness && contact.exchange_time > contact.report_time;
-    if (is_unanswered) next_timeout_ = std::min(next_timeout_, now + kProbeInterval);
-    const Duration interval = is_unanswered ? kProbeInterval : get_probe_interval(contact.record);
-    const bool is_due = now - contact.exchange_time >= interval - kRecruitingInterval / 2;
-    const bool is_needed = contact.is_witness || (!scarce_segments_.is_empty() && is_responsive(now, contact));
-    if (!(is_needed && is_due) && !(is_in_group && has_new_group)) continue;
-    contact.exchange_time = now;
-    send_inventory(make_inventory(now, contact.record, Inventory::Kind::kProbe));
+    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kRecruitingInterval / 2;
+    const bool is_needed = contact.is_witness || !scarce_segments_.is_empty();
+    const bool is_retry = contact.is_witness && now >= contact.timer.get_retry_time();
+    if ((is_needed && is_due) || is_retry || (is_in_group && has_new_group)) {
+      contact.exchange_time = now;
+      contact.timer.record_probe(now);
+      send_inventory(make_inventory(now, contact.record, Inventory::Kind::kProbe));
+    }
   }
   search_for_peers(now, std::ranges::count(contacts_, true, &Contact::is_witness) >= kWitnessCount);
+  update_next_timeout();
+}
+
+void HolderMonitor::update_next_timeout() {
+  next_timeout_ = next_update_time_;
+  for (const Contact& contact : contacts_) {
+    if (contact.is_witness)
+      next_timeout_ = std::min({next_timeout_, contact.timer.get_retry_time(), contact.timer.get_failure_time()});
+  }
 }
 
 std::vector<const Invitation*> HolderMonitor::find_invitations(TimePoint now) const {
@@ -143,9 +153,7 @@ bool HolderMonitor::is_missing_from_peers(TimePoint now, SegmentNumber segment) 
 
 bool HolderMonitor::assess_holders(TimePoint now) {
   // A segment that leaves the window before the copies are due needs none.
-  const auto responsive_count =
-      std::ranges::count_if(contacts_, [&](const Contact& each) { return is_responsive(now, each); });
-  if (scarce_segments_.is_empty() || responsive_count < kWitnessCount) deficit_time_ = now;
+  if (scarce_segments_.is_empty() || std::ssize(contacts_) < kWitnessCount) deficit_time_ = now;
   const TimePoint due_time = std::max(deficit_time_ + kRestoreDuration, now);
   // A small cap lengthens the probe interval, and a witness cannot have listed what it stored after its last report.
   Duration report_delay{};
@@ -158,8 +166,6 @@ bool HolderMonitor::assess_holders(TimePoint now) {
   std::vector<int> witness_counts(segments.size());
   int witness_count = 0;
   for (Contact& contact : contacts_) {
-    contact.is_witness = false;
-    if (!is_responsive(now, contact)) continue;
     contact.is_witness = witness_count < kWitnessCount;
     for (std::size_t index = 0; index < segments.size(); ++index) {
       if (!contact.segments.has_segment(segments[index].segment)) continue;
@@ -182,7 +188,7 @@ bool HolderMonitor::assess_holders(TimePoint now) {
   std::vector<MemberRecord> group;
   for (const Contact& contact : contacts_) {
     const auto is_held = [&](SegmentNumber segment) { return contact.segments.has_segment(segment); };
-    if (is_responsive(now, contact) && !std::ranges::all_of(scarce_segments, is_held)) group.push_back(contact.record);
+    if (!std::ranges::all_of(scarce_segments, is_held)) group.push_back(contact.record);
   }
   std::ranges::stable_sort(group, std::greater{}, [&](const MemberRecord& member) {
     return member.upload_cap * (std::ranges::find(group_, member) == group_.end() ? 1 : kGroupReplacementRatio);
@@ -197,10 +203,7 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
   const std::span<const MemberRecord> unlisted_members = members_.get_unlisted_members(now);
   std::vector<const MemberRecord*> recipients;
   const auto add_recipient = [&](const MemberRecord& member) {
-    const Contact* contact = find_contact(member.endpoint);
-    if (member.endpoint != own_endpoint_ && (contact == nullptr || !is_responsive(now, *contact))) {
-      recipients.push_back(&member);
-    }
+    if (member.endpoint != own_endpoint_ && find_contact(member.endpoint) == nullptr) recipients.push_back(&member);
   };
   // One failure in a large pool ends the search at once, so it widens only while it lasts.
   search_count_ = scarce_segments_.is_empty() ? 1 : std::min(2 * search_count_, kMaxSearchCount);
@@ -293,11 +296,11 @@ Duration HolderMonitor::get_probe_interval(const MemberRecord& peer) const {
 Duration HolderMonitor::get_silence_timeout(const MemberRecord& peer) const {
   // An interval above the timer's period ends up to one period late.
   const Duration interval = get_probe_interval(peer);
-  return interval + (interval > kProbeInterval ? get_probe_interval() : 0s) + kRetryCount * kProbeInterval;
+  return interval + (interval > kProbeInterval ? get_probe_interval() : 0s) + ProbeTimer::kRetryCount * kProbeInterval;
 }
 
 bool HolderMonitor::is_responsive(TimePoint now, const Contact& contact) const {
-  return now - contact.report_time <= get_silence_timeout(contact.record);
+  return now < contact.timer.get_failure_time() && now - contact.report_time <= get_silence_timeout(contact.record);
 }
 
 }  // namespace braidcast

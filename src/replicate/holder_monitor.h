@@ -9,6 +9,7 @@
 #include "protocol/node.h"
 #include "replicate/inventory_validator.h"
 #include "replicate/member_table.h"
+#include "replicate/probe_timer.h"
 #include "serve/replica_store.h"
 #include "serve/token_bucket.h"
 
@@ -59,6 +60,7 @@ class HolderMonitor {
     SegmentSet segments;
     TimePoint report_time = kDistantPast;    // Of `segments` and `invitation`.
     TimePoint exchange_time = kDistantPast;  // Of the last probe in either direction.
+    ProbeTimer timer;
     Cookie cookie;
     Invitation invitation;
     bool needs_records = false;
@@ -67,6 +69,7 @@ class HolderMonitor {
 
   // Updates the witnesses, the scarce segments and the group. Returns whether the group has changed.
   bool assess_holders(TimePoint now);
+  void update_next_timeout();
   void search_for_peers(TimePoint now, bool has_witnesses);
   // Keeps no state. Returns false if no challenge fits the amplification limit.
   bool send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender, std::size_t probe_size);
@@ -96,6 +99,7 @@ class HolderMonitor {
   std::size_t search_index_;
   int search_count_ = 1;
   TimePoint next_search_time_ = kDistantPast;
+  TimePoint next_update_time_ = kDistantPast;
   TimePoint next_timeout_ = kDistantPast;
 };
 

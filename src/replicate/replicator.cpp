@@ -28,19 +28,19 @@ void Replicator::handle_new_epoch(TimePoint now) {
   selector_.remove_origin(now);
 }
 
-void Replicator::update_plans(TimePoint now, DataRate upload_rate) {
-  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+void Replicator::update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate) {
+  const HeartbeatReply* owner_reply = publishers.owner_reply;
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
-  const bool awaits_origin = selector_.is_connecting_to_origin(now) && publisher_client_.is_origin_responsive(now);
+  const bool awaits_origin = selector_.is_connecting_to_origin(now) && publishers.is_origin_responsive;
   // Live fetches would take each segment from a scarce holder once for every seeder.
-  const bool has_origin = publisher_client_.is_origin_responsive(now) && !awaits_origin;
-  const bool is_dispensable = !publisher_client_.is_origin_responsive(now) && owner_reply != nullptr &&
-                              owner_reply->fed_count >= kMinSufficientFedCount &&
-                              upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
+  const bool has_origin = publishers.is_origin_responsive && !awaits_origin;
+  const bool is_spare_only = !publishers.is_origin_responsive && owner_reply != nullptr &&
+                             owner_reply->fed_count >= kMinSufficientFedCount &&
+                             upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
   const bool is_invited = !monitor_.find_invitations(now).empty();
-  const bool fetches_live = has_origin || (!is_dispensable && !is_invited);
+  const bool fetches_live = has_origin || (!is_spare_only && !is_invited);
   // The origin lacks the segments that its predecessor left unpublished.
-  if (is_dispensable || is_invited) live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
+  if (is_spare_only || is_invited) live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
   BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
                       position_.get_newest_published_segment()};
   if (owner_reply != nullptr) {
@@ -48,7 +48,7 @@ void Replicator::update_plans(TimePoint now, DataRate upload_rate) {
     scope.fed_count = owner_reply->fed_count;
   }
   if (!fetches_live) scope.end_segment = UINT64_MAX;
-  if (is_dispensable) {
+  if (is_spare_only) {
     scope.end_segment = scope.first_pending_segment;
     scope.serves_viewers = false;
   }
@@ -56,7 +56,7 @@ void Replicator::update_plans(TimePoint now, DataRate upload_rate) {
   backfill_planner_.update_plan(now, scope);
 }
 
-void Replicator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
+void Replicator::update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint) {
   // The origin holds nothing from before its epoch.
   const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
   const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
@@ -67,13 +67,14 @@ void Replicator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
   const bool is_starved = is_stream_running && now - std::max(part_time_, epoch_time_) > kStarvationTimeout;
   // Peers that have evicted the last segments of a stream that stopped are not lagging.
   const SegmentNumber newest_segment = position_.get_newest_published_segment();
-  std::vector<Endpoint> invited_peers = find_invited_peers(now);
+  const Path* origin =
+      publishers.origin && publishers.is_origin_responsive ? fetcher_.find_path(*publishers.origin) : nullptr;
+  std::vector<Endpoint> invited_peers = find_invited_peers(now, origin);
   const bool has_invitations = !invited_peers.empty();
-  // A publisher that is not active has the window too.
-  if (const auto publisher = publisher_client_.find_former_owner(now)) invited_peers.push_back(*publisher);
+  if (publishers.former_owner) invited_peers.push_back(*publishers.former_owner);
   selector_.update_sources(
-      now, {.origin = publisher_client_.get_origin(now),
-            .needs_peers = lacks_previous_epoch || !publisher_client_.is_origin_responsive(now),
+      now, {.origin = publishers.origin,
+            .needs_peers = lacks_previous_epoch || !publishers.is_origin_responsive,
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
             .own_endpoint = own_endpoint,
@@ -81,7 +82,7 @@ void Replicator::update_sources(TimePoint now, const Endpoint& own_endpoint) {
             .has_invitations = has_invitations});
 }
 
-std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now) const {
+std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now, const Path* origin) const {
   std::vector<Endpoint> peers;
   const auto add_peer = [&](const Endpoint& endpoint) {
     if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
@@ -89,11 +90,15 @@ std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now) const {
       peers.push_back(endpoint);
     }
   };
+  const auto needs_no_peer = [&](SegmentNumber segment) {
+    return store_.has_stored_segment(segment) || origin->holds_part(segment, 0);
+  };
   for (const Invitation* invitation : monitor_.find_invitations(now)) {
     // A peer that would get no job still spends its cap on the connection's reservation and Statuses.
-    const Path* origin = find_origin_with_segments(now, invitation->segments);
+    const bool is_at_origin =
+        origin != nullptr && std::ranges::all_of(invitation->segments.list_segments(), needs_no_peer);
     const auto is_needed = [&](const MemberRecord* member) {
-      return origin == nullptr || member == nullptr || !is_far_faster(*origin, member->upload_cap);
+      return !is_at_origin || member == nullptr || !is_far_faster(*origin, member->upload_cap);
     };
     if (is_needed(members_.find_record(invitation->holder))) add_peer(invitation->holder);
     for (const MemberRecord& member : invitation->group) {
@@ -101,16 +106,6 @@ std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now) const {
     }
   }
   return peers;
-}
-
-const Path* Replicator::find_origin_with_segments(TimePoint now, const SegmentSet& segments) const {
-  const std::optional<Endpoint> endpoint = publisher_client_.get_origin(now);
-  const Path* origin =
-      endpoint && publisher_client_.is_origin_responsive(now) ? fetcher_.find_path(*endpoint) : nullptr;
-  const auto is_available = [&](SegmentNumber segment) {
-    return store_.has_stored_segment(segment) || origin->holds_part(segment, 0);
-  };
-  return origin != nullptr && std::ranges::all_of(segments.list_segments(), is_available) ? origin : nullptr;
 }
 
 }  // namespace braidcast

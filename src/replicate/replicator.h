@@ -3,32 +3,35 @@
 #include "replicate/backfill_planner.h"
 #include "replicate/live_planner.h"
 #include "replicate/source_selector.h"
-#include "seeder/publisher_client.h"
 
 namespace braidcast {
+
+// What a seeder's heartbeats have shown of the publishers.
+struct PublisherView {
+  std::optional<Endpoint> origin;  // The active publisher, while it feeds this seeder or did so before an outage.
+  bool is_origin_responsive = false;
+  const HeartbeatReply* owner_reply = nullptr;  // The active publisher's latest reply, if it is responsive.
+  std::optional<Endpoint> former_owner;         // A publisher that is not active and has the window.
+};
 
 // Decides which senders a seeder needs, and divides the missing segments between its live and backfill planners.
 class Replicator {
  public:
-  // The references must outlive the coordinator.
+  // The references must outlive the replicator.
   Replicator(const StreamPosition& position, const ReplicaStore& store, const MemberTable& members,
-             const PublisherClient& publisher_client, const HolderMonitor& monitor, SourceSelector& selector,
-             ReplicaFetcher& fetcher)
+             const HolderMonitor& monitor, SourceSelector& selector, ReplicaFetcher& fetcher)
       : position_(position),
         store_(store),
         members_(members),
-        publisher_client_(publisher_client),
         monitor_(monitor),
         selector_(selector),
-        fetcher_(fetcher),
-        live_planner_(position, store, fetcher),
-        backfill_planner_(store, members, monitor, fetcher) {}
+        fetcher_(fetcher) {}
 
   void record_part(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
-  void update_sources(TimePoint now, const Endpoint& own_endpoint);
+  void update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint);
   // `upload_rate` is what this seeder can send.
-  void update_plans(TimePoint now, DataRate upload_rate);
+  void update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate);
   // When update_plans must be called again.
   [[nodiscard]] TimePoint get_next_timeout() const { return backfill_planner_.get_next_timeout(); }
 
@@ -38,19 +41,17 @@ class Replicator {
   }
 
  private:
-  [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now) const;
-  // The responsive origin, if it holds all of `segments` that this seeder lacks; otherwise null.
-  [[nodiscard]] const Path* find_origin_with_segments(TimePoint now, const SegmentSet& segments) const;
+  // `origin` is the path to the responsive origin, or null.
+  [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now, const Path* origin) const;
 
   const StreamPosition& position_;
   const ReplicaStore& store_;
   const MemberTable& members_;
-  const PublisherClient& publisher_client_;
   const HolderMonitor& monitor_;
   SourceSelector& selector_;
   ReplicaFetcher& fetcher_;
-  LivePlanner live_planner_;
-  BackfillPlanner backfill_planner_;
+  LivePlanner live_planner_{position_, store_, fetcher_};
+  BackfillPlanner backfill_planner_{store_, members_, monitor_, fetcher_};
   TimePoint epoch_time_{};              // When it learned of the highest epoch.
   TimePoint part_time_ = kDistantPast;  // When the last part arrived.
 };

@@ -231,8 +231,10 @@ void Seeder::apply_changes(TimePoint now) {
   }
   for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
   completed_segments_.clear();
-  if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, get_own_endpoint());
-  replicator_.update_plans(now, prober_.get_rate());
+  const PublisherView publishers{publisher_client_.get_origin(now), publisher_client_.is_origin_responsive(now),
+                                 publisher_client_.get_owner_reply(now), publisher_client_.find_former_owner(now)};
+  if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, publishers, get_own_endpoint());
+  replicator_.update_plans(now, publishers, prober_.get_rate());
   update_currency(now);
   update_content(now);
 }

@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "protocol/node.h"
 #include "replicate/replicator.h"
+#include "seeder/publisher_client.h"
 #include "seeder/viewer_counter.h"
 #include "serve/revocation_exchange.h"
 #include "serve/server.h"
@@ -109,7 +110,7 @@ class Seeder : public Node, private FetchObserver {
   RevocationExchange revocations_;
   ViewerCounter viewer_counter_{control_key_, capped_output_};
   Denials denials_;
-  Replicator replicator_{position_, store_, members_, publisher_client_, monitor_, selector_, fetcher_};
+  Replicator replicator_{position_, store_, members_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
 
   TimePoint now_ = kDistantPast;
