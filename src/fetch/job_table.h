@@ -19,6 +19,16 @@ class JobTable {
   void finish_jobs(TimePoint now);
   // Cancels all jobs of `path`.
   void release_jobs(Path& path);
+  // Cancels the jobs of `path` that satisfy `predicate`. Their packets are missing again at once.
+  template <typename Predicate>
+  void cancel_jobs(Path& path, const Predicate& predicate) {
+    path.cancel_jobs([&](const PendingJob& job) {
+      if (!predicate(job)) return false;
+      if (job.part_index != kCommitPartIndex)
+        find_download(state_.downloads, job.segment)->get_part(job.part_index).pending &= ~job.packets;
+      return true;
+    });
+  }
   // Cancels the jobs for the parts of `segment` from `first_part_index` on.
   void cancel_parts(SegmentNumber segment, int first_part_index);
   // Removes the jobs for `segment`, and returns whether a sender must be told.

@@ -81,13 +81,11 @@ void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
     Download* download = find_download(state_.downloads, previous.segment);
     if (download == nullptr) continue;
     for (const auto& path : state_.paths) {
-      path->cancel_jobs([&](const PendingJob& job) {
-        if (job.segment != previous.segment) return false;
-        // The download stays if its segment is now fetched as a live one.
-        if (is_background(job.priority)) download->get_part(job.part_index).pending &= ~job.packets;
-        return download->is_backfill || is_background(job.priority);
+      jobs_.cancel_jobs(*path, [&](const PendingJob& job) {
+        return job.segment == previous.segment && (download->is_backfill || is_background(job.priority));
       });
     }
+    // The download stays if its segment is now fetched as a live one.
     if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
   }
   // Such a segment may lack only its commit, which the LiveScheduler requests.
@@ -97,14 +95,13 @@ void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
 }
 
 TimePoint BackfillScheduler::update_jobs(TimePoint now) {
-  cancel_reserved_jobs(state_);
   if (segments_.empty()) return kNever;
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
   absl::flat_hash_set<std::pair<SegmentNumber, int>> queued_parts;
   for (const auto& path : state_.paths) {
     infer_sent_jobs(*path);
-    std::erase_if(path->get_jobs(), [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
+    jobs_.cancel_jobs(*path, [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
     poll_silent_sender(now, *path);
     for (const PendingJob& job : path->get_jobs()) {
       if (is_overdue(now, *path, job) || is_queued(now, *path, job)) {
@@ -140,21 +137,14 @@ Download& BackfillScheduler::add_download(SegmentNumber segment) {
 
 bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJob& job) {
   if (!is_background(job.priority)) return false;
-  Download& download = add_download(job.segment);
+  if (job.sent_report_time == kNever) return now - job.send_time > path.get_rtt() + kJobTimeout;
+  const Download& download = *find_download(state_.downloads, job.segment);
   const PacketMask packets = job.packets & make_position_mask(job.part_index, download.get_packet_count());
-  if (job.sent_report_time != kNever) {
-    const int lost_count = std::popcount(packets & ~job.received);
-    if (lost_count > 0 && now < job.sent_report_time + kReorderingWindow) return false;
-    // A job for a guessed part may have selected nothing.
-    if (download.has_end() || job.received != 0) {
-      path.get_estimates().add_packets(now, std::popcount(packets), lost_count);
-    }
-  } else if (now - job.send_time > path.get_rtt() + kJobTimeout) {
-    path.cancel_job(job);
-  } else {
-    return false;
-  }
-  download.get_part(job.part_index).pending &= ~job.packets;
+  const int lost_count = std::popcount(packets & ~job.received);
+  if (lost_count > 0 && now < job.sent_report_time + kReorderingWindow) return false;
+  // A job for a predicted part may have selected nothing.
+  if (download.has_end() || job.received != 0)
+    path.get_estimates().add_packets(now, std::popcount(packets), lost_count);
   return true;
 }
 
@@ -169,13 +159,13 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
   std::vector<Candidate> candidates;
   for (const BackfillSegment& segment : segments_) {
     const Download* download = find_download(state_.downloads, segment.segment);
-    // Guessing the size saves the round trip for the commit. A server ignores the packets that do not exist.
+    // Predicting the size saves the round trip for the commit. A server ignores the packets that do not exist.
     const bool has_size = download != nullptr && download->has_verified_end();
-    const int guessed_part_count = std::max<int>((state_.profile.get_high_packet_count() - 1) / kPacketsPerPart,
-                                                 std::countr_one(segment.held_part_mask)) +
-                                   1;
+    const int predicted_part_count = std::max<int>((state_.profile.get_high_packet_count() - 1) / kPacketsPerPart,
+                                                   std::countr_one(segment.held_part_mask)) +
+                                     1;
     const int packet_count =
-        has_size ? download->get_packet_count() : std::min(guessed_part_count * kPacketsPerPart, kMaxPacketCount);
+        has_size ? download->get_packet_count() : std::min(predicted_part_count * kPacketsPerPart, kMaxPacketCount);
     absl::InlinedVector<std::pair<Path*, std::uint64_t>, 12> announcements;
     for (Path* path : senders) {
       if (const std::uint64_t parts = path->get_announced_parts(segment.segment))
@@ -208,13 +198,13 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
     }
   }
   std::ranges::stable_sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tuple(candidate.priority, candidate.holder_count, candidate.score);
+    // Its score has already assigned an urgent segment to this seeder, and the newest stays in the window longest.
+    return std::tuple(candidate.priority, candidate.holder_count, is_urgent(candidate.priority) ? 0 : candidate.score);
   });
   return candidates;
 }
 
 void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& candidate, bool may_change_source) {
-  Download* download = find_download(state_.downloads, candidate.segment);
   const auto is_obsolete = [&](Path& path, const PendingJob& job) {
     // The group has changed, or another seeder has the part already.
     if (is_queued(now, path, job) && job.priority != candidate.priority) return true;
@@ -227,12 +217,8 @@ void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& can
     return is_slower || !has_priority(job, candidate.priority);
   };
   for (const auto& path : state_.paths) {
-    path->cancel_jobs([&](const PendingJob& job) {
-      if (job.segment != candidate.segment || job.part_index != candidate.part_index || !is_obsolete(*path, job)) {
-        return false;
-      }
-      download->get_part(job.part_index).pending &= ~job.packets;
-      return true;
+    jobs_.cancel_jobs(*path, [&](const PendingJob& job) {
+      return job.segment == candidate.segment && job.part_index == candidate.part_index && is_obsolete(*path, job);
     });
   }
 }
@@ -245,7 +231,7 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   if (packets == 0 || std::ranges::none_of(candidate.sources, has_room)) return;
   Path* path = select_source(now, candidate.sources, candidate.priority);
   if (path == nullptr) return;
-  PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
+  const PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
   const bool is_repair = part.assembler.get_stored_mask() != 0;
   // In the last round trip a loss costs more time than the copies do.
   const bool is_final = candidate.priority != JobPriority::kSpareCopy &&
@@ -253,17 +239,15 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
   const bool is_delayed = must_delay_job(now, *path, candidate.priority);
   const Duration deadline_delay = kMinDeadlineDelay + kDeadlineStep * (candidate.holder_count - (is_repair ? 1 : 0));
+  const PendingJob job{.segment = candidate.segment,
+                       .part_index = static_cast<std::uint8_t>(candidate.part_index),
+                       .packets = packets,
+                       .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
+                       .deadline = now + deadline_delay,
+                       .priority = candidate.priority};
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {
-    path->add_job({.segment = candidate.segment,
-                   .part_index = static_cast<std::uint8_t>(candidate.part_index),
-                   .packets = packets,
-                   .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
-                   .deadline = now + deadline_delay,
-                   .priority = candidate.priority},
-                  is_final ? 2 : 1);
+    jobs_.add_job(now, *path, job, is_final ? 2 : 1);
   }
-  part.pending |= packets;
-  part.requested |= packets;
 }
 
 }  // namespace braidcast

@@ -4,14 +4,14 @@
 // all its clients by the first two, so a redundant job waits in its queue until it is idle or the job is canceled.
 #pragma once
 
-#include "fetch/fetch_state.h"
+#include "fetch/job_table.h"
 #include "replicate/backfill_segment.h"
 
 namespace braidcast {
 
 class BackfillScheduler {
  public:
-  explicit BackfillScheduler(FetchState& state) : state_(state) {}
+  BackfillScheduler(FetchState& state, JobTable& jobs) : state_(state), jobs_(jobs) {}
 
   // Replaces the segments to fetch, which are newest first and have no other download.
   void set_segments(std::vector<BackfillSegment> segments);
@@ -41,6 +41,7 @@ class BackfillScheduler {
   void request_part(TimePoint now, const Candidate& candidate, int missing_count);
 
   FetchState& state_;
+  JobTable& jobs_;
   std::vector<BackfillSegment> segments_;
   TimePoint update_time_ = kDistantPast;
 };

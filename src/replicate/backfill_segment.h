@@ -12,7 +12,7 @@ struct BackfillSegment {
   JobPriority copied_priority = JobPriority::kSpareCopy;       // For a part that another sender announces too.
   int holder_count = 1;         // The senders that had the segment before its restoration began.
   bool is_origin_only = false;  // If the origin announces it, it is fetched only there, as a kFirstCopy.
-  double score = 0;             // Orders parts of equal priority and holder count: lowest first, then newest first.
+  double score = 0;             // Breaks ties between the parts that are not urgent: lowest first.
 };
 
 }  // namespace braidcast

@@ -36,8 +36,6 @@ double get_link_loss(TimePoint now, const Path& path) {
   return now - path.get_corruption_time() < kCorruptionDuration ? 0 : path.get_estimates().get_recent_loss().get_loss();
 }
 
-bool is_urgent(JobPriority priority) { return priority < JobPriority::kFallbackCopy; }
-
 }  // namespace
 
 bool is_silent(TimePoint now, const Path& path) {

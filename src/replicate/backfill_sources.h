@@ -5,6 +5,8 @@
 
 namespace braidcast {
 
+constexpr bool is_urgent(JobPriority priority) { return priority < JobPriority::kFallbackCopy; }
+
 // Whether a request to `path` has been unanswered for too long to wait for its jobs.
 [[nodiscard]] bool is_silent(TimePoint now, const Path& path);
 // Whether `job` is a backfill job of at least `min_priority`.

@@ -23,16 +23,4 @@ bool is_reserved_for_origin(const FetchState& state, const Path& peer, SegmentNu
   });
 }
 
-void cancel_reserved_jobs(FetchState& state) {
-  for (const auto& path : state.paths) {
-    path->cancel_jobs([&](const PendingJob& job) {
-      if (job.part_index == kCommitPartIndex || !is_reserved_for_origin(state, *path, job.segment, job.part_index)) {
-        return false;
-      }
-      find_download(state.downloads, job.segment)->get_part(job.part_index).pending &= ~job.packets;
-      return true;
-    });
-  }
-}
-
 }  // namespace braidcast

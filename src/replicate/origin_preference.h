@@ -13,7 +13,4 @@ namespace braidcast {
 [[nodiscard]] bool is_reserved_for_origin(const FetchState& state, const Path& peer, SegmentNumber segment,
                                           int part_index);
 
-// Cancels the peers' jobs for such parts, as when the origin returns after an outage.
-void cancel_reserved_jobs(FetchState& state);
-
 }  // namespace braidcast

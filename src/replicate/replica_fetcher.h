@@ -3,6 +3,7 @@
 #include "fetch/fetcher.h"
 #include "replicate/backfill_scheduler.h"
 #include "replicate/live_scheduler.h"
+#include "replicate/origin_preference.h"
 
 namespace braidcast {
 
@@ -22,12 +23,19 @@ class ReplicaFetcher final : public Fetcher {
 
  private:
   TimePoint schedule_jobs(TimePoint now) override {
+    // The origin may have returned after an outage.
+    for (const auto& path : get_paths()) {
+      get_job_table().cancel_jobs(*path, [&](const PendingJob& job) {
+        return job.part_index != kCommitPartIndex &&
+               is_reserved_for_origin(get_state(), *path, job.segment, job.part_index);
+      });
+    }
     const TimePoint backfill_time = backfill_scheduler_.update_jobs(now);
     return std::min(backfill_time, live_scheduler_.schedule_jobs(now));
   }
 
   LiveScheduler live_scheduler_;
-  BackfillScheduler backfill_scheduler_{get_mutable_state()};
+  BackfillScheduler backfill_scheduler_{get_mutable_state(), get_job_table()};
 };
 
 }  // namespace braidcast

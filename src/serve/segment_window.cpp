@@ -17,6 +17,7 @@ void SegmentWindow::add_part(PartPointer part) {
   if (entry.parts.size() <= header.part_index) entry.parts.resize(header.part_index + 1);
   entry.parts[header.part_index] = std::move(part);
   entry.part_mask |= std::uint64_t{1} << header.part_index;
+  entry.last_part_sequence = ++added_part_count_;
   if (header.is_last_part) entry.part_count = header.part_index + 1;
 }
 
@@ -83,17 +84,26 @@ Edge SegmentWindow::get_edge() const {
 
 Holdings SegmentWindow::get_holdings() const {
   Holdings holdings;
-  for (const auto& [segment, entry] : slots_) {
-    if (entry->commit && entry->has_all_parts()) {
-      holdings.published.append_segment(segment);
-    } else if (entry->part_mask != 0) {
-      // Others also wait for the oldest: a backlog is published from there, and a restoration has got that far.
-      if (holdings.partial.size() == Holdings::kMaxPartialCount) {
-        holdings.partial.erase(holdings.partial.begin() + kNewestPartialCount);
-      }
-      holdings.partial.push_back({segment, entry->part_mask});
+  absl::InlinedVector<const Slot*, Holdings::kMaxPartialCount> partial_slots;
+  for (const Slot& slot : slots_) {
+    if (slot.second->commit && slot.second->has_all_parts()) {
+      holdings.published.append_segment(slot.first);
+    } else if (slot.second->part_mask != 0) {
+      partial_slots.push_back(&slot);
     }
   }
+  if (partial_slots.size() > Holdings::kMaxPartialCount) {
+    // Peers also wait for the oldest segments of a backlog, which are published first, and for the parts that have just
+    // arrived in a restoration.
+    const Commit* commit = get_newest_commit();
+    std::ranges::sort(std::span(partial_slots).subspan(kNewestPartialCount), {}, [&](const Slot* slot) {
+      const bool is_pending = commit == nullptr || slot->first > commit->descriptor.segment;
+      return std::pair(is_pending ? slot->first : UINT64_MAX, added_part_count_ - slot->second->last_part_sequence);
+    });
+    partial_slots.resize(Holdings::kMaxPartialCount);
+    std::ranges::sort(partial_slots, std::greater{}, &Slot::first);
+  }
+  for (const Slot* slot : partial_slots) holdings.partial.push_back({slot->first, slot->second->part_mask});
   return holdings;
 }
 

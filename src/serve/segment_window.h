@@ -34,6 +34,7 @@ class SegmentWindow {
     std::vector<PartPointer> parts;  // By index; null where missing.
     std::uint64_t part_mask = 0;
     int part_count = 0;
+    std::uint64_t last_part_sequence = 0;  // `added_part_count_` when its latest part was added.
     std::optional<Commit> commit;
 
     [[nodiscard]] bool has_all_parts() const { return part_count > 0 && part_mask == make_prefix_mask(part_count); }
@@ -45,6 +46,7 @@ class SegmentWindow {
   Entry& detach_entry(SegmentNumber segment);
 
   std::vector<Slot> slots_;  // Newest first.
+  std::uint64_t added_part_count_ = 0;
 };
 
 }  // namespace braidcast
