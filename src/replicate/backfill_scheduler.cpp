@@ -167,7 +167,9 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
     const int packet_count =
         has_size ? download->get_packet_count() : std::min(predicted_part_count * kPacketsPerPart, kMaxPacketCount);
     absl::InlinedVector<std::pair<Path*, std::uint64_t>, 12> announcements;
+    int holder_count = 0;  // Of the whole segment: a count for each part would leave many segments incomplete.
     for (Path* path : senders) {
+      holder_count += path->announces_segment(segment.segment);
       if (const std::uint64_t parts = path->get_announced_parts(segment.segment))
         announcements.emplace_back(path, parts);
     }
@@ -182,7 +184,7 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       }
       const bool is_copied = std::ssize(candidate.sources) > segment.holder_count;
       candidate.priority = is_copied ? segment.copied_priority : segment.holder_only_priority;
-      candidate.holder_count = std::min(static_cast<int>(candidate.sources.size()), kMaxHolderCount);
+      candidate.holder_count = std::clamp(holder_count, 1, kMaxHolderCount);
       candidate.score = segment.score;
       const auto is_reserved = [&](const Path* path) {
         return is_reserved_for_origin(state_, *path, segment.segment, part_index);

@@ -6,11 +6,11 @@
 namespace braidcast {
 namespace {
 
-constexpr int kWitnessCount = kMinHolderCount - 1;
+constexpr int kPeerHolderCount = kMinHolderCount - 1;
 // A restarted seeder waits half of the interval on average, out of the 2 s in which it must have fetched the window.
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kRecruitingInterval = 33ms;
-// In a larger pool, nearly all seeders would have to fail before a segment becomes scarce.
+constexpr Duration kInvitationInterval = 33ms;
+// In a larger pool, nearly all seeders would have to fail before a segment is under-replicated.
 constexpr std::size_t kMaxSmallPoolSize = 16;
 constexpr Duration kLargePoolProbeInterval = 300ms;
 // Probes take at most about these shares of a small upload cap.
@@ -31,7 +31,8 @@ constexpr Duration kInvitationLifetime = 500ms;
 constexpr Duration kMaxRtt = 1s;
 // The Hello that may follow a challenge counts toward the amplification limit.
 constexpr std::size_t kMaxHelloSize = 64;
-// Each fetches a share of the scarce segments and passes it on, so a holder's cap may be this many times theirs.
+// Each fetches a share of the under-replicated segments and forwards it, so a holder's cap may be this many times
+// theirs.
 constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
 // Each change of the group makes the holder send some parts twice, so only a much larger seeder replaces a member.
 constexpr double kGroupReplacementRatio = 2;
@@ -77,9 +78,9 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
     if (contacts_.size() == kMaxContactCount) return InventoryResult::kNone;
     contact = &contacts_.emplace_back(Contact{record});
   }
-  // A witness has restarted. Later answers wait for the next update, so that the group does not change with each.
+  // A holder has restarted. Later answers wait for the next update, so that the group does not change with each.
   const bool has_lost_segments = 2 * inventory.segments.count_segments() < contact->segments.count_segments();
-  if (has_lost_segments && scarce_segments_.is_empty()) next_update_time_ = now;
+  if (has_lost_segments && under_replicated_segments_.is_empty()) next_update_time_ = now;
   contact->cookie = inventory.cookie;
   contact->needs_records = inventory.needs_records;
   contact->segments = inventory.segments;
@@ -101,26 +102,26 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
 void HolderMonitor::process_timeouts(TimePoint now) {
   std::erase_if(contacts_, [&](const Contact& contact) { return !is_responsive(now, contact); });
   const bool has_new_group = assess_holders(now);
-  next_update_time_ = now + (scarce_segments_.is_empty() ? get_probe_interval() : kRecruitingInterval);
+  next_update_time_ = now + (under_replicated_segments_.is_empty() ? get_probe_interval() : kInvitationInterval);
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
-    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kRecruitingInterval / 2;
-    const bool is_needed = contact.is_witness || !scarce_segments_.is_empty();
-    const bool is_retry = contact.is_witness && now >= contact.timer.get_retry_time();
+    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kInvitationInterval / 2;
+    const bool is_needed = contact.is_monitored || !under_replicated_segments_.is_empty();
+    const bool is_retry = contact.is_monitored && now >= contact.timer.get_retry_time();
     if ((is_needed && is_due) || is_retry || (is_in_group && has_new_group)) {
       contact.exchange_time = now;
       contact.timer.record_probe(now);
       send_inventory(make_inventory(now, contact.record, Inventory::Kind::kProbe));
     }
   }
-  search_for_peers(now, std::ranges::count(contacts_, true, &Contact::is_witness) >= kWitnessCount);
+  search_for_peers(now, std::ranges::count(contacts_, true, &Contact::is_monitored) >= kPeerHolderCount);
   update_next_timeout();
 }
 
 void HolderMonitor::update_next_timeout() {
   next_timeout_ = next_update_time_;
   for (const Contact& contact : contacts_) {
-    if (contact.is_witness)
+    if (contact.is_monitored)
       next_timeout_ = std::min({next_timeout_, contact.timer.get_retry_time(), contact.timer.get_failure_time()});
   }
 }
@@ -153,42 +154,42 @@ bool HolderMonitor::is_missing_from_peers(TimePoint now, SegmentNumber segment) 
 
 bool HolderMonitor::assess_holders(TimePoint now) {
   // A segment that leaves the window before the copies are due needs none.
-  if (scarce_segments_.is_empty() || std::ssize(contacts_) < kWitnessCount) deficit_time_ = now;
+  if (under_replicated_segments_.is_empty() || std::ssize(contacts_) < kPeerHolderCount) deficit_time_ = now;
   const TimePoint due_time = std::max(deficit_time_ + kRestoreDuration, now);
-  // A small cap lengthens the probe interval, and a witness cannot have listed what it stored after its last report.
+  // A small cap lengthens the probe interval, and a peer cannot have listed what it stored after its last report.
   Duration report_delay{};
   for (const Contact& contact : contacts_) {
-    if (contact.is_witness)
+    if (contact.is_monitored)
       report_delay = std::max(report_delay, get_probe_interval(contact.record) - get_probe_interval());
   }
   const std::vector<ReplicaStore::PromisedSegment> segments =
       store_.find_promised_segments(now, due_time, report_delay);
-  std::vector<int> witness_counts(segments.size());
-  int witness_count = 0;
+  std::vector<int> holder_counts(segments.size());
+  int monitored_count = 0;
   for (Contact& contact : contacts_) {
-    contact.is_witness = witness_count < kWitnessCount;
+    contact.is_monitored = monitored_count < kPeerHolderCount;
     for (std::size_t index = 0; index < segments.size(); ++index) {
       if (!contact.segments.has_segment(segments[index].segment)) continue;
-      contact.is_witness |= witness_counts[index]++ < kWitnessCount && !segments[index].is_spreading;
+      contact.is_monitored |= holder_counts[index]++ < kPeerHolderCount && !segments[index].is_spreading;
     }
-    witness_count += contact.is_witness;
+    monitored_count += contact.is_monitored;
   }
 
-  std::vector<SegmentNumber> scarce_segments;
+  std::vector<SegmentNumber> under_replicated_segments;
   bool has_deficit = false;
   for (std::size_t index = 0; index < segments.size(); ++index) {
-    if (witness_counts[index] >= kWitnessCount) continue;
-    scarce_segments.push_back(segments[index].segment);
+    if (holder_counts[index] >= kPeerHolderCount) continue;
+    under_replicated_segments.push_back(segments[index].segment);
     has_deficit |= !segments[index].is_spreading;
   }
-  if (!has_deficit) scarce_segments.clear();
-  scarce_segments_.ranges.clear();
-  for (const SegmentNumber segment : scarce_segments) scarce_segments_.append_segment(segment);
+  if (!has_deficit) under_replicated_segments.clear();
+  under_replicated_segments_.ranges.clear();
+  for (const SegmentNumber segment : under_replicated_segments) under_replicated_segments_.append_segment(segment);
 
   std::vector<MemberRecord> group;
   for (const Contact& contact : contacts_) {
     const auto is_held = [&](SegmentNumber segment) { return contact.segments.has_segment(segment); };
-    if (!std::ranges::all_of(scarce_segments, is_held)) group.push_back(contact.record);
+    if (!std::ranges::all_of(under_replicated_segments, is_held)) group.push_back(contact.record);
   }
   std::ranges::stable_sort(group, std::greater{}, [&](const MemberRecord& member) {
     return member.upload_cap * (std::ranges::find(group_, member) == group_.end() ? 1 : kGroupReplacementRatio);
@@ -197,7 +198,7 @@ bool HolderMonitor::assess_holders(TimePoint now) {
   return std::exchange(group_, group) != group;
 }
 
-void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
+void HolderMonitor::search_for_peers(TimePoint now, bool has_enough_peers) {
   if (now < next_search_time_) return;
   const std::vector<MemberRecord>& members = *members_.get_members();
   const std::span<const MemberRecord> unlisted_members = members_.get_unlisted_members(now);
@@ -206,8 +207,8 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
     if (member.endpoint != own_endpoint_ && find_contact(member.endpoint) == nullptr) recipients.push_back(&member);
   };
   // One failure in a large pool ends the search at once, so it widens only while it lasts.
-  search_count_ = scarce_segments_.is_empty() ? 1 : std::min(2 * search_count_, kMaxSearchCount);
-  if (!scarce_segments_.is_empty() || !has_witnesses) {
+  search_count_ = under_replicated_segments_.is_empty() ? 1 : std::min(2 * search_count_, kMaxSearchCount);
+  if (!under_replicated_segments_.is_empty() || !has_enough_peers) {
     const std::size_t candidate_count = members.size() + unlisted_members.size();
     for (std::size_t step = 0; step < candidate_count && std::ssize(recipients) < 2 * search_count_; ++step) {
       const std::size_t index = search_index_++ % candidate_count;
@@ -222,7 +223,7 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_witnesses) {
     size += send_inventory(make_inventory(now, *recipient, Inventory::Kind::kProbe));
   }
   next_search_time_ =
-      now + size / (upload_cap_ * (std::ssize(contacts_) < kWitnessCount ? kUrgentSearchShare : kSearchShare));
+      now + size / (upload_cap_ * (std::ssize(contacts_) < kPeerHolderCount ? kUrgentSearchShare : kSearchShare));
 }
 
 bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender,
@@ -255,7 +256,7 @@ Inventory HolderMonitor::make_inventory(TimePoint now, const MemberRecord& recip
                       .cookie = validator_.issue_cookie(now, recipient.endpoint),
                       .echo = contact == nullptr ? std::nullopt : std::optional(contact->cookie),
                       .segments = store_.get_stored_segments(),
-                      .scarce_segments = scarce_segments_};
+                      .scarce_segments = under_replicated_segments_};
   const bool is_known = contact != nullptr && is_responsive(now, *contact);
   if (is_known) inventory.members = group_;
   inventory.group_size = static_cast<std::uint8_t>(inventory.members.size());

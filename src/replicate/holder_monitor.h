@@ -1,8 +1,8 @@
-// Finds out whether this seeder's segments have three live holders, and recruits more if they do not.
+// Finds out whether this seeder's segments have three live holders, and invites more if they do not.
 //
 // It exchanges Inventories with two peers that hold what it holds, which needs no publisher. When they fall silent or
-// lose segments, it tries all members and former members, and invites a group of those that answer to fetch the scarce
-// segments. The group's members then agree on who fetches what, and know whom to fetch the rest from.
+// lose segments, it tries all members and former members, and invites a group of those that answer to fetch the
+// under-replicated segments. The group's members then agree on who fetches what, and know whom to fetch the rest from.
 #pragma once
 
 #include "common/random.h"
@@ -64,13 +64,13 @@ class HolderMonitor {
     Cookie cookie;
     Invitation invitation;
     bool needs_records = false;
-    bool is_witness = false;  // It counts as one of the three holders of a segment.
+    bool is_monitored = false;  // It counts as one of the three holders of a segment.
   };
 
-  // Updates the witnesses, the scarce segments and the group. Returns whether the group has changed.
+  // Updates the monitored peers, the under-replicated segments and the group. Returns whether the group has changed.
   bool assess_holders(TimePoint now);
   void update_next_timeout();
-  void search_for_peers(TimePoint now, bool has_witnesses);
+  void search_for_peers(TimePoint now, bool has_enough_peers);
   // Keeps no state. Returns false if no challenge fits the amplification limit.
   bool send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender, std::size_t probe_size);
   Inventory make_inventory(TimePoint now, const MemberRecord& recipient, Inventory::Kind kind);
@@ -93,9 +93,9 @@ class HolderMonitor {
   std::optional<Endpoint> own_endpoint_;
   bool is_registered_ = false;
   std::vector<Contact> contacts_;  // Oldest first.
-  SegmentSet scarce_segments_;
+  SegmentSet under_replicated_segments_;
   std::vector<MemberRecord> group_;
-  TimePoint deficit_time_ = kDistantPast;  // Since when segments are scarce although enough peers answer.
+  TimePoint deficit_time_ = kDistantPast;  // Since when segments are under-replicated although enough peers answer.
   std::size_t search_index_;
   int search_count_ = 1;
   TimePoint next_search_time_ = kDistantPast;

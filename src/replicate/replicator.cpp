@@ -32,7 +32,7 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
   const HeartbeatReply* owner_reply = publishers.owner_reply;
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publishers.is_origin_responsive;
-  // Live fetches would take each segment from a scarce holder once for every seeder.
+  // Live fetches would take each segment from a sole holder once for every seeder.
   const bool has_origin = publishers.is_origin_responsive && !awaits_origin;
   const bool is_spare_only = !publishers.is_origin_responsive && owner_reply != nullptr &&
                              owner_reply->fed_count >= kMinSufficientFedCount &&
@@ -98,7 +98,7 @@ std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now, const Path* 
     const bool is_at_origin =
         origin != nullptr && std::ranges::all_of(invitation->segments.list_segments(), needs_no_peer);
     const auto is_needed = [&](const MemberRecord* member) {
-      return !is_at_origin || member == nullptr || !is_far_faster(*origin, member->upload_cap);
+      return !is_at_origin || member == nullptr || !is_origin_preferred(*origin, member->upload_cap);
     };
     if (is_needed(members_.find_record(invitation->holder))) add_peer(invitation->holder);
     for (const MemberRecord& member : invitation->group) {

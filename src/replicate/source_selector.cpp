@@ -158,7 +158,7 @@ void SourceSelector::update_reservations(TimePoint now, const SourceDemand& dema
     // A fed seeder only catches up from its peers. Its reservations would outlast that, and keep viewers out.
     fetcher_.add_sender(now, endpoint, origin_ ? kMinPeerRate : std::max(reserved_rate, kMinPeerRate));
   }
-  // Its clients leave at random times, so those that remain get the reservation, and pass the stream on.
+  // Its clients leave at random times, so those that remain get the reservation, and forward the stream.
   if (overloaded_peer && peers_.size() > kMinPeerCount && random_.draw_bernoulli(kOverloadLeaveProbability)) {
     remove_peer(now, *overloaded_peer, kOverloadExclusionDuration);
   }

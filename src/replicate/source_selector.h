@@ -15,8 +15,9 @@ struct SourceDemand {
   SegmentNumber newest_published_segment = 0;  // 0 if no sender is expected to hold it.
   bool is_starved = false;                     // No part has arrived for some time.
   Endpoint own_endpoint;
-  std::vector<Endpoint> invited_peers;  // The holders of scarce segments, and the seeders that fetch those too.
-  bool has_invitations = false;         // Otherwise `invited_peers` is at most an inactive publisher.
+  std::vector<Endpoint>
+      invited_peers;             // The holders of under-replicated segments, and the seeders that fetch those too.
+  bool has_invitations = false;  // Otherwise `invited_peers` is at most an inactive publisher.
 };
 
 // Chooses the senders of a seeder's fetcher: the origin while it feeds this seeder, and otherwise a few random members.
@@ -31,7 +32,7 @@ class SourceSelector {
 
   void count_packet(const Endpoint& source);
   void update_sources(TimePoint now, const SourceDemand& demand);
-  // Closes the connection to the origin, as when another process has taken its place.
+  // Closes the connection to the origin, as when another process has replaced it.
   void remove_origin(TimePoint now);
   // Withdraws the jobs of a silent origin and contacts it now, so that its connection is ready when an outage ends.
   void poll_origin(TimePoint now);

@@ -121,6 +121,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
   }
   request.canceled_jobs.assign(kMaxPendingJobCount, 65'535);
   request.known_segment = std::uint64_t{1} << 63;
+  request.session_age = std::chrono::milliseconds{UINT32_MAX};
   request.timing = {UINT32_MAX, kMaxTrainInterval};
 
   const Request decoded = transcode_message(request);

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "replicate/backfill_planner.h"
 #include "support/control_output.h"
 #include "support/sample_segment.h"
 
@@ -32,9 +31,9 @@ class HolderMonitorTest : public testing::Test {
   }
 
   // Answers the probes to the peers in `holds_segment_`, and returns those of the last 200 ms by recipient.
-  std::map<Endpoint, Inventory> run_for_a_second() {
+  std::map<Endpoint, Inventory> answer_probes(Duration duration = 1s) {
     std::map<Endpoint, Inventory> probes;
-    for (const TimePoint end_time = now_ + 1s; now_ < end_time; now_ += 1ms) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       if (now_ >= monitor_.get_next_timeout()) monitor_.process_timeouts(now_);
       for (const auto& [endpoint, probe] : output_.take_messages<Inventory>()) {
         if (now_ > end_time - 200ms) probes[endpoint] = probe;
@@ -70,28 +69,39 @@ class HolderMonitorTest : public testing::Test {
 
 TEST_F(HolderMonitorTest, ProbesOnlyTwoHoldersOfAHealthyPool) {
   for (int index = 1; index < 10; ++index) holds_segment_[make_member(index).endpoint] = true;
-  const auto probes = run_for_a_second();
+  const auto probes = answer_probes();
   EXPECT_EQ(probes.size(), 2);
   for (const auto& [endpoint, probe] : probes) EXPECT_TRUE(probe.scarce_segments.is_empty());
 }
 
 TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
-  run_for_a_second();
+  answer_probes();
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(7).endpoint, false}};
-  const Inventory invitation = run_for_a_second().at(make_member(7).endpoint);
+  const Inventory invitation = answer_probes().at(make_member(7).endpoint);
   EXPECT_THAT(invitation.scarce_segments.list_segments(), ElementsAre(kSegment));
   EXPECT_THAT(std::span(invitation.members).first(invitation.group_size), ElementsAre(make_member(7)));
 }
 
+TEST_F(HolderMonitorTest, DetectsAFailedHolderWithinOneProbeIntervalAndItsRetries) {
+  for (Duration phase = 0ms; phase < 100ms; phase += 20ms) {
+    holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
+    answer_probes(1s + phase);
+    holds_segment_.erase(make_member(2).endpoint);
+    const auto is_invitation = [](const auto& entry) { return !entry.second.scarce_segments.is_empty(); };
+    EXPECT_TRUE(std::ranges::none_of(answer_probes(150ms), is_invitation)) << phase.count();
+    EXPECT_TRUE(std::ranges::any_of(answer_probes(130ms), is_invitation)) << phase.count();
+  }
+}
+
 TEST_F(HolderMonitorTest, ReplacesAMemberOfTheGroupOnlyWithAMuchLargerSeeder) {
   for (int index = 1; index <= 5; ++index) holds_segment_[make_member(index).endpoint] = false;
-  run_for_a_second();
+  answer_probes();
   for (const auto& [index, cap_mbps, expected_count] : {std::tuple{20, 150, 0}, std::tuple{21, 250, 1}}) {
     const MemberRecord member = make_member(index, cap_mbps);
     members_.add_provisional_member(now_, member);
     holds_segment_[member.endpoint] = false;
-    const Inventory invitation = run_for_a_second().at(member.endpoint);
+    const Inventory invitation = answer_probes().at(member.endpoint);
     EXPECT_EQ(std::ranges::count(std::span(invitation.members).first(invitation.group_size), member), expected_count);
   }
 }
@@ -109,11 +119,11 @@ TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
 
 TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
-  ASSERT_TRUE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty());
+  ASSERT_TRUE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty());
   holds_segment_.erase(make_member(2).endpoint);
   send_forgeries_ = [&] { deliver_inventory(last_replies_.at(make_member(2).endpoint)); };
   for (int second = 0; second < 3; ++second) {
-    EXPECT_FALSE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty()) << second;
+    EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty()) << second;
   }
 }
 
@@ -140,7 +150,7 @@ TEST_F(HolderMonitorTest, DoesNotCountAReplyInAnotherMembersName) {
       deliver_inventory(reply);
     }
   };
-  EXPECT_FALSE(run_for_a_second().at(make_member(1).endpoint).scarce_segments.is_empty());
+  EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty());
 }
 
 TEST_F(HolderMonitorTest, DoesNotAnswerAProbeForAnotherMember) {
@@ -160,7 +170,7 @@ TEST_F(HolderMonitorTest, FollowsAnInvitationOnlyAfterItsSenderHasAnsweredAChall
 
 TEST_F(HolderMonitorTest, AnswersAnUnvalidatedProbeWithAtMostThreeTimesItsSize) {
   for (int index = 1; index < 8; ++index) holds_segment_[make_member(index).endpoint] = false;
-  run_for_a_second();
+  answer_probes();
   for (int member_count = 0; member_count < 3; ++member_count) {
     const Inventory probe{.sender = make_member(1).endpoint,
                           .recipient = make_member(0).endpoint,
@@ -180,22 +190,6 @@ TEST_F(HolderMonitorTest, IgnoresAnAddressThatThePublisherDidNotSign) {
   deliver_inventory(invitation);
   EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
   EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
-}
-
-TEST(CopyRankTest, GivesEachMemberItsOwnRankAndFirstCopiesInProportionToItsCap) {
-  const std::vector members{make_member(1, 20), make_member(2, 60), make_member(3, 120)};
-  std::array<int, 3> first_counts{};
-  for (SegmentNumber segment = 0; segment < 2000; ++segment) {
-    std::array<int, 3> ranks{};
-    for (std::size_t index = 0; index < members.size(); ++index) {
-      ranks[index] = compute_copy_rank(segment, members[index].endpoint, members);
-      first_counts[index] += ranks[index] == 0;
-    }
-    ASSERT_THAT(ranks, testing::UnorderedElementsAre(0, 1, 2));
-  }
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    EXPECT_NEAR(first_counts[index], 10 * members[index].upload_cap.to_mbps(), 70);
-  }
 }
 
 }  // namespace

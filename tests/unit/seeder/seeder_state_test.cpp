@@ -203,6 +203,17 @@ TEST_F(ReplicaStoreTest, AnnouncesTheNewestAndTheOldestPartialSegments) {
   EXPECT_THAT(segments, ElementsAre(31, 30, 29, 28, 23, 22, 21, 20));
 }
 
+TEST_F(ReplicaStoreTest, AnnouncesThePublishedPartialSegmentsThatChangedLast) {
+  SegmentWindow window;
+  window.add_commit(sample::seal_segment(sample::generate_media(1), {40, 10}).commit);
+  for (const SegmentNumber segment : {20, 21, 23, 27, 28, 29, 30, 31, 25, 22, 26, 24}) {
+    window.add_part(sample::seal_segment(sample::generate_media(kPartMediaSize + 1), {segment, 10}).parts[0]);
+  }
+  std::vector<SegmentNumber> segments;
+  std::ranges::transform(window.get_holdings().partial, std::back_inserter(segments), &Holdings::Partial::segment);
+  EXPECT_THAT(segments, ElementsAre(31, 30, 29, 28, 26, 25, 24, 22));
+}
+
 TEST_F(ReplicaStoreTest, PromisesAnAnnouncedSegmentBehindAnyNumberOfUncommittedOnes) {
   for (SegmentNumber segment = 20; segment < 30; ++segment) {
     store_.add_part({}, sample::seal_segment(sample::generate_media(1), {segment, 10}).parts[0]);
