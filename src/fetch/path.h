@@ -21,7 +21,7 @@ struct PendingJob {
   PacketMask packets = 0;
   TimePoint send_time{};  // When a request would have to leave for the sender to send at once.
   TimePoint deadline{};
-  Duration train_interval{};                          // Between its packets; 0 for a burst.
+  Duration train_interval{};                  // Between its packets; 0 for a burst.
   JobPriority priority = JobPriority::kLive;  // The creator of a background job also ends it.
 
   JobId id = 0;

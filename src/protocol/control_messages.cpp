@@ -190,7 +190,7 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   inventory.cookie = read_cookie(reader);
   if (has_echo) inventory.echo = read_cookie(reader);
   inventory.segments = reader.read_segment_set(0);
-  inventory.scarce_segments = reader.read_segment_set(0);
+  inventory.under_replicated_segments = reader.read_segment_set(0);
   inventory.members.resize(reader.read_bounded(Inventory::kMaxMemberCount));
   inventory.group_size = reader.read_bounded(static_cast<std::uint8_t>(inventory.members.size()));
   for (MemberRecord& member : inventory.members) member = reader.read_member_record();
@@ -330,7 +330,7 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   write_cookie(writer, inventory.cookie);
   if (inventory.echo) write_cookie(writer, *inventory.echo);
   writer.write_segment_set(inventory.segments, 0);
-  writer.write_segment_set(inventory.scarce_segments, 0);
+  writer.write_segment_set(inventory.under_replicated_segments, 0);
   writer.write_u8(static_cast<std::uint8_t>(inventory.members.size()));
   writer.write_u8(inventory.group_size);
   for (const MemberRecord& member : inventory.members) writer.write_member_record(member);

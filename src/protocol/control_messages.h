@@ -217,7 +217,7 @@ struct Inventory {
   Cookie cookie;
   std::optional<Cookie> echo;  // The recipient's latest `cookie`. It shows who sent this one, and when.
   SegmentSet segments;         // Of which it has all parts, or which have just left its window.
-  SegmentSet scarce_segments;
+  SegmentSet under_replicated_segments;
   std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
   std::vector<MemberRecord> members;
 

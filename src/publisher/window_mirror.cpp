@@ -57,14 +57,14 @@ void WindowMirror::update_plan(TimePoint now, const Registrations& registrations
   for (const SegmentNumber number : numbers) {
     // The seeders' own copies precede these, so a sole holder still sends each part once.
     const JobPriority priority =
-        is_scarce(now, registrations, number) ? JobPriority::kFallbackCopy : JobPriority::kSpareCopy;
+        is_under_replicated(now, registrations, number) ? JobPriority::kFallbackCopy : JobPriority::kSpareCopy;
     segments.push_back({number, get_window().get_part_mask(number), priority, priority});
   }
   fetcher_.set_backfill_segments(now, std::move(segments));
 }
 
 // A live seeder counts as a holder unless it is draining, silent, or known to lack the segment.
-bool WindowMirror::is_scarce(TimePoint now, const Registrations& registrations, SegmentNumber segment) const {
+bool WindowMirror::is_under_replicated(TimePoint now, const Registrations& registrations, SegmentNumber segment) const {
   const auto is_origin_source = [&](const auto& path) {
     return path->is_origin() && path->announces_segment(segment) && !is_silent(now, *path);
   };

@@ -33,7 +33,8 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   void update_senders(TimePoint now, const Registrations& registrations);
   [[nodiscard]] bool has_enough_senders(const Registrations& registrations) const;
   void add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin);
-  [[nodiscard]] bool is_scarce(TimePoint now, const Registrations& registrations, SegmentNumber segment) const;
+  [[nodiscard]] bool is_under_replicated(TimePoint now, const Registrations& registrations,
+                                         SegmentNumber segment) const;
 
   Server& server_;
   CommitLocator& locator_;

@@ -65,7 +65,7 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   const MemberRecord* known_record = members_.find_record(inventory.sender);
   if (known_record == nullptr) return InventoryResult::kNone;
   const MemberRecord record = *known_record;
-  const bool is_invitation = !inventory.scarce_segments.is_empty();
+  const bool is_invitation = !inventory.under_replicated_segments.is_empty();
   if (!validator_.accept_inventory(now, inventory, get_silence_timeout(record) + kMaxRtt)) {
     const bool is_answered = inventory.kind == Inventory::Kind::kProbe && send_challenge(now, inventory, record, size);
     return is_answered && is_invitation ? InventoryResult::kUnverifiedInvitation : InventoryResult::kNone;
@@ -88,7 +88,7 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   contact->timer.record_answer();
   if (inventory.kind != Inventory::Kind::kProbe) contact->timer.set_rtt(now - inventory.echo.value().issue_time);
   update_next_timeout();
-  contact->invitation = {inventory.sender, inventory.scarce_segments};
+  contact->invitation = {inventory.sender, inventory.under_replicated_segments};
   for (const MemberRecord& member : std::span(inventory.members).first(inventory.group_size)) {
     if (members_.find_record(member.endpoint) != nullptr) contact->invitation.group.push_back(member);
   }
@@ -256,7 +256,7 @@ Inventory HolderMonitor::make_inventory(TimePoint now, const MemberRecord& recip
                       .cookie = validator_.issue_cookie(now, recipient.endpoint),
                       .echo = contact == nullptr ? std::nullopt : std::optional(contact->cookie),
                       .segments = store_.get_stored_segments(),
-                      .scarce_segments = under_replicated_segments_};
+                      .under_replicated_segments = under_replicated_segments_};
   const bool is_known = contact != nullptr && is_responsive(now, *contact);
   if (is_known) inventory.members = group_;
   inventory.group_size = static_cast<std::uint8_t>(inventory.members.size());

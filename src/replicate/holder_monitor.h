@@ -1,6 +1,6 @@
-// Finds out whether this seeder's segments have three live holders, and invites more if they do not.
+// Finds out whether this seeder's segments have three live holders, and invites other seeders to fetch them if not.
 //
-// It exchanges Inventories with two peers that hold what it holds, which needs no publisher. When they fall silent or
+// It exchanges Inventories with two peers that hold what it holds, which needs no publisher. When they fail or
 // lose segments, it tries all members and former members, and invites a group of those that answer to fetch the
 // under-replicated segments. The group's members then agree on who fetches what, and know whom to fetch the rest from.
 #pragma once

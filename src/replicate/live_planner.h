@@ -3,7 +3,7 @@
 #include <map>
 
 #include "fetch/fetcher.h"
-#include "seeder/stream_position.h"
+#include "replicate/stream_position.h"
 #include "serve/replica_store.h"
 
 namespace braidcast {

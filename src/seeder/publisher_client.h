@@ -3,10 +3,10 @@
 #include "common/random.h"
 #include "protocol/node.h"
 #include "replicate/member_table.h"
+#include "replicate/stream_position.h"
 #include "seeder/heartbeat_session.h"
 #include "seeder/report_buffer.h"
 #include "seeder/stream_clock.h"
-#include "seeder/stream_position.h"
 
 namespace braidcast {
 

@@ -102,7 +102,7 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
                       .members = std::vector(Inventory::kMaxMemberCount, kMember)};
   for (int index = 0; index < SegmentSet::kMaxRangeCount; ++index)
     inventory.segments.append_segment(INT64_MAX - 2 * index);
-  inventory.scarce_segments = inventory.segments;
+  inventory.under_replicated_segments = inventory.segments;
   expect_authenticated_round_trip(inventory);
   inventory.group_size = Inventory::kMaxMemberCount + 1;
   EXPECT_FALSE(decode_control_message<Inventory>(encode_bytes(inventory)));

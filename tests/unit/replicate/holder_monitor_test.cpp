@@ -71,7 +71,7 @@ TEST_F(HolderMonitorTest, ProbesOnlyTwoHoldersOfAHealthyPool) {
   for (int index = 1; index < 10; ++index) holds_segment_[make_member(index).endpoint] = true;
   const auto probes = answer_probes();
   EXPECT_EQ(probes.size(), 2);
-  for (const auto& [endpoint, probe] : probes) EXPECT_TRUE(probe.scarce_segments.is_empty());
+  for (const auto& [endpoint, probe] : probes) EXPECT_TRUE(probe.under_replicated_segments.is_empty());
 }
 
 TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
@@ -79,7 +79,7 @@ TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
   answer_probes();
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(7).endpoint, false}};
   const Inventory invitation = answer_probes().at(make_member(7).endpoint);
-  EXPECT_THAT(invitation.scarce_segments.list_segments(), ElementsAre(kSegment));
+  EXPECT_THAT(invitation.under_replicated_segments.list_segments(), ElementsAre(kSegment));
   EXPECT_THAT(std::span(invitation.members).first(invitation.group_size), ElementsAre(make_member(7)));
 }
 
@@ -88,7 +88,7 @@ TEST_F(HolderMonitorTest, DetectsAFailedHolderWithinOneProbeIntervalAndItsRetrie
     holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
     answer_probes(1s + phase);
     holds_segment_.erase(make_member(2).endpoint);
-    const auto is_invitation = [](const auto& entry) { return !entry.second.scarce_segments.is_empty(); };
+    const auto is_invitation = [](const auto& entry) { return !entry.second.under_replicated_segments.is_empty(); };
     EXPECT_TRUE(std::ranges::none_of(answer_probes(150ms), is_invitation)) << phase.count();
     EXPECT_TRUE(std::ranges::any_of(answer_probes(130ms), is_invitation)) << phase.count();
   }
@@ -109,7 +109,7 @@ TEST_F(HolderMonitorTest, ReplacesAMemberOfTheGroupOnlyWithAMuchLargerSeeder) {
 TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
   for (const int index : {1, 2}) {
     Inventory invitation{.sender = make_member(index).endpoint, .recipient = make_member(0).endpoint};
-    invitation.scarce_segments.ranges = {{100, static_cast<std::uint16_t>(30 - index)}};
+    invitation.under_replicated_segments.ranges = {{100, static_cast<std::uint16_t>(30 - index)}};
     deliver_inventory(invitation);
     invitation.echo = output_.take_messages<Inventory>().back().second.cookie;
     deliver_inventory(invitation);
@@ -119,11 +119,11 @@ TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
 
 TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
-  ASSERT_TRUE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty());
+  ASSERT_TRUE(answer_probes().at(make_member(1).endpoint).under_replicated_segments.is_empty());
   holds_segment_.erase(make_member(2).endpoint);
   send_forgeries_ = [&] { deliver_inventory(last_replies_.at(make_member(2).endpoint)); };
   for (int second = 0; second < 3; ++second) {
-    EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty()) << second;
+    EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).under_replicated_segments.is_empty()) << second;
   }
 }
 
@@ -150,7 +150,7 @@ TEST_F(HolderMonitorTest, DoesNotCountAReplyInAnotherMembersName) {
       deliver_inventory(reply);
     }
   };
-  EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).scarce_segments.is_empty());
+  EXPECT_FALSE(answer_probes().at(make_member(1).endpoint).under_replicated_segments.is_empty());
 }
 
 TEST_F(HolderMonitorTest, DoesNotAnswerAProbeForAnotherMember) {
@@ -160,7 +160,7 @@ TEST_F(HolderMonitorTest, DoesNotAnswerAProbeForAnotherMember) {
 
 TEST_F(HolderMonitorTest, FollowsAnInvitationOnlyAfterItsSenderHasAnsweredAChallenge) {
   Inventory invitation{.sender = make_member(1).endpoint, .recipient = make_member(0).endpoint};
-  invitation.scarce_segments.append_segment(kSegment + 1);
+  invitation.under_replicated_segments.append_segment(kSegment + 1);
   EXPECT_EQ(deliver_inventory(invitation), InventoryResult::kUnverifiedInvitation);
   EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
   invitation.echo = output_.take_messages<Inventory>().at(0).second.cookie;
@@ -186,7 +186,7 @@ TEST_F(HolderMonitorTest, IgnoresAnAddressThatThePublisherDidNotSign) {
   const MemberRecord forged_member = make_member(50, 100, PublisherKey{{9}});
   Inventory invitation{
       .sender = forged_member.endpoint, .recipient = make_member(0).endpoint, .members = {forged_member}};
-  invitation.scarce_segments.append_segment(kSegment + 1);
+  invitation.under_replicated_segments.append_segment(kSegment + 1);
   deliver_inventory(invitation);
   EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
   EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());

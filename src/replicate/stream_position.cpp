@@ -1,4 +1,4 @@
-#include "seeder/stream_position.h"
+#include "replicate/stream_position.h"
 
 #include <algorithm>
 
