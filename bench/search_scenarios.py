@@ -12,10 +12,14 @@ from pathlib import Path
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
 from search.generator import ScenarioGenerator
+from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
+                                           TightRestorationGenerator)
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
 from search.takeover_generator import TakeoverScenarioGenerator
 
-GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator}
+GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
+              "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
+              "repeated": RepeatedFailureGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -48,7 +52,7 @@ def main() -> int:
                         help="executable to test")
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
-                        "or one takeover")
+                        "one takeover, or one of four kinds of failure of most of the pool")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")
