@@ -73,8 +73,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   for (const JobId id : request.canceled_jobs) writer.write_u16(id);
   if (request.timing) write_timing(writer, *request.timing, request.jobs);
   writer.write_delta(request.known_segment, previous_segment);
-  if (request.opening && request.session_age >= 1ms)
-    writer.write_varint(std::min<std::int64_t>(request.session_age / 1ms, UINT32_MAX));
+  if (request.opening) writer.write_varint(std::min<std::int64_t>(request.session_age / 1ms, UINT32_MAX));
   return writer.append_mac(key);
 }
 
@@ -106,10 +105,7 @@ void read_message(WireReader& reader, Request& request) {
   for (JobId& id : request.canceled_jobs) id = reader.read_u16();
   if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
   request.known_segment = reader.read_delta(previous_segment);
-  if (has_opening && reader.get_remaining_size() > kMacSize) {
-    request.session_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
-    reader.require_condition(request.session_age > 0ms);
-  }
+  if (has_opening) request.session_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
   reader.skip_mac();
 }
 

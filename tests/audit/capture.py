@@ -116,7 +116,7 @@ def decode_request(payload):
         read_fields("IH" if read_fields("B")[0] else "H")
         read_varint()
     read_varint()  # The known segment.
-    if flags & 1 and offset + 8 < len(payload):
+    if flags & 1:
         read_varint()  # The age of the session.
     if offset + 8 != len(payload):
         raise ValueError(f"a Request has {len(payload)} bytes; docs/protocol.md implies {offset + 8}")

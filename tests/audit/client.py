@@ -68,7 +68,7 @@ class Client:
             self.job_id += 1
             message += (struct.pack("<H", self.job_id) + encode_varint(0 if index else 2 * segment)
                         + struct.pack("<BQHHB", part_index, ALL_PACKETS, index * interval_ms, 2500, 0))
-        message += bytes(2)  # No canceled job, and a known segment with the delta 0.
+        message += bytes(3)  # No canceled job, a known segment with the delta 0, and a session age of 0.
         return self.socket.send(message + compute_mac(self.key, message))
 
     def request_from_new_address(self, segment):
