@@ -23,7 +23,7 @@ constexpr double kCostPerJob = 0.03;  // Also the range of the random term, whic
 
 TimePoint LiveScheduler::schedule_jobs(TimePoint now) {
   if (state_.senders.empty()) return kNever;
-  absl::InlinedVector<const Download*, 8> downloads;
+  absl::InlinedVector<const Download*, 12> downloads;
   for (const Download& download : state_.downloads) {
     if (now < download.deadline) downloads.push_back(&download);
   }

@@ -86,6 +86,8 @@ std::optional<ObservedRequest> observe_request(ByteView payload) {
     request.canceled_job_ids.push_back(reader.read_integer<std::uint16_t>());
   }
   reader.read_varint();  // The known segment, or the start of the timing.
+  // The age of the session, or more of the timing.
+  if ((flags & 1) != 0) reader.read_varint();
   return reader.is_valid() ? std::optional(request) : std::nullopt;
 }
 
