@@ -35,7 +35,8 @@ def list_played_segments(record, viewer):
             segments[-1].reports.append(event)
         elif event["event"] == "played":
             output_end += event["size_bytes"]
-            offsets = record.locate_content(viewer.output[output_end - event["size_bytes"]:output_end], next_offset)
+            content = viewer.output[output_end - event["size_bytes"]:output_end]
+            offsets = record.locate_content(content, next_offset, follows_gap=bool(segments and segments[-1].reports))
             if offsets:
                 next_offset = offsets.stop
                 segments.append(PlayedSegment(event, offsets.start, compute_media_time(offsets.start),

@@ -10,7 +10,7 @@ import itertools
 
 from encoder import FRAME_RATE, list_frame_hashes
 from media import GAP_TOLERANCE_S, list_gaps, list_played_segments, locate_publications
-from record import EVENT_RESOLUTION_S, SOURCE_SIZE, compute_media_time
+from record import EVENT_RESOLUTION_S, FILLER_PACKET, SOURCE_SIZE, compute_media_time
 
 STARTUP_TIMEOUT_S = 5
 MAX_INGEST_LAG_S = 0.25
@@ -30,6 +30,7 @@ def check_integrity(record):
             yield event["time"], None if is_valid else f"segment {event['segment']} is reused or is not source bytes"
     for viewer in record.get_runs("watch"):
         output_offset, previous_segment = 0, -1
+        located_ends = {played.output_end for played in list_played_segments(record, viewer)}
         for event in viewer.get_events("played"):
             segment, size = event["segment"], event["size_bytes"]
             content = viewer.output[output_offset:output_offset + size]
@@ -42,7 +43,7 @@ def check_integrity(record):
                     problem = "was never published"
             elif not hashlib.sha256(content).hexdigest() == event["sha256"] == publication["sha256"]:
                 problem = "differs from the published bytes"
-            if record.locate_content(content, (publication or {}).get("offset") or 0) is None:
+            if output_offset not in located_ends and content.replace(FILLER_PACKET, b""):
                 problem = "is not consecutive bytes of the source"
             if segment <= previous_segment:
                 problem = f"follows segment {previous_segment}"

@@ -12,6 +12,7 @@ SOURCE_BIT_RATE = 4_200_000
 SOURCE_SIZE = 56_000 * FEED_DATAGRAM_SIZE  # Of one encoder: 140 s.
 # A null packet that the source does not contain.
 FILLER_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_SIZE, b"\xa5")
+TABLE_HEADERS = (b"\x47\x40\x00", b"\x47\x50\x00")  # Of ffmpeg's PAT and PMT.
 EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 # A new epoch starts at least 180,000 above the last, so numbers that are closer than this share an epoch.
 EPOCH_DISTANCE = 10_000
@@ -124,16 +125,25 @@ class Record:
     def get_feed_time(self, offset):
         return self.feed_times[min(offset % SOURCE_SIZE // FEED_DATAGRAM_SIZE, len(self.feed_times) - 1)]
 
-    def locate_content(self, content, hint_offset):
+    def locate_content(self, content, hint_offset, follows_gap):
         """Returns the range of source offsets that `content` holds apart from filler, or None.
 
-        A few packets of tables occur many times, so the first match from `hint_offset` on counts.
+        A few packets of tables occur many times, so the first match from `hint_offset` on counts. After a
+        gap, the publisher may repeat the source's PAT and PMT before the keyframe.
         """
         media = content.replace(FILLER_PACKET, b"")
         for start in (hint_offset, 0):
             if (offset := self.source.find(media, start)) >= 0:
                 return range(offset, offset + len(media))
+        if follows_gap and all(self.is_table_packet(media[index * TS_PACKET_SIZE:][:TS_PACKET_SIZE], header)
+                               for index, header in enumerate(TABLE_HEADERS)):
+            return self.locate_content(media[len(TABLE_HEADERS) * TS_PACKET_SIZE:], hint_offset, False)
         return None
+
+    def is_table_packet(self, packet, header):
+        """Whether `packet` equals the source's first that starts with `header`, apart from its continuity counter."""
+        offset = self.source.find(header)
+        return packet.startswith(header) and packet[4:] == self.source[offset + 4:offset + TS_PACKET_SIZE]
 
     def count_takeovers(self):
         return sum(any(run.name not in failure.names and failure.start < event["time"] < failure.end
