@@ -10,6 +10,7 @@
 #include "media/descriptor_wait.h"
 #include "media/sources/network_source.h"
 #include "media/sources/srt_settings.h"
+#include "runtime/detached_task.h"
 #include "runtime/interface_addresses.h"
 
 namespace braidcast {
@@ -98,7 +99,7 @@ class SrtSource : public NetworkSource {
         settings_(parse_srt_settings(url)),
         address_(url.resolve_address()) {
     if (settings_.is_listener) {
-      update_listeners();
+      update_listeners(list_listener_hosts(url_));
     } else {
       start_connection();
     }
@@ -138,8 +139,7 @@ class SrtSource : public NetworkSource {
   }
 
   // Follows the addresses that come and go, such as a floating one.
-  void update_listeners() {
-    std::set<std::string> hosts = list_listener_hosts(url_);
+  void update_listeners(std::set<std::string> hosts) {
     std::erase_if(listener_hosts_, [&](const auto& listener) {
       const bool is_gone = hosts.erase(listener.second) == 0;
       if (is_gone) poller_.close_socket(listener.first);
@@ -165,11 +165,16 @@ class SrtSource : public NetworkSource {
   }
 
   void update_sockets(TimePoint now) {
-    if (now < update_time_) return;
+    if (now < update_time_ && !has_result(scanned_hosts_)) return;
     update_time_ = now + kAddressScanInterval;
     const bool should_connect = !settings_.is_listener && poller_.get_peers().empty();
     try {
-      if (settings_.is_listener) update_listeners();
+      if (has_result(scanned_hosts_)) {
+        update_listeners(scanned_hosts_.get());
+      } else if (settings_.is_listener && !scanned_hosts_.valid()) {
+        // The scan waits for the kernel's RTNL lock, which the removal of any network namespace can hold for seconds.
+        scanned_hosts_ = start_detached_task([url = url_] { return list_listener_hosts(url); });
+      }
       if (should_connect) address_ = url_.resolve_address();
     } catch (const UserError& error) {
       report_problem(Problem::kSocket, error.what());
@@ -263,6 +268,7 @@ class SrtSource : public NetworkSource {
   SrtSettings settings_;
   ResolvedAddress address_;  // A caller keeps the last one while the name does not resolve.
   std::map<SRTSOCKET, std::string> listener_hosts_;
+  std::future<std::set<std::string>> scanned_hosts_;
   std::map<SRTSOCKET, std::uint32_t> sequence_numbers_;  // The next one expected on each connection.
   Duration last_message_age_{};
   TimePoint update_time_ = kDistantPast;
