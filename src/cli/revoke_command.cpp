@@ -26,14 +26,20 @@ struct RevokeOptions {
   double timeout_s = 10;
 };
 
-// `text` is a token ID, a token or a link. `source` names it in an error.
+// `text` is a token ID, a token, a link, a page's address or a line of `token --with-id`. `source` names it in an
+// error.
 std::uint64_t parse_token_id(std::string_view text, const std::string& source) {
   std::uint64_t token_id = 0;
-  if (text.size() == kTokenIdDigitCount && std::from_chars(text.begin(), text.end(), token_id, 16).ptr == text.end()) {
-    return token_id;
-  }
+  const std::size_t digit_count = std::from_chars(text.begin(), text.end(), token_id, 16).ptr - text.begin();
+  const bool has_id = digit_count == kTokenIdDigitCount;
+  if (has_id) text.remove_prefix(digit_count);
+  if (has_id && text.empty()) return token_id;
+  if (const std::size_t index = text.find("#braidcast-"); index != std::string_view::npos)
+    text.remove_prefix(index + 1);
   try {
-    return parse_stream_link(text).token.credential.claims.token_id;
+    const std::uint64_t claimed_id = parse_stream_link(text).token.credential.claims.token_id;
+    if (has_id && claimed_id != token_id) throw UserError("its token has the ID {:016x}", claimed_id);
+    return claimed_id;
   } catch (const UserError& error) {
     throw UserError("{} is neither an ID of {} hex digits nor a token, so nothing was revoked: {}", source,
                     kTokenIdDigitCount, error.what());

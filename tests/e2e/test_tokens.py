@@ -68,6 +68,13 @@ def test_revoke_fails_unless_a_seeder_has_saved_the_revocation(deployment, tmp_p
     (tmp_path / "state").unlink()
     assert revoke_tokens(deployment, seeder.address, "0123456789abcdef").returncode == 0
 
+    list_path = issue_token(deployment, "list", "--count", 2, "--with-id")
+    token = issue_token(deployment, "fan").read_text().strip()
+    result = revoke_tokens(deployment, seeder.address, "--token-file", list_path, f"https://localhost/#{token}")
+    assert result.returncode == 0 and "revoked 3 tokens" in result.stderr
+    result = revoke_tokens(deployment, seeder.address, f"0123456789abcdef {token}")
+    assert result.returncode == 2 and "its token has the ID" in result.stderr
+
 
 def test_revocation_and_viewer_limit_with_version_1_keys(deployment, long_sample_path, tmp_path):
     shutil.rmtree(tmp_path / "keys")
