@@ -23,6 +23,8 @@ constexpr double kMaxDurationSeconds = 7 * 24 * 3600;
 // Half of what a core can host, which leaves room for lossy links and sockets without UDP_GRO.
 constexpr int kDefaultViewersPerThread = 500;
 constexpr Duration kProgressInterval = 5s;
+// A viewer's /health fails at this ratio too.
+constexpr double kDefaultMaxSkipRatio = 0.1;
 
 struct LoadOptions {
   ViewerOptions viewer;
@@ -35,6 +37,7 @@ struct LoadOptions {
   int thread_count = 0;
   double join_rate = 1000;
   bool expects_refusals = false;
+  double max_skip_ratio = kDefaultMaxSkipRatio;
 };
 
 // Counts for the progress lines and the exit status. Viewers on all threads update it.
@@ -162,10 +165,12 @@ int run_load_command(const LoadOptions& options) {
   if (!std::ofstream(options.report_path, std::ios::app)) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());
   }
-  const CheckConfig check_config{.live_delay = viewer.live_delay,
-                                 .viewer_groups = {{.name = "load", .expects_refusals = options.expects_refusals}},
-                                 .content_secret = viewer.token.content_secret,
-                                 .observes_servers = false};
+  const GroupLimits limits{.max_skip_ratio = options.expects_refusals ? 1 : options.max_skip_ratio};
+  const CheckConfig check_config{
+      .live_delay = viewer.live_delay,
+      .viewer_groups = {{.name = "load", .limits = limits, .expects_refusals = options.expects_refusals}},
+      .content_secret = viewer.token.content_secret,
+      .observes_servers = false};
   std::deque<RecordCollector> collectors;
   for (int count = choose_thread_count(options); count > 0; --count) collectors.emplace_back(check_config);
   LoadProgress progress(options.viewer_count);
@@ -203,6 +208,8 @@ CommandRunner configure_load_command(CLI::App& parser) {
                     "Viewers that join per second");
   parser.add_flag("--expect-refusals", options->expects_refusals,
                   "Viewers that never start count as skipping, but do not fail the run");
+  add_number_option(parser, "--max-skip-ratio", options->max_skip_ratio, 0.0, 1.0, "A higher ratio fails the run")
+      ->excludes("--expect-refusals");
   add_socket_options(parser, options->host.socket);
   parser.add_flag_callback(
       "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");
@@ -210,7 +217,7 @@ CommandRunner configure_load_command(CLI::App& parser) {
                   "Do not compare a packet with a verified copy in place of hashing it");
   add_link_option(parser, false, [options](LinkFactory factory) { options->make_link = std::move(factory); });
   parser.footer(
-      "Exits with status 1 if a promise was violated, a viewer failed or never started, or nothing was played.");
+      "Exits with status 1 if a promise was violated, a viewer failed or never started, or too much was skipped.");
   return [options] { return run_load_command(*options); };
 }
 
