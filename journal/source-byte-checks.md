@@ -77,3 +77,23 @@ Real processes on one machine, `tests/audit/run_audit.py --seed 1`. Every scenar
 | `clock_regression` | Viewers play nothing after the restart. |
 
 That version's reports have no duration, so the audit takes 1 s for each.
+
+## What the instruments found in the seamless takeover
+
+| finding | found by |
+| --- | --- |
+| A successor matched a final segment of a few table packets at the wrong offset, and published played media again. | `takeovers_*` |
+| A feed loss of under 1 s left an unreported hole inside a segment, although the standby had the bytes. | `short_failures_*` |
+| A standby on a pipe still read it only once it had seeders, and stayed 3 s behind. | `late_standby` |
+| Two skip reports had the same segment number. | `long_pause_pipe` |
+| Three nominal segment durations overstated a 3 s gap by 167 ms. | `load` in `publisher_faults` |
+| A publisher that restarted within 0.5 s took the epoch before the standby, without the media. | simulated fault schedules |
+| Viewers followed a split-off minority of the seeders, although the majority held the same media. | `--ranges brief`, seed 634 |
+| `getifaddrs` waits for the kernel's RTNL lock. While the audit removed network namespaces, all seeders stopped for 3 s, and later both SRT inputs for 12 s. | scenarios that run at the same time |
+
+The last looked like an overloaded machine. It was told apart by the same wall time in unrelated scenarios, with no
+wait for a CPU, and by the roles that kept running. The simulator has no segmenter and no kernel, so it can show
+neither that nor the first three.
+
+After a gap, the publisher repeats the PAT and PMT before the keyframe if the gap took them. The audit first reported
+that segment as not consecutive. It now accepts copies of the source's two tables there, and nowhere else.
