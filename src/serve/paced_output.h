@@ -61,6 +61,7 @@ class PacedOutput final : public TransportBudget {
 
   [[nodiscard]] bool has_budget(TimePoint now, bool is_authenticated) const override;
   void consume_budget(TimePoint now, DataSize size, bool is_authenticated) override;
+  void add_burst_overhead(DataSize size) override { consume_budget(bucket_.get_update_time(), size, true); }
 
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
 

@@ -30,6 +30,8 @@ class TokenBucket {
     return update_time_ + from_seconds(deficit / rate_.bytes_per_second) + 2us;  // Covers both roundings.
   }
 
+  [[nodiscard]] TimePoint get_update_time() const { return update_time_; }
+
   void consume_tokens(TimePoint now, DataSize size) {
     level_ = get_level(now) - static_cast<double>(size.bytes);
     update_time_ = now;

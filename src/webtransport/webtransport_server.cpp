@@ -74,7 +74,7 @@ class WebTransportServer::Session : private QuicObserver {
     connection_.send_datagrams(now, datagram_prefix_, datagrams);
     // The server has charged the size of the same datagrams over UDP.
     for (const ByteView datagram : datagrams) burst_size_ -= DataSize{std::ssize(datagram)} + peer_.get_header_size();
-    server_.budget_.consume_budget(now, std::max(burst_size_, DataSize{}), is_authenticated_);
+    server_.budget_.add_burst_overhead(std::max(burst_size_, DataSize{}));
     update_timeout(now);
   }
 

@@ -106,3 +106,12 @@ def test_page_plays_a_link_and_sends_its_token_to_no_server(deployment, site, pu
     assert browser.read_video_property("videoWidth") == 128
     requests = "".join(site.request_log)
     assert "viewer.wasm" in requests and token[20:40] not in requests
+
+
+def test_many_webtransport_viewers_join_at_once(deployment, long_sample_path):
+    deployment.start_seeders(4, "--upload-cap-mbps", 1000)
+    deployment.start_publisher(long_sample_path).wait_for_events("published")
+    result = run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
+                           "--webtransport", "--viewers", 100, "--duration-s", 8,
+                           "--report", deployment.directory / "report.json")
+    assert result.returncode == 0, result.stderr

@@ -61,6 +61,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
 
   [[nodiscard]] bool has_budget(TimePoint /*now*/, bool /*is_authenticated*/) const override { return is_under_cap; }
   void consume_budget(TimePoint /*now*/, DataSize size, bool /*is_authenticated*/) override { charged_size += size; }
+  void add_burst_overhead(DataSize size) override { charged_size += size; }
 
   void restart_server() { server.emplace(config, server_host, *this); }
 
