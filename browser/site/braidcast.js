@@ -10,13 +10,17 @@ import { parseRecord } from './segment_record.js';
 const STATUS_INTERVAL_MS = 200;
 // A network that blocks UDP, or whose MTU is too small for media packets, gives no error. A lossy one starts sooner.
 const FALLBACK_TIMEOUT_MS = 8000;
-const FALLBACK_STATES = ['connecting', 'no_seeder', 'starting', 'skipping'];
+// 'starting' does not count, since it lasts until a keyframe, and turns into another state if none arrives.
+const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short'];
 // From the end of a stream until a new viewer waits for the next one.
 const RESTART_DELAY_MS = 5000;
 
 function describeError(message) {
   if (/expired/.test(message)) return { label: 'No access', message: 'This link has expired. Ask for a new one.' };
   if (/revoked/.test(message)) return { label: 'No access', message: 'This link has been canceled. Ask for a new one.' };
+  if (/limit/.test(message)) {
+    return { label: 'No access', message: 'This link is playing on too many devices. Reload the page to watch here.' };
+  }
   if (/token/.test(message)) {
     return { label: 'No access', message: `This link is not valid. Check that you opened all of it (${message}).` };
   }

@@ -11,7 +11,7 @@ export class HlsFallback {
 
   constructor(video, url) {
     this.#video = video;
-    this.#startPlayback(url);
+    this.#startPlayback(url).catch(() => (this.#hasFailed = true));
   }
 
   // Returns a state as describePlayback does.
@@ -22,7 +22,7 @@ export class HlsFallback {
       this.#hasFailed = false;
       return { label: video.paused ? 'Paused' : 'Live', message: '', notice };
     }
-    if (this.#hasFailed) return { label: 'No connection', message: 'The stream cannot be loaded. Retrying.', notice: '' };
+    if (this.#hasFailed) return { label: 'No connection', message: 'The stream cannot be loaded.', notice: '' };
     return { label: video.ended ? 'Ended' : 'Buffering', message: '', notice };
   }
 

@@ -5,9 +5,8 @@
 #include <algorithm>
 
 #include "webtransport/gnutls_support.h"
+#include "webtransport/ngtcp2_internals.h"
 #include "webtransport/ngtcp2_support.h"
-
-extern "C" void install_fixed_window(ngtcp2_conn* connection);
 
 namespace braidcast {
 namespace {
@@ -127,7 +126,8 @@ class QuicConnection::Implementation {
       // A peer whose flow control blocks these few bytes also ends here.
       if (size < 0) return handle_error(now, static_cast<int>(size));
       if (size == 0) return;
-      if (data != nullptr && accepted_size > 0 && (unsent_offset_ += accepted_size) == data->bytes.size()) {
+      unsent_offset_ += std::max<ngtcp2_ssize>(accepted_size, 0);
+      if (data != nullptr && unsent_offset_ == data->bytes.size()) {
         ++unsent_index_;
         unsent_offset_ = 0;
       }
@@ -266,10 +266,17 @@ void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<co
   while (!payloads.empty() && !self.is_closed_) {
     const std::array<ngtcp2_vec, 2> parts{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
                                            {const_cast<std::uint8_t*>(payloads[0].data()), payloads[0].size()}}};
-    int is_accepted = 0;
-    const ngtcp2_ssize result =
-        ngtcp2_conn_writev_datagram(self.connection_, path.get_path(), nullptr, buffer + batch_size, kMaxPacketSize,
-                                    &is_accepted, 0, 0, parts.data(), parts.size(), to_timestamp(now));
+    int is_accepted = 1;
+    // The last packet takes ngtcp2's own path, which adds acknowledgements and keeps measuring the round trip.
+    ngtcp2_ssize result = payloads.size() == 1
+                              ? 0
+                              : write_untracked_datagram(self.connection_, path.get_path(), buffer + batch_size,
+                                                         kMaxPacketSize, parts.data(), parts.size());
+    if (result == 0) {
+      result =
+          ngtcp2_conn_writev_datagram(self.connection_, path.get_path(), nullptr, buffer + batch_size, kMaxPacketSize,
+                                      &is_accepted, 0, 0, parts.data(), parts.size(), to_timestamp(now));
+    }
     if (result < 0) return self.handle_error(now, static_cast<int>(result));
     if (result == 0) break;
     if (is_accepted != 0) payloads = payloads.subspan(1);

@@ -38,6 +38,7 @@ class TlsInputTest : public testing::Test, public TunnelOutput, public Transport
   }
 
   [[nodiscard]] bool has_budget(TimePoint /*now*/, bool /*is_authenticated*/) const override { return true; }
+  void add_burst_overhead(DataSize /*size*/) override {}
   void consume_budget(TimePoint /*now*/, DataSize /*size*/, bool /*is_authenticated*/) override {}
   void deliver_datagram(const Datagram& /*datagram*/) override {}
   void send_segments(const Endpoint& /*destination*/, ByteView packet, std::size_t /*segment_size*/) override {

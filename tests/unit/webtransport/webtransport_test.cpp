@@ -135,12 +135,16 @@ TEST_F(WebTransportTest, BurstIsOneMessageAndEveryByteCountsAgainstTheCap) {
   EXPECT_EQ(charged_size, server_host.sent_size);
 }
 
-// Guards fixed_window.c: each controller of ngtcp2 sends under a tenth of this.
+// Guards ngtcp2_internals.c: ngtcp2's own controller passes few of the single datagrams.
 TEST_F(WebTransportTest, LossDoesNotLimitTheRate) {
   const Client& client = connect_client();
   loss = 0.1;
   double sent_count = 0;
-  for (int index = 0; index < 200; ++index, advance_time(100ms)) sent_count += send_media(client.endpoint).size();
+  for (int index = 0; index < 200; ++index, advance_time(100ms)) {
+    const std::vector<Bytes> datagrams = send_media(client.endpoint);
+    for (const Bytes& datagram : datagrams) server->send_burst(now, {client.endpoint, {}, datagram});
+    sent_count += 2 * datagrams.size();
+  }
   advance_time(1s);
   EXPECT_NEAR(client.received.size() / sent_count, 0.9, 0.015);
 }
