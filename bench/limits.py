@@ -9,7 +9,8 @@ import statistics
 import time
 from collections.abc import Callable
 
-from fanout.braidcast import MATCH_ARGUMENTS, UNLIMITED_CAP_MBPS, start_braidcast, start_load, start_pool
+from fanout.braidcast import (MATCH_ARGUMENTS, UNLIMITED_CAP_MBPS, read_packet_counts, start_braidcast, start_load,
+                              start_pool)
 from fanout.testbed import SERVER_HOST, Deployment, Testbed, add_testbed_arguments, measure_system
 from harness.environment import Row, create_parser, print_progress, run_benchmark, write_results
 from harness.pool import FIRST_SEEDER_PORT, Pool
@@ -94,14 +95,16 @@ def probe_seeder(arguments: argparse.Namespace, upload_cap_mbps: float, join_rat
             sleep_for(arguments.duration_s / 3)
             pool.seeders[-1].kill()
         meters = CpuMeter([], testbed.server_cores[:1]), CpuMeter(deployment.clients)
-        start_counters = testbed.read_link_counters()
+        start_counters, start_counts = testbed.read_link_counters(), read_packet_counts(testbed)
         sleep_until(deployment.window_start_s + arguments.duration_s)
         seeder_usage, client_usage = (meter.get_usage() for meter in meters)
         elapsed_s, _, *message_counts = map(operator.sub, testbed.read_link_counters(), start_counters)
+        late_count, packet_count = map(operator.sub, read_packet_counts(testbed), start_counts)
         row: dict[str, object] = {"viewers": arguments.viewers, "cap Mbit/s": round(upload_cap_mbps)}
         for probe in probes:
             probe.wait_for_exit(arguments.duration_s + 10)
             row.update(probe.read_records()[0])
+        row["% of packets over 20 ms late"] = round(100 * late_count / packet_count, 3)
         row["seeder CPU"] = round(seeder_usage.core_load, 2)
         row["client cores"] = round(client_usage.process_load, 1)
         row["sent and received per viewer-s"] = [round(count / elapsed_s / arguments.viewers, 1)

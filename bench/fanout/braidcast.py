@@ -10,6 +10,7 @@ from harness.pool import STARTUP_TIME_S, Pool
 from harness.sandbox import format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
+FIRST_METRICS_PORT = 9710
 SETTLING_TIME_S = 8  # For viewers to catch up and their estimates to settle.
 # The viewer links of scenarios/match.toml, emulated inside `load`.
 MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10],rtt_ms=[20,280],path_rtt_ms=[0,20],"
@@ -22,10 +23,18 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
                 testbed.client_cores)
-    for cores in core_sets:
-        pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores, arguments.seed_arguments)
+    for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
+        pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,
+                          ["--metrics", f"127.0.0.1:{port}", *arguments.seed_arguments])
     sleep_for(STARTUP_TIME_S + 1)
     return pool
+
+
+def read_packet_counts(testbed: Testbed) -> list[float]:
+    """Returns the first seeder's media packets: those sent over 20 ms late, and all."""
+    text = testbed.server.run_command("curl", "--silent", "--noproxy", "*", f"127.0.0.1:{FIRST_METRICS_PORT}/metrics")
+    values = dict(line.rsplit(" ", 1) for line in text.splitlines())
+    return [float(values[f"braidcast_server_{kind}_packets_total"]) for kind in ("late_media", "media")]
 
 
 def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: Sequence[str] = ()) -> Deployment:
