@@ -113,7 +113,8 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
           accepts_any_source ? 0 : part.find_packets_of_sender(packets, path->get_id()) & ~part.pending;
       const PacketMask selected = select_lowest_packets(packets & ~avoided, path->get_available_count(now));
       if (selected != 0) request_packets(now, *path, download, part_index, selected, request_copy_count);
-      if ((packets &= ~selected) == 0) return;
+      packets &= ~selected;
+      if (packets == 0) return;
     }
   }
 }
