@@ -90,9 +90,13 @@ def run_hogs(deployment: Deployment) -> None:
 
 
 def drop_packets(deployment: Deployment) -> None:
-    deployment.namespace.run_command("tc", "qdisc", "add", "dev", "lo", "root", "netem", "loss", "25%", "limit", 10**6)
+    """Drops a quarter of all messages, a burst as a whole, for 3 s."""
+    # Classic BPF: load a random word, and return TC_ACT_SHOT if it is below 2^30.
+    program = f"4,32 0 0 {0xFFFFF038},53 0 1 {2**30},6 0 0 0,6 0 0 2"
+    deployment.namespace.run_command("tc", "qdisc", "add", "dev", "lo", "clsact")
+    deployment.namespace.run_command("tc", "filter", "add", "dev", "lo", "ingress", "bpf", "da", "bytecode", program)
     sleep_for(3)
-    deployment.namespace.run_command("tc", "qdisc", "del", "dev", "lo", "root")
+    deployment.namespace.run_command("tc", "qdisc", "del", "dev", "lo", "clsact")
 
 
 def restart_seeders(deployment: Deployment) -> None:

@@ -8,8 +8,6 @@ namespace {
 // Longer than the range of JobSchedule::due_deadline, so that adding it moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
-// Until the CPU estimate includes a session's load.
-constexpr Duration kNewSessionDuration = 4s;
 // While the CPU is scarce, between a viewer's last Status and an announcement.
 constexpr Duration kMinAnnouncementInterval = 500ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
@@ -218,7 +216,7 @@ void SendScheduler::send_bursts(TimePoint now) {
     const DataSize size = send_burst(now, connection, plan);
     ++burst_count;
     if (connection.role == Claims::Role::kViewer) {
-      const bool is_new = now - connection.session.start_time < kNewSessionDuration;
+      const bool is_new = connection.session.is_new(now);
       viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
     }
     if (connection.job_priority != JobPriority::kSpareCopy) charge_burst(now, connection, size);
@@ -280,7 +278,7 @@ Duration SendScheduler::compute_backlog(TimePoint now, const Connection& connect
   const Duration own_backlog = now - std::min(now, connection.oldest_due_time);
   if (connection.role != Claims::Role::kViewer || !is_cpu_bound_) return own_backlog;
   if (cpu_backlog_time_ == kNever) return std::max(own_backlog, receive_delay_);
-  const bool is_new = now - connection.session.start_time < kNewSessionDuration;
+  const bool is_new = connection.session.is_new(now);
   return std::max({own_backlog, receive_delay_, viewer_delay_,
                    is_new ? std::min<Duration>(now - cpu_backlog_time_, 1s) : Duration{}});
 }

@@ -125,9 +125,11 @@ bool Server::can_open_connection(const Claims& claims) const {
 void Server::update_grant(TimePoint now, const Request& request, Connection& connection) {
   if (connection.is_shed) return;
   const DataRate previous_rate = connection.grant.committed_rate;
-  GrantRequest grant_request{connection.role, request.desired_rate, request.is_playing};
+  // A new viewer calls itself playing once its first senders suffice, and would then fill the CPU's reserve.
+  const bool is_playing = request.is_playing && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
+  GrantRequest grant_request{connection.role, request.desired_rate, is_playing};
   const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
-  if (missing_rate > ledger_.get_available_rate(connection.role, request.is_playing)) {
+  if (missing_rate > ledger_.get_available_rate(connection.role, is_playing)) {
     const DataRate total_rate = ledger_.get_committed_rate();
     while (grant_request.displaced_rate < missing_rate &&
            can_displace({connection.role, connection.session.token_id})) {

@@ -11,9 +11,14 @@
 
 namespace braidcast {
 
+// Until the CPU estimate includes a session's load.
+inline constexpr Duration kNewSessionDuration = 4s;
+
 struct ViewerSession {
   std::uint64_t token_id = 0;
   TimePoint start_time;
+
+  [[nodiscard]] bool is_new(TimePoint now) const { return now - start_time < kNewSessionDuration; }
 };
 
 class SheddingOrder {

@@ -7,6 +7,8 @@ namespace {
 
 // Above the noise of a measured CPU utilization.
 constexpr double kMinUtilizationDifference = 0.1;
+constexpr double kMinLinkHeadroom = 3;
+constexpr double kMaxLossDifference = 0.02;
 
 }  // namespace
 
@@ -26,8 +28,11 @@ Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidat
   // On a small seeder, the move itself changes the utilization.
   const double difference =
       get_utilization(path) - rate / path->get_upload_cap() - (ticket.load.utilization + rate / ticket.upload_cap);
-  // A change of sender costs a margin that lossy links lack, so the other viewers make the small corrections.
-  const double min_difference = kMinUtilizationDifference + 2 * senders.get_state().link.get_loss();
+  // A change of sender costs a margin that lossy and narrow links lack, so other viewers make the small corrections.
+  const bool is_narrow = compute_link_headroom(senders.get_state()) < kMinLinkHeadroom;
+  const double min_difference = kMinUtilizationDifference * (is_narrow ? 3 : 1) + 2 * path->get_loss();
+  // Viewers have left a lossy seeder for a reason.
+  if (ticket.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
   if (difference < min_difference || !ticket.is_valid(now) || ticket.available_rate < rate ||
       ticket.clock.epoch < senders.get_state().newest_epoch ||
       std::max(candidate.avoided_until, candidate.blocked_until) != kDistantPast) {

@@ -1,0 +1,66 @@
+// Seeders whose CPU is far scarcer than their upload caps. bench/overload.py runs the same cases with real processes.
+#include <fmt/core.h>
+
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// The seeders carry about 1,000 viewers.
+Report simulate_pool(int duration_s, int early_count, int late_count, std::string_view late_join_s,
+                     std::string_view fault) {
+  return simulate_scenario(fmt::format(R"(duration_s = {}
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 20000, cpu_cores = 0.05, receive_buffer_datagrams = 1000}}]
+      viewers = [{{name = "early", count = {}, join_s = [0, 2], rtt_ms = [10, 40]}},
+                 {{name = "late", count = {}, join_s = {}, rtt_ms = [10, 40], expects_refusals = true}}]
+      faults = [{}])",
+                                       duration_s, early_count, late_count, late_join_s, fault))
+      .report;
+}
+
+// Over three seconds.
+double get_mean_figure(const Report& report, int first_second, std::string_view name) {
+  double sum = 0;
+  for (int second = first_second; second < first_second + 3; ++second)
+    sum += report.diagnostics.at(fmt::format("cpu/timeline/{:05}/{}", second, name));
+  return sum / 3;
+}
+
+TEST(CpuOverloadTest, PauseOfAllSeedersCostsNoSkipAndLeavesNoLoad) {
+  const Report report = simulate_pool(
+      21, 350, 350, "[2, 3]", R"({at_s = 10, duration_s = 1, action = "pause", target = "edge", count = "all"})");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  EXPECT_GT(get_mean_figure(report, 7, "utilization"), 0.65);
+  EXPECT_LT(get_mean_figure(report, 18, "utilization"), get_mean_figure(report, 7, "utilization") + 0.03);
+}
+
+TEST(CpuOverloadTest, SurgeFillsTheCapacityWithoutHarmingThoseWhoWatch) {
+  const Report report = simulate_pool(20, 500, 1000, "[8, 10]", "");
+  const double capacity = 500 / get_mean_figure(report, 5, "utilization");
+  EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
+  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 0.85 * capacity);
+  EXPECT_LT(get_mean_figure(report, 17, "utilization"), 0.98);
+}
+
+TEST(CpuOverloadTest, LossOfHalfTheCpuShedsTheLatestViewersUntilItReturns) {
+  const Report report = simulate_pool(
+      28, 300, 450, "[3, 6]",
+      R"({at_s = 10, duration_s = 8, action = "set_cpu", target = "edge", count = "all", cpu_share_percent = 50})");
+  EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
+  EXPECT_GT(get_mean_figure(report, 14, "played_segments_per_s"), 350);
+  EXPECT_GT(get_mean_figure(report, 25, "played_segments_per_s"), 745);
+}
+
+TEST(CpuOverloadTest, LoadEvensOutAfterSeedersReturn) {
+  const Report report = simulate_pool(
+      32, 200, 150, "[2, 3]", R"({at_s = 1, duration_s = 7, action = "partition", target = "edge", count = 3})");
+  const auto get_spread = [&](int second) {
+    return get_mean_figure(report, second, "max_utilization") - get_mean_figure(report, second, "min_utilization");
+  };
+  EXPECT_GT(get_spread(5), 0.6);
+  for (const int second : {23, 26, 29}) EXPECT_LT(get_spread(second), 0.15) << second;
+}
+
+}  // namespace
+}  // namespace braidcast
