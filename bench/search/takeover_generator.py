@@ -5,9 +5,9 @@ from search.generator import DOWN_ACTIONS, ScenarioGenerator, Table
 
 # The seed modulo their number selects one.
 FAILURES = [*((action, "publisher") for action in (*DOWN_ACTIONS, "lose_feed")),
-            ("split", SITES[0]), ("kill", SITES[0])]
+            ("split", SITES[0]), ("split", SITES[1]), ("kill", SITES[0])]
 SITE_SEEDER_COUNT = 6
-UTILIZATION = 0.75  # Of the seeders that the standby has after the failure.
+UTILIZATION = 0.75  # Of the whole pool, or of two sites if the failure affects the third.
 
 
 class TakeoverScenarioGenerator(ScenarioGenerator):

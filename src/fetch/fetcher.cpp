@@ -183,6 +183,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
   const bool lacks_end = !status.edge.is_last_part && now - newest_commit_time_ > path.get_rtt() + kMaxReplicationDelay;
   const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
   if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
+  epoch_gate_.classify_sender(now, path);
   // One pass after the burst's reordered packets then handles all of it.
   schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));
 }
@@ -202,12 +203,13 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
 bool Fetcher::receive_edge(TimePoint now, const Status& status) {
   if (state_.is_replica || status.edge.segment == 0) return true;
   const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, verifier_);
-  if (descriptor) observer_.handle_edge(now, *descriptor);
+  if (descriptor && epoch_gate_.admit_epoch(now, descriptor->epoch, now > get_commit_due_time()))
+    observer_.handle_edge(now, *descriptor);
   return descriptor.has_value();
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
-  if (recent_commits_.empty()) return false;
+  if (recent_commits_.empty() || (held_segment == 0 && recent_commits_.back().flags.is_end_of_stream)) return false;
   const SegmentNumber newest_segment = recent_commits_.back().descriptor.segment;
   return held_segment < newest_segment && (held_segment + 1 < newest_segment || now - newest_commit_time_ > rtt);
 }
@@ -228,7 +230,8 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   if (ticket && ticket->hello_time + kHelloTimeResolution >= resume_time_) {
     if (Path* path = find_path(datagram.source)) open_connection(now, *path, *ticket);
     const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
-    if (is_behind(now, held_segment, ticket->rtt)) ticket->available_rate = {};
+    if (is_behind(now, held_segment, ticket->rtt) || epoch_gate_.is_other_side(ticket->clock.epoch))
+      ticket->available_rate = {};
     observer_.handle_welcome(now, *ticket, *welcome);
   }
   // A Welcome that is too old for a connection still shows that its segment exists.
@@ -245,12 +248,13 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
     observer_.handle_edge(now, commit.descriptor);
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
+  if (!epoch_gate_.admit_epoch(now, commit.descriptor.epoch, now > get_commit_due_time())) return;
   if (is_newest) {
     if (recent_commits_.size() == kRecentCommitCount) recent_commits_.erase(recent_commits_.begin());
     recent_commits_.push_back(commit);
     newest_commit_time_ = now;
     state_.profile.add_commit(commit);
-    state_.newest_epoch = commit.descriptor.epoch;
+    state_.newest_epoch = std::max(state_.newest_epoch, commit.descriptor.epoch);
     state_.newest_segment = std::max(state_.newest_segment, segment);
   }
   if (is_needed) download->apply_commit(now, commit);

@@ -2,6 +2,7 @@
 
 #include "fetch/clock_estimator.h"
 #include "fetch/edge_verifier.h"
+#include "fetch/epoch_gate.h"
 #include "fetch/former_senders.h"
 #include "fetch/outage_detector.h"
 #include "fetch/packet_receiver.h"
@@ -124,6 +125,7 @@ class Fetcher {
   FormerSenders former_senders_;
   ClockEstimator clock_;
   EdgeVerifier edge_verifier_;
+  EpochGate epoch_gate_{state_};
   PacketReceiver packet_receiver_{state_, verifier_};
   JobTable jobs_;
   OutageDetector outage_detector_;

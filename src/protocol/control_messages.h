@@ -15,9 +15,9 @@ enum class ControlType : std::uint8_t {
   kRelay,
   kInventory,
   kUplinkProbe,
-  kReminder,
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
+  kReminder,
 };
 
 constexpr bool is_control_message(ByteView payload) {

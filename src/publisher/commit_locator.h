@@ -29,6 +29,9 @@ class CommitLocator {
 
   // Takes a verified commit of any publisher.
   void add_commit(const Commit& commit);
+  [[nodiscard]] const Commit* get_newest_commit() const {
+    return records_.empty() ? nullptr : &records_.rbegin()->second.commit;
+  }
   // Compares each range of the input with each commit at most once.
   void locate_commits();
 

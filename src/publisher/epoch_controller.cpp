@@ -13,6 +13,8 @@ constexpr Duration kStandbyConfirmationDelay = 1s;
 // Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
 // that has just started or returned has by then heard from any other publisher.
 constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
+// An open segment and the detection of a failure. With less input than this, a takeover loses media.
+constexpr Duration kSufficientInputDuration = 2s;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
@@ -58,6 +60,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   if (is_reported(PublisherActivity::kIngesting)) sole_input_start_time_ = kNever;
   is_on_standby_ |= config_.is_standby ||
                     (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
+  if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
   if (should_begin_epoch(now, input)) begin_epoch(stream_time);
   return epoch_record_;
 }
@@ -69,12 +72,17 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   if (registry_.count_live_seeders(names_successor) >= kMinHolderCount) return true;
   if (is_reported(PublisherActivity::kIdle)) {
     // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
-    return (input.has_ended ? now : input.last_arrival_time) - sole_input_start_time_ >=
-           registry_.get_max_heartbeat_interval() + kMaxFeedOffset;
+    const TimePoint start_time =
+        input.has_ended ? sole_input_start_time_ : std::min(sole_input_start_time_, input.resume_time);
+    return sole_input_start_time_ != kNever && (input.has_ended ? now : input.last_arrival_time) - start_time >=
+                                                   registry_.get_max_heartbeat_interval() + kMaxFeedOffset;
   }
   if (config_.is_standby && !input.is_flowing(now) && !input.has_ended) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
+  // A supervisor restarts a failed publisher before the seeders notice, and it must not precede the standby.
+  if (now - input.first_arrival_time < kSufficientInputDuration && now - other_active_time_ < kLearningDelay)
+    return false;
   // Seeders that have just started or returned may yet report one.
   const int informed_count = registry_.count_seeders_live_since(now - kLearningDelay);
   return 2 * (informed_count - count_reports(PublisherActivity::kIdle)) > registry_.get_live_count();

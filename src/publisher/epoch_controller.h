@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "common/random.h"
 #include "publisher/seeder_registry.h"
 
@@ -12,9 +14,15 @@ struct EpochConfig {
 };
 
 struct InputState {
+  TimePoint first_arrival_time = kNever;
   TimePoint last_arrival_time = kDistantPast;
+  TimePoint resume_time = kNever;  // The end of the latest stall.
   bool has_ended = false;
 
+  void record_arrival(TimePoint time) {
+    first_arrival_time = std::min(first_arrival_time, time);
+    if (time - std::exchange(last_arrival_time, time) > kMaxFeedOffset) resume_time = time;
+  }
   // An encoder writes at least once a second, even at the lowest frame rates.
   [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }
 };
@@ -60,9 +68,10 @@ class EpochController {
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
-  SegmentNumber named_segment_ = 0;           // The newest predecessor in an epoch record.
-  TimePoint contact_start_time_ = kNever;     // Since when it has had enough seeders and no epoch.
-  TimePoint sole_input_start_time_ = kNever;  // Its first input since the active publisher has had none.
+  SegmentNumber named_segment_ = 0;             // The newest predecessor in an epoch record.
+  TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
+  TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
+  TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_on_standby_ = false;
 };

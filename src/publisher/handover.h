@@ -4,13 +4,16 @@
 
 namespace braidcast {
 
-// Passes the stream from an active publisher that is shutting down, or whose input has ended, to a standby with input.
-// The end of a pipe may be that of the stream or a crash of one encoder, and only a standby's input tells them apart.
+// Passes the stream from an active publisher that is shutting down, or whose input has ended or has a gap, to a standby
+// with input. The end of a pipe may be that of the stream or a crash of one encoder, and only a standby's input tells
+// them apart.
 class Handover {
  public:
   explicit Handover(StandbyId own_id) : own_id_(own_id) {}
 
   void record_input_end(TimePoint now) { input_end_time_ = now; }
+  void record_input_gap(TimePoint now) { gap_time_ = std::min(gap_time_, now); }
+  void end_epoch();
   void begin_shutdown() { is_shutting_down_ = true; }
   // For the active publisher. `is_drained` says that it will commit nothing but the stream's last segment.
   void update_state(TimePoint now, const SeederRegistry& registry, bool is_drained);
@@ -21,12 +24,14 @@ class Handover {
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
   [[nodiscard]] bool is_leaving() const { return has_input_ended() || is_shutting_down_; }
+  [[nodiscard]] bool may_open_segment() const { return !is_shutting_down_ && gap_time_ == kNever; }
   [[nodiscard]] bool may_end_stream() const { return may_end_stream_; }
 
  private:
   StandbyId own_id_;
   StandbyId successor_id_ = 0;
   TimePoint input_end_time_ = kNever;
+  TimePoint gap_time_ = kNever;  // Set while the media after a gap is held back, because a standby may have none.
   bool is_shutting_down_ = false;
   bool may_end_stream_ = false;
 };

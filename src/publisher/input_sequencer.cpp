@@ -47,12 +47,12 @@ void InputSequencer::end_epoch() {
   is_retrying_ = false;
 }
 
-void InputSequencer::feed_pipeline(TimePoint now, bool may_end_stream) {
+void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
   withdraw_stale_segments(now);
   if (epoch_ == 0 || (!offset_ && !resume_stream())) return;
   while (const InputSegment* segment = buffer_.find_segment(offset_.value())) {
     if (!pipeline_.has_open_segment()) {
-      if (is_stopping_) return;
+      if (!may_open_segment) return;
       if (!config_.can_pause_input && !segment->flags.is_end_of_stream &&
           remove_input_lag(segment->get_ingest_time()) < get_min_ingest_time(now)) {
         if (!segment->is_finished()) return;

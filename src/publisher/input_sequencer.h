@@ -29,11 +29,11 @@ class InputSequencer {
   void end_epoch();
   // Passes new input to the pipeline, and withdraws the segments that are too old. The stream's last segment stays open
   // unless `may_end_stream`.
-  void feed_pipeline(TimePoint now, bool may_end_stream);
+  void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);
   void record_commit(const Commit& commit);
-  // No further segment is opened.
-  void stop_at_next_cut() { is_stopping_ = true; }
 
+  // Whether it has found the point at which its epoch continues the stream.
+  [[nodiscard]] bool has_resumed() const { return offset_.has_value(); }
   // Whether it has had to offer input again, and has published nothing since.
   [[nodiscard]] bool is_retrying() const { return is_retrying_; }
   // The input bytes that became too old while it was active, and that the stream therefore lacks.
@@ -66,7 +66,6 @@ class InputSequencer {
   bool is_contiguous_ = false;
   Duration input_lag_{};
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
-  bool is_stopping_ = false;
   bool is_retrying_ = false;
   std::uint64_t discarded_size_ = 0;
   std::uint64_t stale_size_ = 0;  // Discarded since the last commit. Another publisher may have published it.

@@ -65,35 +65,6 @@ PublisherStatistics Publisher::get_statistics() const {
           .server = server_.get_statistics()};
 }
 
-void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView media) {
-  if (input_.has_ended) return;
-  if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
-  input_.last_arrival_time = ingest_time;
-  sequencer_.get_buffer().append_media(ingest_time, media);
-  feed_pipeline(now);
-}
-
-void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
-  if (input_.has_ended) return;
-  input_.has_ended = flags.is_end_of_stream;
-  if (input_.has_ended) handover_.record_input_end(now);
-  sequencer_.get_buffer().finish_segment(now, flags, duration);
-  feed_pipeline(now);
-  sequencer_.get_buffer().remove_old_segments();
-}
-
-void Publisher::add_input_gap(TimePoint /*now*/, Duration duration) { sequencer_.get_buffer().add_gap(duration); }
-
-void Publisher::feed_pipeline(TimePoint now) {
-  if (get_epoch() != 0) {
-    const bool is_drained =
-        !pipeline_.get_segment_awaiting_quorum() && (input_.has_ended || !pipeline_.has_open_segment());
-    handover_.update_state(now, registry_, is_drained);
-    sequencer_.feed_pipeline(now, handover_.may_end_stream());
-  }
-  if (!pipeline_.get_window().shares_all_entries(served_own_window_)) update_content(now);
-}
-
 void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_control_message(datagram.payload)) {
     receive_control_message(now, datagram);
@@ -122,12 +93,6 @@ void Publisher::process_timeouts(TimePoint now) {
 
 TimePoint Publisher::get_next_timeout() const {
   return std::min({next_update_time_, mirror_.get_next_timeout(), server_.get_next_timeout()});
-}
-
-void Publisher::begin_shutdown(TimePoint now) {
-  handover_.begin_shutdown();
-  sequencer_.stop_at_next_cut();
-  exit_condition_.begin_shutdown(now);
 }
 
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
@@ -169,6 +134,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
                                            bool is_relayed) {
   if (epoch_controller_.observe_heartbeat(heartbeat)) {
     sequencer_.end_epoch();
+    handover_.end_epoch();
     update_content(now);
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning, "another publisher has a higher epoch; this one steps down to standby"});
@@ -244,6 +210,8 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
 void Publisher::update_epoch(TimePoint now) {
   if (get_epoch() != 0 || !awaits_publication(now)) return;
   sequencer_.get_locator().locate_commits();
+  // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
+  if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
   const bool was_on_standby = epoch_controller_.is_on_standby();
   if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
     const auto is_held = [&](const Commit& commit) {
@@ -304,34 +272,6 @@ void Publisher::report_seeder_shortage(TimePoint now) {
                                             "published until more seeders register",
                                             live_count, kMinHolderCount)});
   }
-}
-
-void Publisher::finish_if_done(TimePoint now) {
-  if (!handover_.is_leaving()) return;
-  const RemainingWork work{awaits_publication(now), get_newest_held_segment() != 0,
-                           get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
-                           server_.get_statistics().burst_count};
-  if (!exit_condition_.check_exit(now, work)) return;
-  FinishedEvent event;
-  if (input_config_.is_input_finite && sequencer_.get_discarded_size() > 0) {
-    event.error =
-        fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
-                    sequencer_.get_discarded_size());
-  }
-  output_.emit_event(std::move(event));
-}
-
-bool Publisher::awaits_publication(TimePoint now) const {
-  if (get_epoch() != 0) {
-    return pipeline_.has_open_segment() || pipeline_.get_segment_awaiting_quorum() || handover_.get_successor_id() != 0;
-  }
-  if (handover_.is_shutting_down() || handover_.get_successor_id() != 0) return false;
-  // A standby whose input has ended stays for as long as it may have to publish the end.
-  const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
-  const bool has_stream_ended =
-      commit && commit->flags.is_end_of_stream && commit->descriptor.segment > segment_before_input_;
-  return !input_.has_ended ||
-         (!has_stream_ended && now - handover_.get_input_end_time() < input_config_.max_segment_age);
 }
 
 int Publisher::count_holders(SegmentNumber segment) const {

@@ -39,7 +39,8 @@ void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
 
 void PartReuse::reuse_parts(TimePoint now, TimelineEntry& entry) {
   for (const TimelineEntry& source : timeline_.get_entries()) {
-    if (!entry.can_reuse_parts || !source.is_replaced || !has_same_start(source, entry)) continue;
+    const bool is_superseded = source.is_replaced || source.epoch < entry.epoch;
+    if (!entry.can_reuse_parts || !is_superseded || !has_same_start(source, entry)) continue;
     for (const PartPointer& part : source.parts) {
       if (!part || !fits_entry(*part, entry) || !entry.add_part(part)) continue;
       entry.has_reused_parts = true;

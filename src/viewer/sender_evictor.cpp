@@ -36,6 +36,7 @@ bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanki
 
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   apply_verdicts(now);
+  if (std::exchange(epoch_, senders_.get_state().newest_epoch) != senders_.get_state().newest_epoch) epoch_time_ = now;
   PathList paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(path.get());
   Path* lossy_path = nullptr;
@@ -55,7 +56,7 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     } else if (path->is_retiring()) {
       continue;
     } else if (path->get_status().load.is_draining || is_dispensable_corrupt_sender(now, *path) ||
-               (path->is_lagging() && senders_.find_best_candidate(now, ranking) != nullptr) ||
+               (is_known_to_lag(now, *path) && senders_.find_best_candidate(now, ranking) != nullptr) ||
                is_replaceable_corrupting_sender(now, *path, ranking)) {
       senders_.retire_sender(*path, ranking);
     } else if (is_withholding(senders_.get_state(), *path) && has_replacement(now, ranking)) {
@@ -78,6 +79,11 @@ void SenderEvictor::apply_verdicts(TimePoint now) {
 
 bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
   return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
+}
+
+// At a takeover a sender counts as lagging until its next Status, which a poll brings within a round trip.
+bool SenderEvictor::is_known_to_lag(TimePoint now, const Path& path) const {
+  return path.is_lagging() && (path.get_last_receive_time() > epoch_time_ || now - epoch_time_ > path.get_rtt());
 }
 
 // The replacement of a draining sender may refuse, and a full pool then needs that sender until it exits.

@@ -19,6 +19,7 @@ class SenderEvictor {
   [[nodiscard]] bool has_pending_eviction() const { return eviction_time_ != kNever; }
 
  private:
+  [[nodiscard]] bool is_known_to_lag(TimePoint now, const Path& path) const;
   [[nodiscard]] bool has_retired(const Path& path) const;
   void apply_verdicts(TimePoint now);
   [[nodiscard]] bool is_reported(TimePoint now, const Path& path) const;
@@ -33,6 +34,8 @@ class SenderEvictor {
   Random& random_;
   NodeOutput& output_;
   VerdictExchange verdicts_;
+  SegmentNumber epoch_ = 0;
+  TimePoint epoch_time_ = kDistantPast;  // When `epoch_` changed.
   TimePoint eviction_time_ = kNever;
 };
 

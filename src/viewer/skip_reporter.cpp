@@ -63,13 +63,16 @@ void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
     return;
   }
   if (entry.descriptor) min_position_ += 1us;
-  // A later report makes up for the error of this estimate.
+  // A later report makes up for the error of this estimate, if it is too low. A stall raises the profile's.
   Duration duration = fetcher_.get_state().profile.get_segment_duration();
+  if (max_played_duration_ > 0s) duration = std::min(duration, max_played_duration_);
   if (later_gap) {
     const Duration share = *later_gap / entry_count;
     // What the later numbers cannot account for is from an epoch or a time that the viewer has missed.
-    duration = next->epoch == entry.epoch ? std::max(share, *later_gap - duration * (entry_count - 1))
-                                          : std::min(duration, share);
+    const Duration excess = *later_gap - duration * (entry_count - 1);
+    // The first numbers of an epoch that the viewer joins late stand for media that it has played.
+    if (event_segment_ < entry.epoch && !entry.descriptor && excess < duration / 2) return;
+    duration = next->epoch == entry.epoch ? std::max(share, excess) : std::min(duration, share);
   }
   report_skip(entry.segment, reason, duration);
 }
@@ -81,6 +84,7 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   position_ = min_position_ = commit.get_end_position();
   ingest_time_ = entry.local_ingest_time + commit.duration;
   event_segment_ = entry.segment;
+  max_played_duration_ = std::max(max_played_duration_, commit.duration);
 }
 
 Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
@@ -105,6 +109,8 @@ void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duratio
   if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
   position_ += duration;
   ingest_time_ += duration;
+  // A stream begins at its first keyframe.
+  if (event_segment_ == 0 && reason == SkipReason::kNoKeyframe) return;
   event_segment_ = segment;
   ++skipped_count_;
   fetcher_.report_segment(false);

@@ -51,7 +51,8 @@ class SkipReporter {
   Duration position_{};
   TimePoint ingest_time_ = kDistantPast;  // Of `position_`, unless the encoder has stalled.
   Duration min_position_{};               // Of a segment that may be played. Below `position_` if that is estimated.
-  SegmentNumber event_segment_ = 0;       // Of the latest event.
+  Duration max_played_duration_{};
+  SegmentNumber event_segment_ = 0;  // Of the latest event.
 };
 
 }  // namespace braidcast

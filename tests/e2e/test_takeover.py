@@ -27,6 +27,15 @@ def start_redundant_feeds(deployment, kind):
     return feeds
 
 
+def assert_identical_playback(viewer, media):
+    """A player with a buffer of 200 ms does not stall. A network input releases its last frame only after a timeout."""
+    wait_until(lambda: viewer.output_path.stat().st_size >= len(media) or viewer.read_events("skipped"), "all media")
+    assert viewer.read_events("skipped") == []
+    assert viewer.output_path.read_bytes() == media
+    times_ms = [event["time_ms"] for event in viewer.read_events("played") if event["size_bytes"] > 100_000]
+    assert max(later - earlier for earlier, later in zip(times_ms, times_ms[1:])) < 1200
+
+
 def assert_reports_match_gap(viewer, media):
     """The output is the start of `media` with one gap, and the reports add up to that."""
     output = viewer.output_path.read_bytes()
@@ -38,7 +47,7 @@ def assert_reports_match_gap(viewer, media):
 
 
 @pytest.mark.parametrize(("kind", "failure", "standby_delay_s", "keyframe_interval_s"), [
-    ("udp", signal.SIGKILL, 0.3, 2), ("srt", signal.SIGSTOP, -0.3, 1), ("pipe", "lost_feed", 0, 2)])
+    ("udp", signal.SIGKILL, 0.3, 2), ("srt", signal.SIGSTOP, -0.3, 1)])
 def test_takeover_leaves_the_output_byte_identical(deployment, kind, failure, standby_delay_s, keyframe_interval_s):
     media = encode_media(6, keyframe_interval_s)
     primary, standby = start_redundant_feeds(deployment, kind)
@@ -47,22 +56,34 @@ def test_takeover_leaves_the_output_byte_identical(deployment, kind, failure, st
     standby.start_sending(media, 6, 0.5 + standby_delay_s)
     primary.publisher.wait_for_events("published", 3)
     time.sleep(0.6)
-    if failure == "lost_feed":
-        primary.is_lost = True
-    else:
-        primary.publisher.send_signal(failure)
+    primary.publisher.send_signal(failure)
     standby.publisher.wait_for_events("published")
     if failure == signal.SIGSTOP:
         primary.publisher.send_signal(signal.SIGCONT)
         primary.publisher.wait_for_log("steps down to standby")
+    assert_identical_playback(viewer, media)
 
-    wait_until(lambda: viewer.output_path.stat().st_size >= len(media) or viewer.read_events("skipped"), "all media")
-    assert viewer.read_events("skipped") == []
-    assert viewer.output_path.read_bytes() == media
-    play_times_ms = [event["time_ms"] for event in viewer.read_events("played")[:6]]
-    assert max(later - earlier for earlier, later in zip(play_times_ms, play_times_ms[1:])) < 1200
-    if kind == "pipe":
-        assert [process.wait(timeout=10) for process in (viewer, standby.publisher)] == [0, 0]
+
+def test_late_standby_on_a_pipe_continues_when_the_other_encoder_dies(deployment):
+    media = encode_media(8, 2)
+    standby_address = allocate_address()
+    deployment.start_seeders(4, "--publisher", f"{deployment.publisher_address},{standby_address}")
+    primary = Feed(deployment, "pipe")
+    primary.publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer()
+    start_time = time.monotonic()
+    primary.start_sending(media, 8)
+    primary.publisher.wait_for_events("published", 3)
+    standby = Feed(deployment, "pipe", "--standby", address=standby_address)
+    # Its input begins inside the stream, where the first timestamp may precede the first PCR.
+    offset = len(media) // 8 // 188 * 188
+    standby.start_sending(media[offset:], 7, start_time + 1 - time.monotonic())
+    primary.publisher.wait_for_events("published", 2)
+    time.sleep(0.6)
+    primary.is_lost = True
+
+    assert [process.wait(timeout=20) for process in (primary.publisher, viewer, standby.publisher)] == [0, 0, 0]
+    assert_identical_playback(viewer, media)
 
 
 def test_restart_without_a_standby_reports_the_lost_duration(deployment):

@@ -134,7 +134,7 @@ TEST(StandbyTest, TwoActivePublishersNeverMixBytesInAViewer) {
       }
     }
     EXPECT_EQ(result.report.violations.counts[static_cast<std::size_t>(Promise::kIntegrity)], 0);
-    expect_continued_playback(result, 3);
+    expect_continued_playback(result, 0);
     EXPECT_THAT(collect_log(result, kPrimary), HasSubstr("steps down to standby"));
   }
 }

@@ -42,7 +42,8 @@ void expect_reported_duration(const SimulationResult& result, Duration min_durat
 }
 
 TEST(TakeoverTest, LostFeedSplitAndLostSiteCostNothing) {
-  for (const auto& [action, target] : {std::pair{"lose_feed", "publisher"}, {"split", "east"}, {"kill", "east"}}) {
+  for (const auto& [action, target] :
+       {std::pair{"lose_feed", "publisher"}, {"split", "east"}, {"split", "west"}, {"kill", "east"}}) {
     for (int seed = 1; seed <= get_seed_count(4); ++seed) {
       SCOPED_TRACE(fmt::format("{} of {}, seed {}", action, target, seed));
       const SimulationResult result =
@@ -51,6 +52,14 @@ TEST(TakeoverTest, LostFeedSplitAndLostSiteCostNothing) {
       expect_reported_duration(result, 0s, 0s);
       EXPECT_EQ(result.report.total.skipped_segments, 0);
       EXPECT_EQ(result.report.total.stall_ms, 0);
+    }
+  }
+}
+
+TEST(TakeoverTest, FailuresThatEndBeforeTheirDetectionCostNothing) {
+  for (const char* action : {"kill", "lose_feed"}) {
+    for (const double duration_s : {0.1, 0.3, 0.6}) {
+      expect_reported_duration(simulate_faults(kStandby, format_fault(action, "publisher", 9.35, duration_s)), 0s, 0s);
     }
   }
 }
@@ -90,6 +99,19 @@ TEST(GapReportTest, ViewerThatIsCutOffAcrossTwoTakeoversReportsAllThatItMissed) 
   const std::string faults = format_fault("kill", "publisher", 6.5, 2) + format_fault("kill", "standby", 14.5) +
                              R"({action = "partition", target = "home", count = "all", at_s = 6, duration_s = 12})";
   expect_reported_duration(simulate_faults(kStandby, faults), 10s, 16s);
+}
+
+TEST(GapReportTest, ViewerThatWaitedPlaysOrReportsTheStreamFromItsFirstByte) {
+  Scenario scenario = make_pool_scenario(6, 6);
+  scenario.stream.live_delay_ms = 2000;
+  scenario.viewers = {{.name = "home", .count = 6, .loss_percent = {10, 10}, .rtt_ms = {300, 300}}};
+  const SimulationResult result = simulate_scenario(scenario);
+  Duration total_duration{};
+  for (const NodeEvent& event : result.events) {
+    if (const auto* played = std::get_if<PlayedEvent>(&event.event)) total_duration += played->segment.commit.duration;
+    if (const auto* skipped = std::get_if<SkippedEvent>(&event.event)) total_duration += skipped->duration;
+  }
+  EXPECT_EQ(total_duration, 6 * 6s);
 }
 
 // The first segments after the restart have lower numbers, which the checker counts against `integrity`.

@@ -57,7 +57,7 @@ std::size_t PacedSource::read_file(Duration timeout) {
   if (!probe_) {
     pacer_.append_packets(now_, result.packets);
   } else if (probe_->append_packets(now_, result.packets) || data.is_end) {
-    if (const std::optional<ClockReading> live_edge = probe_->get_live_edge()) {
+    if (const std::optional<MediaClockReading> live_edge = probe_->get_live_edge()) {
       pacer_.begin_backlog(now_, live_edge);
     } else {
       pacer_.resume_at(now_);

@@ -11,13 +11,13 @@ constexpr Duration kMaxBacklogDuration = 60s;
 constexpr std::size_t kMaxBacklogSize = 128 << 20;
 constexpr Duration kMaxProbeDuration = 10s;
 
-Duration compute_gain(ClockReading earlier, ClockReading later) {
+Duration compute_gain(MediaClockReading earlier, MediaClockReading later) {
   return (later.position - earlier.position) - (later.time - earlier.time);
 }
 
 }  // namespace
 
-bool CatchUpDetector::has_caught_up(ClockReading reading) {
+bool CatchUpDetector::has_caught_up(MediaClockReading reading) {
   if (compute_gain(best_reading_, reading) >= kMinGain) best_reading_ = reading;
   return reading.time - best_reading_.time >= kGainTimeout;
 }
@@ -27,7 +27,7 @@ bool BacklogProbe::append_packets(TimePoint now, ByteView packets) {
   visit_packets(packets, [&](TsPacket packet) {
     if (const std::optional<ClockSample> clock = parser_.read_packet(packet).clock) position_ = clock->position;
   });
-  const ClockReading reading{now, position_};
+  const MediaClockReading reading{now, position_};
   if (compute_gain(live_edge_, reading) > 0s || packets_.empty()) live_edge_ = reading;
   is_live_ = detector_.has_caught_up(reading);
   return is_live_ || position_ > kMaxBacklogDuration || packets_.size() > kMaxBacklogSize ||

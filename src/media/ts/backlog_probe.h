@@ -6,7 +6,7 @@
 
 namespace braidcast {
 
-struct ClockReading {
+struct MediaClockReading {
   TimePoint time{};
   Duration position{};  // Of the stream's clock.
 };
@@ -14,12 +14,12 @@ struct ClockReading {
 // Tells when a pipe that is read without delay no longer delivers faster than real time.
 class CatchUpDetector {
  public:
-  explicit CatchUpDetector(ClockReading start) : best_reading_(start) {}
+  explicit CatchUpDetector(MediaClockReading start) : best_reading_(start) {}
 
-  bool has_caught_up(ClockReading reading);
+  bool has_caught_up(MediaClockReading reading);
 
  private:
-  ClockReading best_reading_;  // The last one that gained on real time.
+  MediaClockReading best_reading_;  // The last one that gained on real time.
 };
 
 // Reads ahead in a pipe until it is known whether the writer is live. Performs no I/O and reads no clock.
@@ -31,7 +31,7 @@ class BacklogProbe {
   bool append_packets(TimePoint now, ByteView packets);
 
   // The reading that arrived with the least delay, if the writer is live.
-  [[nodiscard]] std::optional<ClockReading> get_live_edge() const {
+  [[nodiscard]] std::optional<MediaClockReading> get_live_edge() const {
     return is_live_ ? std::optional(live_edge_) : std::nullopt;
   }
   [[nodiscard]] ByteView get_packets() const { return packets_; }
@@ -39,7 +39,7 @@ class BacklogProbe {
  private:
   TimePoint start_time_;
   CatchUpDetector detector_;
-  ClockReading live_edge_;
+  MediaClockReading live_edge_;
   StreamParser parser_;
   Duration position_{};
   Bytes packets_;

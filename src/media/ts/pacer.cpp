@@ -43,11 +43,13 @@ std::optional<PacketRun> Pacer::take_due_run(TimePoint now) {
   return run;
 }
 
-void Pacer::begin_backlog(TimePoint now, std::optional<ClockReading> live_edge) {
+void Pacer::begin_backlog(TimePoint now, std::optional<MediaClockReading> live_edge) {
   if (!origin_ && !live_edge) return;
-  backlog_.emplace(ClockReading{now, last_reading_.position});
+  backlog_.emplace(MediaClockReading{now, last_reading_.position});
   has_new_origin_ = live_edge.has_value();
-  if (live_edge) last_reading_.time = live_edge->time - live_edge->position;
+  if (!live_edge) return;
+  last_reading_.time = live_edge->time - live_edge->position;
+  live_edge_position_ = live_edge->position;
 }
 
 void Pacer::resume_at(TimePoint now) {
@@ -69,13 +71,16 @@ TimePoint Pacer::compute_due_time(TimePoint now, const ClockSample& clock) {
   if (std::exchange(has_new_origin_, false)) {
     last_reading_.position = clock.position;
     origin_ = last_reading_.time - clock.position;
+    live_edge_position_ += clock.position;
   }
   const TimePoint clock_time = last_reading_.time + (clock.position - last_reading_.position);
-  if (clock_time >= now || clock.is_discontinuity) backlog_.reset();
+  // A known live edge has counted the jumps before it. A stream that is joined before a PCR starts with one.
+  const bool is_restart = clock.is_discontinuity && clock.position > live_edge_position_;
+  if (clock_time >= now || is_restart) backlog_.reset();
 
   // A stalled encoder may catch up without delay, but a restarted one has nothing to catch up on.
   const Duration lag = origin_ ? now - (*origin_ + clock.position) : Duration{};
-  if (!origin_ || (is_pipe_ ? clock.is_discontinuity && lag > 0s : lag > kMaxFileLag)) origin_ = now - clock.position;
+  if (!origin_ || (is_pipe_ ? is_restart && lag > 0s : lag > kMaxFileLag)) origin_ = now - clock.position;
   const TimePoint paced_time = *origin_ + clock.position - (is_pipe_ ? kMaxPipeLead : 0s);
   if (paced_time > now) last_throttled_position_ = clock.position;
   last_reading_ = {std::max(paced_time, backlog_ ? clock_time : now), clock.position};

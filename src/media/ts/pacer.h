@@ -25,7 +25,7 @@ class Pacer {
 
   // Dates the next packets by the stream's clock, as if the writer had never been blocked, until it has caught up.
   // `live_edge`, if known, is a reading of that clock counted from the next packets' first one.
-  void begin_backlog(TimePoint now, std::optional<ClockReading> live_edge = std::nullopt);
+  void begin_backlog(TimePoint now, std::optional<MediaClockReading> live_edge = std::nullopt);
   // Makes the next packets due from `now` on, instead of in a burst.
   void resume_at(TimePoint now);
   // Returns the earliest ingest time that a later run can have.
@@ -49,9 +49,10 @@ class Pacer {
   StreamParser parser_;
   std::deque<Run> runs_;
   std::optional<TimePoint> origin_;  // When the clock's position was 0.
-  ClockReading last_reading_;        // With its due time.
+  MediaClockReading last_reading_;   // With its due time.
   std::optional<Duration> last_throttled_position_;
   std::optional<CatchUpDetector> backlog_;
+  Duration live_edge_position_ = Duration::min();
   bool has_new_origin_ = false;  // last_reading_.time is that of the next clock sample.
   std::size_t size_since_clock_ = 0;
 };

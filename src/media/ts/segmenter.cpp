@@ -14,6 +14,8 @@ constexpr std::size_t kMaxCandidateSize = 2048 * kTsPacketSize;
 constexpr Duration kMaxPacketInterval = 300ms;
 // Leaves room for the frame that crosses it.
 constexpr std::size_t kLargeSegmentSize = kMaxSegmentSize / 4 * 3;
+// Whole frames that are missing for longer than this are a gap. It is three at 24 frames per second.
+constexpr Duration kMaxConcealedFrameLoss = 130ms;
 // A clean splice whose first frame is late by less than this has lost nothing.
 constexpr Duration kSpliceTolerance = 200ms;
 
@@ -21,14 +23,21 @@ constexpr Duration kSpliceTolerance = 200ms;
 
 void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity continuity) {
   if (continuity == Continuity::kBroken && last_frame_) {
-    if (!incomplete_frame_time_) release_all_packets(hold_time_);
+    if (!incomplete_frame_time_) release_all_packets();
     begin_gap();
-    release_all_packets(now);
+    release_all_packets();
     parser_.restart_stream();
   }
   if (continuity == Continuity::kAfterLoss) parser_.record_loss();
+  // One outage in eight leaves plausible continuity counters. A stream with audio is never silent by itself.
+  const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
+  follows_silence_ |= silence > kMaxPacketInterval && has_audio_ && last_frame_ && last_frame_->duration > 0s &&
+                      last_frame_->frame.interval <= kMaxConcealedLoss;
   has_new_sender_ |= continuity == Continuity::kNewSender;
   process_timeouts(now);
+  // Only the next frame shows whether these packets belong before or after a gap.
+  if (silence > kMaxConcealedFrameLoss && kind_ != InputKind::kFile && last_frame_)
+    incomplete_frame_time_ = silence > kMaxPacketInterval ? now : incomplete_frame_time_.value_or(now);
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
   if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
   if (monitor_.lacks_frames()) is_in_gap_ = false;
@@ -36,14 +45,14 @@ void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity conti
 }
 
 void Segmenter::finish_stream(TimePoint now) {
-  release_all_packets(now);
+  release_all_packets();
   writer_.finish_stream(now);
 }
 
 void Segmenter::process_timeouts(TimePoint now) {
   for (TimePoint timeout = get_next_timeout(); timeout <= now; timeout = get_next_timeout()) {
     if (timeout == get_hold_deadline()) {
-      release_all_packets(timeout);
+      release_all_packets();
     } else {
       writer_.finish_segment();
     }
@@ -63,13 +72,19 @@ TimePoint Segmenter::get_hold_deadline() const {
 void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
+  const auto is_audio = [&](const ElementaryStream& each) {
+    return each.pid == packet.get_pid() && each.kind == StreamKind::kAudio;
+  };
+  if (!has_audio_ && packet.starts_unit())
+    has_audio_ = std::ranges::any_of(parser_.get_tables().get_program().streams, is_audio);
   update_candidate(now, packet, analysis.has_boundary_payload);
   if (held_packets_.empty()) hold_time_ = now;
   append_bytes(held_packets_, packet.get_bytes());
 
   if (analysis.has_boundary_payload) {
-    incomplete_frame_time_ =
-        analysis.ends_frame && (analysis.frame || !has_new_sender_) ? std::nullopt : std::optional(now);
+    incomplete_frame_time_ = analysis.ends_frame && (analysis.frame || !(has_new_sender_ || follows_silence_))
+                                 ? std::nullopt
+                                 : std::optional(now);
   } else if (!candidate_ && !has_new_sender_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
     incomplete_frame_time_.reset();
   }
@@ -77,7 +92,7 @@ void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   if (candidate_ && (analysis.frame || held_packets_.size() - candidate_->offset >= kMaxCandidateSize)) {
     candidate_.reset();
   }
-  if (!incomplete_frame_time_ || held_packets_.size() >= kLargeSegmentSize) release_packets(now);
+  if (!incomplete_frame_time_ || held_packets_.size() >= kLargeSegmentSize) release_packets();
 }
 
 // The cut goes before the whole run of tables that contains the PAT: a restarted ffmpeg sends its SDT first.
@@ -103,13 +118,16 @@ void Segmenter::update_candidate(TimePoint now, TsPacket packet, bool has_bounda
 
 void Segmenter::assign_frame(TimePoint now, Frame frame) {
   if (!is_in_gap_ && is_stream_broken(frame)) {
-    if (!frame.follows_loss && !has_new_sender_) release_packets(now);  // The frame before a splice is whole.
+    if (!frame.follows_loss && !has_new_sender_) release_packets();  // The frame before a splice is whole.
     begin_gap();
   }
-  has_new_sender_ = false;
+  // A pipe keeps all of its bytes, so the damaged ones follow the gap, where viewers wait for a keyframe.
+  if (kind_ == InputKind::kPipe && !frame.is_discontinuity && follows_lost_frames(frame))
+    writer_.report_gap({.frame = frame, .ingest_time = now}, {});
   has_pending_discontinuity_ |= frame.is_discontinuity;
+  has_new_sender_ = follows_silence_ = false;
   const bool can_cut = candidate_ && candidate_->has_frame_start;  // Otherwise a timeout released the frame's start.
-  if (can_cut) release_packets(now);
+  if (can_cut) release_packets();
 
   // The smaller of two intervals ignores a pause before the frame.
   const Duration previous_interval = last_frame_ ? last_frame_->frame.interval : Duration{};
@@ -142,7 +160,12 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
 bool Segmenter::is_stream_broken(const Frame& frame) const {
   if (kind_ != InputKind::kNetwork || !last_frame_) return false;
   if (frame.is_discontinuity || (has_new_sender_ && frame.follows_loss)) return true;
-  return (has_new_sender_ || frame.follows_loss) && frame.interval > last_frame_->frame.interval + kMaxConcealedLoss;
+  return follows_lost_frames(frame);
+}
+
+bool Segmenter::follows_lost_frames(const Frame& frame) const {
+  return last_frame_ && (has_new_sender_ || follows_silence_ || frame.follows_loss) &&
+         frame.interval > last_frame_->frame.interval + kMaxConcealedFrameLoss;
 }
 
 void Segmenter::begin_gap() {
@@ -150,14 +173,13 @@ void Segmenter::begin_gap() {
   is_in_gap_ = has_pending_discontinuity_ = true;
 }
 
-void Segmenter::release_packets(TimePoint now) {
+void Segmenter::release_packets() {
   const std::size_t size = candidate_ ? std::exchange(candidate_->offset, 0) : held_packets_.size();
   if (size == 0) return;
   if (is_in_gap_) {
     has_discarded_packets_ = true;
   } else {
-    // The wait for the rest of a stalled frame must not use up its play deadline.
-    last_ingest_time_ = std::max({last_ingest_time_, hold_time_, now - kSegmentTimeout});
+    last_ingest_time_ = std::max(last_ingest_time_, hold_time_);
     writer_.write_packets(last_ingest_time_, ByteView(held_packets_).first(size), last_frame_);
     size_since_planned_cut_ += size;
   }
@@ -165,11 +187,11 @@ void Segmenter::release_packets(TimePoint now) {
   if (candidate_) hold_time_ = candidate_->ingest_time;
 }
 
-void Segmenter::release_all_packets(TimePoint now) {
+void Segmenter::release_all_packets() {
   candidate_.reset();
   incomplete_frame_time_.reset();
   is_after_table_ = false;
-  release_packets(now);
+  release_packets();
 }
 
 }  // namespace braidcast

@@ -50,10 +50,11 @@ class Segmenter {
   void update_candidate(TimePoint now, TsPacket packet, bool has_boundary_payload);
   void assign_frame(TimePoint now, Frame frame);
   [[nodiscard]] bool is_stream_broken(const Frame& frame) const;
+  [[nodiscard]] bool follows_lost_frames(const Frame& frame) const;
   void begin_gap();
   // Passes on the held packets before the candidate, or discards them within a gap.
-  void release_packets(TimePoint now);
-  void release_all_packets(TimePoint now);
+  void release_packets();
+  void release_all_packets();
   [[nodiscard]] TimePoint get_hold_deadline() const;
 
   InputKind kind_;
@@ -66,9 +67,12 @@ class Segmenter {
 
   Bytes held_packets_;
   TimePoint hold_time_{};
+  TimePoint arrival_time_ = kNever;  // Of the latest packet.
   TimePoint last_ingest_time_ = kDistantPast;
   std::optional<CutCandidate> candidate_;
   std::optional<TimePoint> incomplete_frame_time_;  // Of the latest packet of a frame that may continue.
+  bool has_audio_ = false;
+  bool follows_silence_ = false;  // Nothing arrived for a while, since the last frame.
   bool is_after_table_ = false;
 
   bool has_pending_discontinuity_ = false;

@@ -78,6 +78,24 @@ const Interruption kInterruptions[] = {
 
 INSTANTIATE_TEST_SUITE_P(Causes, InterruptionTest, testing::ValuesIn(kInterruptions));
 
+TEST_F(InputFaultTest, LossOfFourFramesIsAGap) {
+  send_video(0s, 1200ms);
+  builder.counters[builder.video_pid] += 5;
+  send_video(1360ms, 3s);
+  segmenter.finish_stream(recorder.now);
+  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
+}
+
+TEST_F(InputFaultTest, ShortOutageWithMatchingCountersBeforeAPipeIsAGap) {
+  segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
+  clock_offset = 0s;
+  send_audio(0s, 1ms);
+  send_video(0s, 1200ms);
+  send_video(1600ms, 3s);
+  finish_stream();
+  EXPECT_THAT(recorder.gaps, ElementsAre(400ms));
+}
+
 TEST_F(InputFaultTest, LosesNothingToAStallOrANewAddress) {
   send_video(0s, 1200ms);
   clock_offset -= 5s;

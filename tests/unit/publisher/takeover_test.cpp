@@ -90,7 +90,9 @@ class TakeoverTest : public FiniteInputTest {
   TakeoverTest() {
     add_seeders(3);
     report_activity(PublisherActivity::kIngesting);
-    advance_time(2s);
+    publisher_.append_media(now_, now_, Bytes(1));
+    publisher_.finish_segment(now_, {}, 1s);
+    advance_time(3s);
   }
 
   void report_commit(std::size_t offset, ByteView media, Duration age = {}, bool is_held = true) {

@@ -1,0 +1,56 @@
+#include "fetch/epoch_gate.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// The seeders of an undivided pool all learn of a new epoch within this time.
+constexpr Duration kEpochSpreadDuration = 200ms;
+// The senders have answered a poll by then. Later ones replace those of the other side, and do not change the choice.
+constexpr Duration kDecisionDuration = 800ms;
+
+}  // namespace
+
+bool EpochGate::admit_epoch(TimePoint now, SegmentNumber epoch, bool is_commit_overdue) {
+  if (state_.is_replica || epoch <= state_.newest_epoch) return true;
+  const bool is_first_record = rival_time_ == kNever;
+  rival_time_ = std::min(rival_time_, now);
+  const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now);
+  for (const auto& path : state_.paths) {
+    if (state_.newest_epoch == 0 || !path->is_open()) continue;
+    const bool is_behind = path->get_status().clock.epoch < epoch;
+    if (is_behind && (is_first_record || is_admitted)) path->schedule_poll();
+    // It may have failed with its publisher's site, and nothing was due from it since.
+    if (is_admitted) path->set_lagging(is_behind);
+  }
+  if (!is_admitted) return false;
+  state_.newest_epoch = epoch;
+  rival_time_ = kNever;
+  remaining_senders_.reset();
+  return true;
+}
+
+void EpochGate::classify_sender(TimePoint now, Path& path) {
+  const SegmentNumber epoch = path.get_status().clock.epoch;
+  if (epoch == state_.newest_epoch && now - rival_time_ > kEpochSpreadDuration) remaining_senders_.set(path.get_id());
+  if (is_other_side(epoch)) path.set_lagging(true);
+}
+
+bool EpochGate::is_other_side(SegmentNumber epoch) const {
+  return epoch > state_.newest_epoch ? remaining_senders_.any() : epoch != 0 && epoch < state_.newest_epoch;
+}
+
+bool EpochGate::should_keep_epoch(TimePoint now) const {
+  int remaining_count = 0;
+  int advanced_count = 0;
+  for (const auto& path : state_.paths) {
+    const SegmentNumber epoch = path->get_status().clock.epoch;
+    if (epoch > state_.newest_epoch && remaining_senders_[path->get_id()]) return false;  // The split has healed.
+    remaining_count += epoch == state_.newest_epoch;
+    advanced_count += epoch > state_.newest_epoch;
+  }
+  return remaining_count > (now - rival_time_ < kDecisionDuration ? advanced_count : 0);
+}
+
+}  // namespace braidcast

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <bitset>
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+// In a split network each side has a publisher, and neither has the seeders for the whole audience. A viewer therefore
+// keeps its epoch while most of its senders do and their commits continue. It never returns to a lower one.
+class EpochGate {
+ public:
+  explicit EpochGate(FetchState& state) : state_(state) {}
+
+  // Returns whether the viewer acts on a verified record of `epoch`. It may poll senders and mark them as lagging.
+  bool admit_epoch(TimePoint now, SegmentNumber epoch, bool is_commit_overdue);
+  // For each Status, after its records. Marks a sender on the other side as lagging.
+  void classify_sender(TimePoint now, Path& path);
+  // Whether a seeder of `epoch` will not get the segments that the viewer fetches.
+  [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
+
+ private:
+  [[nodiscard]] bool should_keep_epoch(TimePoint now) const;
+
+  FetchState& state_;
+  TimePoint rival_time_ = kNever;       // When it first saw a higher epoch.
+  std::bitset<256> remaining_senders_;  // By PathId: those that have kept the admitted epoch since.
+};
+
+}  // namespace braidcast
