@@ -27,6 +27,7 @@ A 4-bit continuity counter looks right, or like a duplicate, after one outage in
 payload, which leaves one in 16. Missing audio reveals such an outage if it is longer than 1 s, the skew that a
 multiplexer may put between two streams. A shorter one was silent at first. It cannot be told from frames that an encoder
 dropped, and a gap would discard an intact group of pictures in that case, so it is passed on and named instead.
+Both limits fell later, to 130 ms and 0.3 s; see [takeover.md](takeover.md).
 
 ## Null packets
 
