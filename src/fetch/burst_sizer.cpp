@@ -12,7 +12,7 @@ namespace {
 constexpr double kTailEvidence = 0.53;
 constexpr double kHeadEvidence = -1.2;
 constexpr double kNeutralEvidence = -0.01;  // Lets old evidence expire.
-constexpr double kShrinkThreshold = 4.5;
+constexpr double kShrinkThreshold = 6.5;
 constexpr double kMaxOverflowEvidence = 16;
 
 constexpr int kCertainTailLossCount = 5;
@@ -40,7 +40,9 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
       end_count;
   const double evidence = has_first == has_last ? kNeutralEvidence : has_first ? kTailEvidence : kHeadEvidence;
   if (change_time_ == kDistantPast) change_time_ = now;
-  if (3 * (packet_count + sample.burst_offset) >= 2 * max_burst_size_) ++probe_count_;
+  // A split burst would let a limit grow beyond what any burst has tested.
+  if (3 * (packet_count + sample.burst_offset) >= 2 * max_burst_size_ && !(sample.is_split && is_limited()))
+    ++probe_count_;
 
   if (max_burst_size_ > kMinBurstSize + 2) {
     overflow_evidence_ = 0;
@@ -65,7 +67,8 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
     change_time_ = shrink_time_ = now;
     return;
   }
-  if (max_burst_size_ >= std::min(2 * overflow_size_, kMaxBurstPacketCount)) overflow_size_ = kPacketsPerPart;
+  if (max_burst_size_ >= std::clamp(2 * overflow_size_, kInitialBurstSize, kMaxBurstPacketCount))
+    overflow_size_ = kPacketsPerPart;
   if (shrink_time_ == kDistantPast && shrink_evidence_ == 0 && probe_count_ >= kStartupProbeCount) {
     probe_count_ = 0;
     max_burst_size_ = std::min(2 * max_burst_size_, kMaxBurstPacketCount);

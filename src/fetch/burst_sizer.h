@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fetch/path_estimates.h"
+#include "protocol/node.h"
 
 namespace braidcast {
 
@@ -15,7 +16,7 @@ class BurstSizer {
 
   [[nodiscard]] int get_max_burst_size() const { return max_burst_size_; }
   // Whether the limit is where bursts have overflowed, and not merely still growing.
-  [[nodiscard]] bool is_limited() const { return overflow_size_ < kPacketsPerPart / 2; }
+  [[nodiscard]] bool is_limited() const { return overflow_size_ < kMaxBurstPacketCount / 2; }
   // Whether the limit has fallen since `time`, and can fall further.
   [[nodiscard]] bool is_shrinking(TimePoint time) const {
     return shrink_time_ > time && max_burst_size_ > kMinBurstSize;

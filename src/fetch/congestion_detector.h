@@ -30,6 +30,8 @@ class CongestionDetector {
   // Whether the bursts are paced, and so small, on a link whose arrival rates disagree.
   void set_jitter(bool may_have_jitter) { may_have_jitter_ = may_have_jitter; }
   void mark_contended();
+  // For a link on which no delay shows whether the baseline includes other flows' loss.
+  void clear_baseline() { baseline_loss_.clear_packets(); }
   // Ends the verdict, and discards the loss that led to it.
   void clear_verdict();
   // Discards the loss and excuses the queue that the viewer's own bursts may have caused until `end_time`.

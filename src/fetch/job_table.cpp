@@ -12,6 +12,8 @@ namespace {
 // At 10% independent loss, this many packets in a row are lost with a probability of 1e-6.
 constexpr int kSuspicionPacketCount = 6;
 constexpr Duration kSenderBurstDuration = 5ms;  // What a sender's cap lets leave back to back.
+constexpr int kConclusiveRoundCount = 4;
+constexpr double kConclusiveProbability = 0.002;  // That random loss takes a whole job and its Status.
 constexpr double kHeavyLoss = 0.15;
 constexpr Duration kTolerableMargin = 100ms;
 // A longer delay at a sender near its capacity is a backlog, which it reports, and which ends abruptly.
@@ -91,7 +93,7 @@ void JobTable::record_outcome(TimePoint now, Path& path, const PendingJob& job) 
   BurstSample sample{job.send_time, job.packets, job.received, job.burst_offset, job.queue_delay};
   const int received_count = std::popcount(job.received);
   sample.is_train = job.train_interval > 0us;
-  sample.is_probe = find_download(state_.downloads, job.segment)->is_abandoned;
+  sample.is_probe = job.is_probe;
   DataRate arrival_rate = job.last_burst_rate;
   // An overflow takes the Status that tells whether the sender split the burst.
   const bool is_whole =
@@ -137,8 +139,8 @@ void JobTable::record_silence(TimePoint now, Path& path, const PendingJob& job, 
   // A request is far likelier to be lost than all packets of a burst. A viewer's poll shows which it was.
   if (!job.is_acknowledged && !state_.is_replica && state_.policy.fast_failover) {
     // Near the deadline, the request was sent often enough, and there is no time for the poll.
-    const bool is_conclusive = state_.compute_round_count(job.send_time, job.deadline) <= 4 &&
-                               std::pow(state_.link.get_loss(), packet_count + 1) < 0.002;
+    const bool is_conclusive = state_.compute_round_count(job.send_time, job.deadline) <= kConclusiveRoundCount &&
+                               std::pow(state_.link.get_loss(), packet_count + 1) < kConclusiveProbability;
     return is_conclusive ? path.mark_suspected(0) : path.record_lost_request(job);
   }
   const bool is_small_repair = !job.is_acknowledged && packet_count < 2 * kSuspicionPacketCount;

@@ -76,10 +76,12 @@ TimePoint compute_timeout(const FetchState& state, const Path& path, const Pendi
   TimePoint timeout = expected_time + path.get_estimates().get_timeout_margin() + transmission_time;
   // A job counts as queued until a Status shows that its request was lost.
   const bool may_be_queued =
-      job.is_acknowledged || (1 && !state.is_replica && path.get_last_receive_time() < job.send_time + path.get_rtt());
+      job.is_acknowledged || (!state.is_replica && path.get_last_receive_time() < job.send_time + path.get_rtt());
   if (may_be_queued && job.received != job.packets && path.is_near_capacity() &&
       (!state.is_replica || path.is_origin())) {
-    timeout = std::max(timeout, compute_queue_timeout(state, path, job, expected_time));
+    const TimePoint notice_timeout =
+        job.is_acknowledged ? kNever : expected_time + path.get_backlog() + kFirstNoticeTimeout;
+    timeout = std::max(timeout, std::min(compute_queue_timeout(state, path, job, expected_time), notice_timeout));
   }
   if (state.pool_delay > 0ms && job.received == 0) {
     const TimePoint latest_time =

@@ -9,10 +9,6 @@ namespace {
 constexpr Duration kSampleLifetime = 5s;
 constexpr int kUpdateSampleCount = 8;
 constexpr double kMaxQuartileRatio = 1.3;
-// Intervals this close together belong to one period of saturation, and the best of them counts.
-constexpr Duration kSaturationMemory = 3s;
-// Per second. The queue may have been other flows', so the limit must not last.
-constexpr double kSaturatedRateGrowth = 0.02;
 
 }  // namespace
 
@@ -34,21 +30,12 @@ void LinkCapacityEstimator::add_sample(TimePoint now, DataRate arrival_rate) {
   capacity_ = DataRate{is_consistent_ ? sorted_samples[count / 2] : sorted_samples[count - 1]};
 }
 
-void LinkCapacityEstimator::add_saturated_interval(TimePoint now, DataRate delivery_rate) {
-  if (is_consistent_) return;
-  if (now - std::exchange(saturation_time_, now) > kSaturationMemory) saturated_rate_.reset();
-  saturated_rate_ = std::max(saturated_rate_.value_or(delivery_rate), delivery_rate);
-}
-
 void LinkCapacityEstimator::renew_estimate(TimePoint now) {
   if (now - sample_time_ <= kSampleLifetime) sample_time_ = now;
 }
 
 std::optional<DataRate> LinkCapacityEstimator::get_capacity(TimePoint now) const {
-  if (now - sample_time_ > kSampleLifetime) return std::nullopt;
-  if (!saturated_rate_) return capacity_;
-  const DataRate limit = *saturated_rate_ * (1 + to_seconds(now - saturation_time_) * kSaturatedRateGrowth);
-  return std::min(capacity_.value_or(limit), limit);
+  return now - sample_time_ > kSampleLifetime ? std::nullopt : capacity_;
 }
 
 }  // namespace braidcast

@@ -11,8 +11,6 @@ namespace braidcast {
 class LinkCapacityEstimator {
  public:
   void add_sample(TimePoint now, DataRate arrival_rate);
-  // `delivery_rate` is what arrived in an interval with a long queue. It counts only while the bursts' rates disagree.
-  void add_saturated_interval(TimePoint now, DataRate delivery_rate);
   // Reports traffic that yields no samples. An estimate expires only so that an idle viewer tries again.
   void renew_estimate(TimePoint now);
   [[nodiscard]] std::optional<DataRate> get_capacity(TimePoint now) const;
@@ -30,8 +28,6 @@ class LinkCapacityEstimator {
   std::optional<DataRate> capacity_;
   DataRate median_rate_;
   bool is_consistent_ = false;
-  std::optional<DataRate> saturated_rate_;
-  TimePoint saturation_time_ = kDistantPast;
 };
 
 }  // namespace braidcast

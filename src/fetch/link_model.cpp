@@ -11,13 +11,18 @@ using enum FetchPolicy::RateControl;
 // The equation is for a flow that always has data, and a viewer pauses between segments, so its mean share is lower.
 constexpr double kContendedShareCount = 1.4;
 // In a short queue the viewer's trains lose less than TCP's bursts, for which the equation stands.
-constexpr double kShortQueueShareCount = 0.9;
+constexpr double kShortQueueShareCount = 0.7;
 constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
+// Of the measured capacity: for media, for media and Statuses, and for media if the measurements disagree.
 constexpr double kLinkUtilization = 0.96;
+constexpr double kPacingUtilization = 0.98;
+constexpr double kInexactUtilization = 0.9;
 // Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
 constexpr double kMinSaturatedRateFactor = 1.1;
+constexpr double kMinDisplacedRateFactor = 0.8;
+constexpr int kPolicedIntervalCount = 8;
 constexpr double kMinOverflowLoss = 0.1;
 // Loss this high for this many intervals is an overload whatever its pattern, because no repair could make up for it.
 constexpr double kSevereLoss = 0.35;
@@ -32,18 +37,17 @@ constexpr Duration kIdleDuration = 1s;
 
 // Multiples of the stream's rate, for a backlog.
 constexpr double kMaxPacingFactor = 6;
-constexpr double kInexactPacingFactor = 4;
-constexpr double kShallowPacingFactor = 2;
+constexpr double kShallowPacingFactor = 3;
 // The pacing rate falls so that the viewer's own queue drains in this time, before CoDel or the detector reacts to it.
 constexpr Duration kDrainDuration = 400ms;
 constexpr double kMaxDrainShare = 0.15;
 constexpr int kMinPacedBurstSize = 8;
 
-constexpr Duration kBreakerQueueDelay = 60ms;
-constexpr Duration kBreakerMemory = 5s;
-constexpr double kBreakerDecrease = 0.75;
-constexpr double kFastBreakerGrowth = 1.5;  // Once the queue has drained.
-constexpr double kBreakerGrowth = 1.1;      // Per complete segment, and per idle second.
+// A sender up to this multiple of the stream's rate splits bursts, which then lose no tail when they overflow the link.
+constexpr double kSplittingCapFactor = 6;
+constexpr double kHeavyLossErrorCount = 4.5;  // In standard errors of independent loss.
+constexpr double kMaxOverflowRunLoss = 0.6;
+constexpr Duration kRecoveryMemory = 5s;  // Segments that are due this soon after a limit has ended began under it.
 
 }  // namespace
 
@@ -60,8 +64,8 @@ bool LinkModel::needs_trains() const {
 
 DataRate LinkModel::get_expected_rate() const {
   return link_loss_.get_packet_count() < kPacketsPerPart && overflow_time_ == kDistantPast &&
-                 relief_time_ == kDistantPast && !is_constrained_
-             ? std::min(stream_rate_ * kInexactPacingFactor, link_rate_)
+                 recovery_time_ == kDistantPast && !is_constrained_
+             ? std::min(stream_rate_ * kMaxPacingFactor, link_rate_)
              : expected_rate_;
 }
 
@@ -69,7 +73,7 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
-  if (is_limited() && relief_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
+  if (is_limited() && recovery_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
   // A probe may overflow a short queue that paced packets pass.
   if (sample.is_probe) return;
   activity_time_ = now;
@@ -77,26 +81,7 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   if (sample.is_train) {
     capacity_.renew_estimate(now);
   } else {
-    const bool was_shallow = has_shallow_queue();
-    const bool needed_trains = needs_trains();
-    // A split probe would let the limit grow beyond what any burst has tested.
-    if (!was_shallow || !sample.is_split) burst_sizer_.add_burst(now, sample);
-    const bool has_heavy_loss =
-        link_loss_.get_loss() > get_random_loss() + 0.08 + 4 * link_loss_.get_standard_error(kMaxRandomLoss);
-    if (sample.is_split && has_heavy_loss && path.get_upload_cap() < stream_rate_ * 6 && !needed_trains)
-      burst_sizer_.shrink_to_minimum(now);
-    if ((has_shallow_queue() > was_shallow || needs_trains() > needed_trains) && !detector_.is_contended()) {
-      // The loss of oversized bursts says nothing about smaller ones, and would call for needless copies.
-      link_loss_.clear_packets();
-      run_loss_.clear_packets();
-      detector_.discard_evidence(now + path.get_rtt());
-      pacing_search_.restart_search(now);
-      evidence_time_ = now + kPlanningHorizon;
-    }
-    // A packet that is lost at random has taken its time on the link.
-    const double random_loss = std::min(static_cast<double>(lost_count) / packet_count, get_random_loss());
-    if (sample.arrival_rate)
-      capacity_.add_sample(now, *sample.arrival_rate / (has_shallow_queue() ? 1 : 1 - random_loss));
+    measure_link(now, path, sample);
   }
   // A burst among trains is a probe, which is expected to overflow.
   if (sample.send_time < evidence_time_ || (!sample.is_train && needs_trains())) return;
@@ -116,15 +101,42 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   path.get_flow().add_burst(sample.send_time, path.get_rtt(), packet_count, received_count, has_counted_loss);
 }
 
+void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample& sample) {
+  const bool was_shallow = has_shallow_queue();
+  const bool needed_trains = needs_trains();
+  burst_sizer_.add_burst(now, sample);
+  // Longer runs of losses than such a burst has packets are a radio link's.
+  const bool has_heavy_loss =
+      run_loss_.get_loss() < kMaxOverflowRunLoss &&
+      link_loss_.get_loss() > kMaxRandomLoss + kHeavyLossErrorCount * link_loss_.get_standard_error(kMaxRandomLoss);
+  if (sample.is_split && has_heavy_loss && !needed_trains && path.get_upload_cap() < stream_rate_ * kSplittingCapFactor)
+    burst_sizer_.shrink_to_minimum(now);
+  if (((has_shallow_queue() && !was_shallow) || (needs_trains() && !needed_trains)) && !detector_.is_contended()) {
+    // The loss of oversized bursts says nothing about smaller ones, and would call for needless copies.
+    link_loss_.clear_packets();
+    run_loss_.clear_packets();
+    detector_.discard_evidence(now + path.get_rtt());
+    pacing_search_.restart_search(now);
+    evidence_time_ = now + kPlanningHorizon;
+  }
+  if (!sample.arrival_rate) return;
+  // A packet that is lost at random has taken its time on the link.
+  const double loss = 1 - static_cast<double>(std::popcount(sample.received)) / std::popcount(sample.requested);
+  const DataRate rate = *sample.arrival_rate / (has_shallow_queue() ? 1 : 1 - std::min(loss, get_random_loss()));
+  // Jitter disturbs a long burst less, so it counts several times.
+  for (int count = std::popcount(sample.requested); count > 0; count -= BurstSizer::kInitialBurstSize)
+    capacity_.add_sample(now, rate);
+}
+
 bool LinkModel::is_limited() const {
   return algorithm_ == kExcessLoss && (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
 }
 
 void LinkModel::clear_limits(TimePoint now) {
-  relief_time_ = now;
+  recovery_time_ = now;
   detector_.clear_verdict();
   overflow_time_ = kDistantPast;
-  breaker_rate_ = kUnlimitedRate;
+  breaker_.remove_limit();
   capacity_ = {};
   severe_interval_count_ = 0;
   burst_sizer_.clear_overflow();
@@ -135,14 +147,17 @@ void LinkModel::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
   const double excess_loss = detector_.get_interval_excess_loss();
+  // A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
+  if (is_policed()) detector_.clear_baseline();
+  const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
+  policed_interval_count_ = is_policer_shared ? policed_interval_count_ + 1 : 0;
+  if (is_policer_shared && (policed_interval_count_ >= kPolicedIntervalCount || detector_.is_contended()))
+    detector_.mark_contended();
   // Loss from oversized bursts ends without a lower rate.
   const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2s);
   severe_interval_count_ = is_severe ? severe_interval_count_ + 1 : 0;
   const bool was_lossy = std::exchange(is_lossy_, excess_loss > kMinOverflowLoss);
   const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
-  if (detector_.get_queue_delay() > kSaturationQueueDelay && delivery_rate_ > stream_rate_ * kMinSaturatedRateFactor) {
-    capacity_.add_saturated_interval(now, delivery_rate_ / (1 - std::min(get_loss(), kMaxRandomLoss)));
-  }
   const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
   peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
   const bool is_overloaded = ((burst_sizer_.is_overflowing() || (has_shallow_queue() && mean_rate < stream_rate_)) &&
@@ -153,8 +168,8 @@ void LinkModel::finish_interval(TimePoint now) {
   // if their queue has been full for so long that it looks like the path's base delay.
   const double recovery = get_overflow_recovery(now);
   // Paced packets overflow a link that carries the stream only while they catch up.
-  const bool is_displaced =
-      mean_rate > stream_rate_ * 0.8 && recovery < 2 && mean_rate < stream_rate_ * kMinSaturatedRateFactor;
+  const bool is_displaced = recovery < 2 && mean_rate > stream_rate_ * kMinDisplacedRateFactor &&
+                            mean_rate < stream_rate_ * kMinSaturatedRateFactor;
   if (is_displaced || recovery < kUnrecoveredFraction || now - overflow_time_ < 2s) detector_.mark_contended();
   recovery_duration_ = recovery < 2 ? std::min(recovery_duration_ * 4, kMaxRecoveryDuration) : kMinRecoveryDuration;
   severe_interval_count_ = 0;
@@ -169,34 +184,20 @@ void LinkModel::finish_interval(TimePoint now) {
   link_loss_.clear_packets();
 }
 
-// A deep queue can make segments late without dropping a packet, which the equation never sees. As a circuit breaker
-// in the sense of RFC 8084, segments that fail in succession behind such a queue lower the rate.
 void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) {
-  if (!is_complete && now - relief_time_ < kBreakerMemory) return;  // The segment began under the old limits.
-  backlog_ = std::max(detector_.get_queue_delay(), lateness / 4);
-  if (is_complete) {
-    raise_breaker_rate();
-    if (breaker_rate_ > stream_rate_ * 2) breaker_rate_ = kUnlimitedRate;
-  } else if (backlog_ > kBreakerQueueDelay && now - activity_time_ < 2 * kIdleDuration &&
-             now - std::exchange(failure_time_, now) < kBreakerMemory) {
-    breaker_rate_ = std::max(std::min(breaker_rate_, stream_rate_) * kBreakerDecrease, stream_rate_ * 0.4);
-  }
-}
-
-void LinkModel::raise_breaker_rate() {
-  const bool has_queue = backlog_ > kBreakerQueueDelay / 2;
-  breaker_rate_ = std::min(breaker_rate_ * (has_queue ? kBreakerGrowth : kFastBreakerGrowth), kUnlimitedRate);
+  if (!is_complete && (now - recovery_time_ < kRecoveryMemory || now - activity_time_ >= 2 * kIdleDuration)) return;
+  breaker_.add_segment(now, is_complete, std::max(detector_.get_queue_delay(), lateness / 4), stream_rate_);
 }
 
 void LinkModel::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
   const double recovery = get_overflow_recovery(now);
-  const DataRate limit =
-      std::min(breaker_rate_, recovery < 2 ? overflow_rate_ + stream_rate_ * (recovery * recovery) : kUnlimitedRate);
+  const DataRate limit = std::min(
+      breaker_.get_rate(), recovery < 2 ? overflow_rate_ + stream_rate_ * (recovery * recovery) : kUnlimitedRate);
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
   const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
   link_rate_ = std::min(limit, capacity.value_or(kUnlimitedRate) * kLinkUtilization);
-  is_constrained_ = link_rate_ < stream_rate_ * kShallowPacingFactor || has_shallow_queue();
+  is_constrained_ = link_rate_ < stream_rate_ * 2 || has_shallow_queue();
   // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
   detector_.set_link_capacity(is_exact ? std::nullopt : capacity);
   detector_.set_pacing(is_constrained_, is_constrained_ && is_exact);
@@ -205,12 +206,18 @@ void LinkModel::update_link_rate(TimePoint now) {
   const bool is_plausible = !has_shallow_queue();
   DataRate rate = pacing_search_.get_rate(
       now, get_demand(),
-      is_plausible ? std::min(capacity_.get_median_rate() * 0.9, stream_rate_ * kInexactPacingFactor) : DataRate{});
-  if (is_exact || capacity.value_or(kUnlimitedRate) < stream_rate_) rate = *capacity * 0.98;
+      is_plausible ? std::min(capacity_.get_median_rate() * kInexactUtilization, stream_rate_ * kMaxPacingFactor)
+                   : DataRate{});
+  // Under jitter, the highest of the delivery rates is as noisy as the fastest burst.
+  if (capacity && !has_shallow_queue())
+    rate = std::min(
+        rate, std::max(capacity_.get_median_rate() * PacingRate::kGrowth, get_demand() * PacingRate::kMinRateFactor));
+  if (capacity && (is_exact || *capacity < stream_rate_)) rate = *capacity * kPacingUtilization;
   const double drain_share =
       std::min(to_seconds(pacing_search_.get_own_delay()) / to_seconds(kDrainDuration), kMaxDrainShare);
-  expected_rate_ = std::max(std::min({rate, limit, stream_rate_ * (has_shallow_queue() ? 3 : kMaxPacingFactor)}),
-                            DataRate::from_kbps(50));
+  expected_rate_ =
+      std::max(std::min({rate, limit, stream_rate_ * (has_shallow_queue() ? kShallowPacingFactor : kMaxPacingFactor)}),
+               DataRate::from_kbps(50));
   pacing_rate_ = expected_rate_ * (1 - drain_share);
 }
 
@@ -219,8 +226,7 @@ void LinkModel::relax_idle_flows(TimePoint now, const Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
   detector_.add_idle_period(kIdleDuration);
-  backlog_ /= 2;  // No segment measures it meanwhile.
-  raise_breaker_rate();
+  breaker_.add_idle_second();
   for (const auto& path : paths) {
     TfrcFlow& flow = path->get_flow();
     if (!flow.has_loss()) continue;
@@ -235,7 +241,7 @@ DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) cons
   if (algorithm_ == kTfrc) return flow.get_allowed_rate(path.get_rtt());
   if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
   const bool has_short_queue = burst_sizer_.is_limited() && detector_.get_queue_delay() < kShortQueueDelay;
-  double share_count = has_short_queue ? 0.7 : kContendedShareCount;
+  double share_count = has_short_queue ? kShortQueueShareCount : kContendedShareCount;
   if (algorithm_ == kFlowCount) share_count = flow_count_;
   if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
   // A new path shares the link with the others, so it starts at their rate instead of in slow start.

@@ -2,20 +2,18 @@
 
 #include "common/random.h"
 #include "fetch/burst_sizer.h"
+#include "fetch/circuit_breaker.h"
 #include "fetch/congestion_detector.h"
 #include "fetch/link_capacity_estimator.h"
+#include "fetch/link_recovery_detector.h"
 #include "fetch/pacing_rate.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
-#include "fetch/relief_detector.h"
 
 namespace braidcast {
 
-inline constexpr Duration kSaturationQueueDelay = 35ms;  // More than the mean jitter of a wireless link.
-
-inline constexpr DataRate kUnlimitedRate = DataRate::from_mbps(1e6);
-
-// Sets each path's allowed rate, and the limits that apply to all paths together.
+// Models the home link as a token bucket with random loss: its rate, its depth, and the loss that congestion causes.
+// From that loss, the TCP-friendly equation sets each path's allowed rate.
 class LinkModel {
  public:
   LinkModel(FetchPolicy::RateControl algorithm, std::uint64_t random_seed)
@@ -62,7 +60,7 @@ class LinkModel {
     return to_seconds(now - overflow_time_) / to_seconds(recovery_duration_);
   }
   void clear_limits(TimePoint now);
-  void raise_breaker_rate();
+  void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
   void update_link_rate(TimePoint now);
   void relax_idle_flows(TimePoint now, const Paths& paths);
   [[nodiscard]] DataRate compute_path_rate(const Path& path, const Paths& paths) const;
@@ -73,7 +71,7 @@ class LinkModel {
   LossEstimator run_loss_{200};
   BurstSizer burst_sizer_;
   CongestionDetector detector_;
-  ReliefDetector relief_detector_;
+  LinkRecoveryDetector recovery_detector_;
   DataRate stream_rate_;
   DataRate link_rate_ = kUnlimitedRate;
   DataRate pacing_rate_ = DataRate::from_mbps(100);
@@ -85,15 +83,14 @@ class LinkModel {
   TimePoint evidence_time_ = kDistantPast;  // Earlier bursts were planned under limits that have fallen since.
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
-  Duration backlog_{};  // The delay at the home link or at the senders, when the last segment ended.
-  DataRate breaker_rate_ = kUnlimitedRate;
-  TimePoint relief_time_ = kDistantPast;
-  TimePoint failure_time_ = kDistantPast;
+  CircuitBreaker breaker_;
+  TimePoint recovery_time_ = kDistantPast;
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
   bool is_constrained_ = false;
   bool is_lossy_ = false;
+  int policed_interval_count_ = 0;
   int severe_interval_count_ = 0;
   double flow_count_ = 8;
 };

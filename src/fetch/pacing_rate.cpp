@@ -7,8 +7,6 @@
 namespace braidcast {
 namespace {
 
-// Of the demand. It leaves room for the Statuses on the narrowest link to which `recovery` applies.
-constexpr double kMinRateFactor = 1.2;
 constexpr Duration kWindowMediaDuration = 150ms;
 constexpr int kMinWindowPacketCount = 20;
 constexpr Duration kMinWindowDuration = 60ms;
@@ -16,8 +14,9 @@ constexpr Duration kExactWindowDuration = 400ms;  // Near the limit, a window mu
 constexpr double kOverloadLoss = 0.04;            // Beyond the random loss and three standard errors.
 constexpr Duration kOverloadDelay = 30ms;
 constexpr double kLastingDelayRise = 0.02;  // Per second. The viewer's own queue builds up and drains much faster.
-constexpr Duration kHoldDuration = 2s;      // After an overload, the rate does not rise for this long.
-constexpr Duration kOverloadMemory = 30s;   // And it rises slowly for this long.
+constexpr double kFastGrowth = 1.25;
+constexpr Duration kHoldDuration = 2s;     // After an overload, the rate does not rise for this long.
+constexpr Duration kOverloadMemory = 30s;  // And it rises slowly for this long.
 
 }  // namespace
 
@@ -30,10 +29,12 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   window_.received_count += std::popcount(sample.received);
   window_.min_queue_delay = std::min(window_.min_queue_delay, sample.queue_delay.value_or(Duration::max()));
   window_.max_queue_delay = std::max(window_.max_queue_delay, sample.queue_delay.value_or(0ms));
+  const bool is_far_from_limit =
+      now - overload_time_ > kOverloadMemory && window_.max_queue_delay < lasting_delay_ + kOverloadDelay / 2;
   const Duration send_duration = sample.send_time - window_.first_send_time;
   if (kMaxIpPacketSize * window_.packet_count <
           std::max(demand * kWindowMediaDuration, kMaxIpPacketSize * kMinWindowPacketCount) ||
-      send_duration < (now - overload_time_ > kOverloadMemory ? kMinWindowDuration : kExactWindowDuration))
+      send_duration < (is_far_from_limit ? kMinWindowDuration : kExactWindowDuration))
     return;
 
   const Window window = std::exchange(window_, {now, sample.send_time});
@@ -48,16 +49,16 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
                  (now - overload_time_ > kOverloadMemory ? 5 : 3) * std::sqrt(random_loss / window.packet_count) +
                  kOverloadLoss;
   const DataRate carried_rate = kMaxIpPacketSize * window.received_count / duration / (1 - std::min(loss, random_loss));
-  if (is_lossy || own_delay_ > kOverloadDelay) {
+  const bool was_overloaded = std::exchange(is_overloaded_, is_lossy || own_delay_ > kOverloadDelay);
+  if (is_overloaded_) {
+    // One window may be a single sender's, or unlucky.
+    if (!was_overloaded && now - overload_time_ > kOverloadMemory) return;
     // At the stream's own rate, the cause is not the backlog's.
     if (kMaxIpPacketSize * window.packet_count / send_duration < demand * 1.2 && !sample.is_train) return;
-    rate_ = carried_rate * 0.95;
+    rate_ = carried_rate / kGrowth;
     overload_time_ = now;
   } else if (now - overload_time_ > kHoldDuration) {
-    rate_ = std::max(rate_, carried_rate * (now - overload_time_ > kOverloadMemory &&
-                                                    window.max_queue_delay < lasting_delay_ + kOverloadDelay / 2
-                                                ? 1.25
-                                                : 1.05));
+    rate_ = std::max(rate_, carried_rate * (is_far_from_limit ? kFastGrowth : kGrowth));
   }
 }
 

@@ -9,6 +9,10 @@ namespace braidcast {
 // that causes loss or a queue.
 class PacingRate {
  public:
+  // Of the demand. It leaves room for the Statuses on the narrowest link to which `recovery` applies.
+  static constexpr double kMinRateFactor = 1.2;
+  static constexpr double kGrowth = 1.05;  // Per window, near the limit.
+
   // `demand` is the rate of the stream and its repairs, and `random_loss` the loss ratio that no rate avoids.
   void add_burst(TimePoint now, const BurstSample& sample, DataRate demand, double random_loss);
   // Forgets the rate, when bursts turn out to overflow the link.
@@ -33,6 +37,7 @@ class PacingRate {
   DataRate rate_;
   Duration lasting_delay_{};  // The part of the queueing delay that is other flows', or a longer route's.
   Duration own_delay_{};
+  bool is_overloaded_ = false;  // In the last window.
   TimePoint overload_time_ = kDistantPast;
 };
 

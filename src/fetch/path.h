@@ -27,6 +27,7 @@ struct PendingJob {
   JobId id = 0;
   std::uint32_t request_sequence = 0;  // Of the first request that carries it.
   bool is_acknowledged = false;
+  bool is_probe = false;          // It only measures the link.
   bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
   bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.
   bool is_split = false;          // It left in several bursts.

@@ -17,7 +17,7 @@ struct BurstSample {
   std::optional<DataRate> arrival_rate;  // Of packets that left back to back: the rate of the narrowest link.
   bool is_train = false;                 // Its packets left one by one, and `queue_delay` is that of the last.
   bool is_split = false;                 // It left in several bursts.
-  bool is_probe = false;                 // Of the LinkProber.
+  bool is_probe = false;                 // As in PendingJob.
 };
 
 // What the client has measured of one path.

@@ -20,8 +20,9 @@ constexpr Duration kHighBacklog = 200ms;
 
 constexpr double kSmallCapRatio = 3.5;  // Of the stream's rate. A larger sender averages over enough viewers.
 
-// A range takes at most this long of a sender's uncommitted capacity, or else of its grant.
+// A range takes at most this long at a share of its sender's uncommitted capacity, or else at the grant.
 constexpr Duration kMaxRangeDuration = 150ms;
+constexpr double kUncommittedShare = 0.6;
 constexpr double kMinUncommittedFraction = 0.1;
 
 // A seeder's own figures make it attractive, and each viewer must find out by itself whether it delivers. A new
@@ -63,7 +64,7 @@ double compute_weight(const FetchState& state, const Path& path) {
 
 int compute_max_range_size(const Path& path) {
   const double free_fraction = std::max<double>(1 - path.get_status().load.utilization, kMinUncommittedFraction);
-  const DataRate rate = std::max(path.get_upload_cap() * free_fraction * 0.6, path.get_committed_rate());
+  const DataRate rate = std::max(path.get_upload_cap() * free_fraction * kUncommittedShare, path.get_committed_rate());
   return static_cast<int>(
       std::clamp<double>(rate * kMaxRangeDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, kMaxPacketCount));
 }

@@ -27,10 +27,11 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.profile.get_rate();
   const double loss = state.link.get_loss();
-  // In a saturated pool, a margin would take the grants that other viewers lack.
-  const double factor = state.is_pool_saturated()
-                            ? 1 / (1 - std::min(loss, kMaxReservedLoss))
-                            : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.request_ratio);
+  // In a full pool, a margin would take the grants that other viewers lack.
+  const double factor =
+      2 * std::ranges::count_if(state.paths, &Path::is_full) > std::ssize(state.paths) || state.is_pool_saturated()
+          ? 1 / (1 - std::min(loss, kMaxReservedLoss))
+          : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.request_ratio);
   return std::max(stream_rate * factor, kTokenRate * kMaxSenderCount);
 }
 

@@ -8,7 +8,6 @@ namespace {
 constexpr SegmentNumber kMaxInitialSegmentCount = 3;
 // From a stream's first byte until every seeder has its first commit.
 constexpr Duration kMaxFirstCommitDelay = 2s;
-constexpr Duration kStartupLead = 2500ms;
 constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
 
 }  // namespace
@@ -49,8 +48,8 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   // A segment that is fetched in a hurry would delay the next, which counts as a skip if it fails.
   const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
   if (state.compute_round_count(now + transfer_duration, deadline) >= 3) {
-    // With a long live delay, older segments are still ahead of their deadlines.
-    const Duration spare_time = std::clamp<Duration>(deadline - now - kStartupLead, 0s, kMaxStartupAge);
+    // The oldest segment that is still ahead of its deadline. The fetcher leaves out those that it cannot complete.
+    const Duration spare_time = std::clamp<Duration>(deadline - now - state.rtt, 0s, kMaxStartupAge);
     return published_.segment -
            std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
   }

@@ -9,13 +9,14 @@ namespace {
 
 constexpr DataSize kStatusSize{160};          // Follows each burst.
 constexpr Duration kMaxBurstDuration = 50ms;  // Of the link's time: the queueing delay that a burst causes other flows.
+constexpr int kInverseDrainShare = 4;         // The narrowest link has a quarter of its rate to drain that delay.
+constexpr double kTrainSizeFactor = 0.6;      // Of a burst's size. A train's losses show only at its end.
 // Trains measure nothing, so a burst follows this many of their packets.
 constexpr int kProbeIntervalPacketCount = 100;
 
 }  // namespace
 
-PacketMask BurstRequest::add_packets(const Download& download, int part_index, PacketMask packets,
-                                     int max_packet_count) {
+PacketMask BurstRequest::add_packets(const Download& download, int part_index, PacketMask packets) {
   packets = pieces.size() < kStatusJobCount ? select_lowest_packets(packets, max_packet_count - packet_count) : 0;
   if (packets != 0) pieces.push_back({&download, part_index, packets});
   packet_count += std::popcount(packets);
@@ -37,7 +38,7 @@ bool BurstPlanner::is_train() const {
 int BurstPlanner::get_max_packet_count() const {
   const LinkModel& link = state_.link;
   const DataRate rate =
-      is_train() ? link.get_pacing_rate() * 0.6 : std::min(link.get_link_rate(), link.get_expected_rate() * 1.1);
+      is_train() ? link.get_pacing_rate() * kTrainSizeFactor : std::min(link.get_link_rate(), link.get_expected_rate());
   const double limit = is_train() ? kMaxBurstPacketCount : link.get_burst_size();
   return static_cast<int>(
       std::clamp<double>(rate * kMaxBurstDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, limit));
@@ -67,8 +68,9 @@ int BurstPlanner::request_burst(TimePoint now, Path& path, const BurstRequest& b
   const Duration duration = kMaxIpPacketSize * burst.packet_count / rate;
   TimePoint arrival_time = std::max(now + get_timing_margin(), burst.release_time) + rtt;
   int lane = 0;
-  const TimePoint drain_time = std::max(drain_time_, now) + duration * 4;
-  if (burst.is_urgent && !state_.link.has_shallow_queue() && drain_time < now + from_milliseconds(45) * 4) {
+  const TimePoint drain_time = std::max(drain_time_, now) + duration * kInverseDrainShare;
+  if (burst.is_urgent && !state_.link.has_shallow_queue() &&
+      drain_time < now + kMaxBurstDuration / 2 * kInverseDrainShare) {
     drain_time_ = drain_time;
   } else {
     std::tie(arrival_time, lane) = find_period(arrival_time, duration);
@@ -95,17 +97,19 @@ int BurstPlanner::request_burst(TimePoint now, Path& path, const BurstRequest& b
                    .packets = packets,
                    .send_time = send_time,
                    .deadline = piece.download->deadline,
-                   .train_interval = train_interval},
+                   .train_interval = train_interval,
+                   .is_probe = burst.is_probe},
                   burst.request_copy_count);
     packet_count += std::popcount(packets);
   }
   if (packet_count == 0) return 0;
+  request_time_ = now;
   if (state_.policy.link_pacing)
     lanes_[lane].reserve_period(arrival_time, state_.link.needs_trains()
                                                   ? lane_interval * packet_count
                                                   : (kMaxIpPacketSize * packet_count + kStatusSize) / rate);
-  const bool is_probe = !is_train() && burst.pieces.size() == 1 && !burst.is_urgent;
-  train_packet_count_ = is_probe ? 0 : train_packet_count_ + packet_count;
+  const bool is_measurement = !is_train() && burst.pieces.size() == 1 && !burst.is_urgent;
+  train_packet_count_ = is_measurement ? 0 : train_packet_count_ + packet_count;
   return packet_count;
 }
 

@@ -15,13 +15,14 @@ struct BurstRequest {
 
   absl::InlinedVector<Piece, kStatusJobCount> pieces;
   int packet_count = 0;
+  int max_packet_count = 0;
   TimePoint release_time = kDistantPast;  // It does not leave earlier.
   bool is_urgent = false;                 // It may share the link's queue with other bursts.
   bool is_probe = false;                  // It measures the link, so it is never a train.
   int request_copy_count = 1;
 
-  // Adds the first of `packets`, up to a total of `max_packet_count`, and returns them.
-  PacketMask add_packets(const Download& download, int part_index, PacketMask packets, int max_packet_count);
+  // Adds the first of `packets`, as far as they fit, and returns them.
+  PacketMask add_packets(const Download& download, int part_index, PacketMask packets);
 };
 
 // Gives each burst its own period on the home link, so that the bursts of different senders do not collide.
@@ -37,6 +38,7 @@ class BurstPlanner {
   [[nodiscard]] int get_max_packet_count() const;
   // Creates the jobs of `burst`, as far as the sender's limit allows. Returns their packet count.
   int request_burst(TimePoint now, Path& path, const BurstRequest& burst);
+  [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
 
  private:
   // Whether the next burst's packets leave one by one.
@@ -50,9 +52,10 @@ class BurstPlanner {
   // only that share of the packets.
   static constexpr int kLaneCount = 3;
   std::array<LinkCalendar, kLaneCount> lanes_;
-  TimePoint slot_time_{};                // Of a recent packet slot of the first lane.
-  TimePoint drain_time_ = kDistantPast;  // Of the queue that urgent bursts have caused.
-  int train_packet_count_ = 0;           // Since the last burst that was not a train.
+  TimePoint slot_time_{};                  // Of a recent packet slot of the first lane.
+  TimePoint drain_time_ = kDistantPast;    // Of the queue that urgent bursts have caused.
+  TimePoint request_time_ = kDistantPast;  // Of the last burst.
+  int train_packet_count_ = 0;             // Since the last burst that was not a train.
 };
 
 }  // namespace braidcast

@@ -8,7 +8,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kGracePeriod = 600ms;  // Two further senders have had a turn by then.
-constexpr int kUrgentRoundCount = 4;
+constexpr int kCommitRoundCount = 4;      // The grace period ends when only these are left.
 constexpr int kMaxCopyCountPerSender = 3;
 
 }  // namespace
@@ -20,7 +20,7 @@ TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllo
     const TimePoint expected_time =
         std::min(download.ingest_time + state.profile.get_segment_duration() + state.round_duration,
                  download.get_end_known_time());
-    const TimePoint urgent_time = download.deadline - state.round_duration * kUrgentRoundCount;
+    const TimePoint urgent_time = download.deadline - state.round_duration * kCommitRoundCount;
     const auto add_grace_period = [&](TimePoint time) { return std::clamp(urgent_time, time, time + kGracePeriod); };
     TimePoint request_time =
         add_grace_period(std::max(expected_time, download.commit_request_time + state.round_duration));
@@ -36,7 +36,7 @@ TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllo
         Path& path = *senders[(download.commit_request_count) % senders.size()].path;
         // The job waits at the sender until the next request has arrived there.
         jobs.add_commit_job(now, path, download.get_segment(), request_time + path.get_rtt(),
-                            compute_request_copy_count(state, std::max(round_count, kUrgentRoundCount)));
+                            compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)));
       }
     }
     next_time = std::min(next_time, request_time);

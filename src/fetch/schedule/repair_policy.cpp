@@ -9,13 +9,13 @@
 namespace braidcast {
 namespace {
 
-constexpr int kMaxCopyCount = 9;
 constexpr int kMaxRequestCopyCount = 6;
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
 constexpr double kMaxBatchFraction = 0.6;
-constexpr double kSaturatedBatchFraction = 0.15;
-constexpr int kSufficientRoundCount = 6;  // With this many, copies are rarely needed.
-constexpr Duration kTimerMargin = 35ms;
+constexpr double kSaturatedBatchFraction = 0.3;
+// Of the home link's time: the most that a batch and its copies take, and the same in the last round.
+constexpr Duration kMaxBatchDuration = 80ms;
+constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
 
@@ -48,8 +48,9 @@ int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
 }
 
 int compute_request_copy_count(const FetchState& state, int round_count) {
-  if (!state.policy.request_copies || (state.is_pool_saturated() && round_count > 3)) return 1;
-  const double risk = round_count <= 3 ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
+  // A copy costs a seeder CPU time, but none of its upload cap.
+  if (!state.policy.request_copies || (state.pool_delay > 0ms && round_count > kScarceRoundCount)) return 1;
+  const double risk = round_count <= kScarceRoundCount ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
   // The client cannot measure the uplink's loss quickly, and presumes that it equals the downlink's random loss. Copies
   // follow each other, so one run of losses may take them all; that is worth allowing for only in the last round.
   const double loss = std::min(state.link.get_loss(), kMaxRandomLoss);
@@ -60,8 +61,20 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
   return copy_count;
 }
 
+int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce) {
+  const int copy_count =
+      compute_request_copy_count(state, is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count);
+  return round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
+}
+
+PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {
+  const PacketMask lost_here = part.find_packets_of_sender(packets, path.get_id());
+  return state.policy.repair_elsewhere ? packets & ~lost_here : lost_here;
+}
+
 RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download& download) {
   const TimePoint final_time = download.deadline - state.rtt - kTimerMargin;
+  if (download.loss_time == kNever && now < final_time) return {.due_time = final_time};
   const bool is_saturated = state.is_pool_saturated();
   RepairBatch batch{.round_count = state.compute_round_count(now, download.deadline),
                     .due_time = now < final_time ? final_time : kNever};
@@ -83,18 +96,19 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
     return {.due_time = batch.due_time};
   }
   // Copies take no more of a narrow link than it has to spare for this segment.
-  const int spare_count = static_cast<int>(state.link.get_pacing_rate() *
-                                           from_milliseconds(batch.round_count <= 1 ? 280 : 80) / kMaxIpPacketSize);
+  const int spare_count =
+      static_cast<int>(state.link.get_pacing_rate() *
+                       (batch.round_count <= 1 ? kMaxLastBatchDuration : kMaxBatchDuration) / kMaxIpPacketSize);
   if (state.policy.repair_copies)
     batch.max_copy_count =
-        std::max((is_saturated && batch.round_count > 1 ? std::max(max_count / 2, kMaxCopyCount)
+        std::max((is_saturated && batch.round_count > 1 ? std::max(max_count / 4, kMaxCopyCount)
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
-  if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > from_milliseconds(20) &&
-      batch.round_count <= 3)
+  if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
+      batch.round_count <= kScarceRoundCount)
     batch.due_time = now;
   return batch;
 }

@@ -5,6 +5,15 @@
 
 namespace braidcast {
 
+inline constexpr int kSufficientRoundCount = 6;  // With this many rounds left, copies are rarely needed.
+inline constexpr int kScarceRoundCount = 3;      // With no more than these, every repair needs them.
+inline constexpr int kMaxCopyCount = 9;
+inline constexpr Duration kTimerMargin = 35ms;
+
+// Those of the lost `packets` that `path` should be asked for. A sender that lost one is likelier to lose it again.
+[[nodiscard]] PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets,
+                                        const Path& path);
+
 // How many senders should be asked for a missing packet now. `loss` is the probability that one copy fails,
 // `round_count` the rounds left including this one, and `was_repaired` whether a repair of it has already failed.
 // Each round leaves a fraction `loss` of the packets, so copies cost little in late rounds and are saved for them.
@@ -12,6 +21,8 @@ namespace braidcast {
 
 // How many times a request is sent if its packets have `round_count` rounds left.
 [[nodiscard]] int compute_request_copy_count(const FetchState& state, int round_count);
+// The same for a range, which no other sender is asked for.
+[[nodiscard]] int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce);
 
 // The packets of one segment that are to be requested again.
 struct RepairBatch {

@@ -53,9 +53,9 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
             static_cast<int>(std::max<double>(std::min<double>(queue_count, count - announced_count), kPacketsPerPart));
   } else if (announced_count >= count) {
     count = announced_count + kMaxUnprovenPartCount * kPacketsPerPart;
-  } else if (is_edge && compute_link_headroom(state) < 2) {
-    // A job for packets that do not exist takes its period on the link, which a narrow link cannot spare. The next part
-    // was not complete when the last Status left, which bounds the size unless the segment's rate rises.
+  } else if (is_edge && (compute_link_headroom(state) < 2 || has_small_senders(state))) {
+    // A narrow link or a small sender cannot spare the time of a job for packets that do not exist. The next part was
+    // not complete when the last Status left, which bounds the size unless the segment's rate rises.
     const Duration elapsed =
         std::ranges::max(state.senders, {}, &Path::get_last_receive_time)->get_last_receive_time() - state.rtt -
         kReplicationDelay - download.ingest_time;

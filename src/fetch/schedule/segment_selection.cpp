@@ -15,6 +15,9 @@ constexpr double kSufficientRateFactor = 1.5;
 // A segment loses a few packets at the lower ratio. At the higher, one round of copies cannot replace them all.
 constexpr double kOneRoundLoss = 0.005;
 constexpr double kTwoRoundLoss = 0.05;
+constexpr Duration kFullPoolReserve = 800ms;  // A full pool's rate is too uncertain for less, however clean the link.
+// Of the time that a segment has after its ingest, which a short live delay makes less than the reserve.
+constexpr double kMaxReserveFraction = 0.55;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -30,69 +33,104 @@ int count_unsent_packets(TimePoint now, const FetchState& state, const Download&
   return packet_count;
 }
 
+double count_repair_rounds(double loss) { return loss > kTwoRoundLoss ? 2.5 : loss > kOneRoundLoss ? 1.5 : 0.5; }
+
+// A new viewer reaches the expected rate only once its first bursts have measured the link.
+TimePoint compute_start_time(TimePoint now, const FetchState& state) {
+  const TimePoint first_request_time =
+      std::ranges::min_element(state.downloads, {}, &Download::first_request_time)->first_request_time;
+  const Duration delay = scale_duration(state.rtt, 1 - state.link.get_pacing_rate() / state.link.get_expected_rate());
+  return std::max(now, std::min(now, first_request_time) + delay);
+}
+
+// Decides on the segments of one pass, in deadline order.
+class FeasibilityTest {
+ public:
+  FeasibilityTest(TimePoint now, const FetchState& state)
+      : now_(now),
+        state_(state),
+        rate_(compute_max_fetch_rate(state)),
+        round_duration_(state.rtt + kRepairMargin),
+        reserve_(scale_duration(round_duration_, count_repair_rounds(state.link.get_loss()))),
+        gain_(std::max(scale_duration(state.profile.get_segment_duration(), 1 - state.profile.get_rate() / rate_),
+                       -round_duration_)),
+        start_time_(compute_start_time(now, state)),
+        has_started_(state.has_played || std::ranges::any_of(state.downloads, &Download::has_all_parts)),
+        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : 0) {}
+
+  // `next` is the following forecast, or null.
+  bool add_segment(const SegmentForecast& forecast, const SegmentForecast* next) {
+    const int missing_count = forecast.count_missing_packets();
+    const TimePoint end_time =
+        start_time_ + compute_duration(missing_count + count_unsent_packets(now_, state_, *forecast.download));
+    if (!leaves_repair_time(forecast, missing_count, end_time) ||
+        (!has_started_ && next != nullptr && endangers_second_segment(forecast, *next, end_time))) {
+      omitted_segment_ = forecast.download->get_segment();
+      return false;
+    }
+    start_time_ = end_time;
+    has_started_ = true;
+    return true;
+  }
+
+ private:
+  [[nodiscard]] Duration compute_duration(int packet_count) const { return kMaxIpPacketSize * packet_count / rate_; }
+
+  [[nodiscard]] Duration compute_reserve(const Download& download) const {
+    if (!has_started_) return std::max(reserve_ - gain_, reserve_ / 2);
+    // All viewers of a full pool resume together. If each took the oldest segment that it can, none would have time
+    // left.
+    if (download.get_segment() == omitted_segment_ + 1 && !has_ample_spare_capacity(state_))
+      return std::max(reserve_ + round_duration_, kFullPoolReserve);
+    // A segment with too few repair rounds is worth an attempt if the next one will have them all.
+    return std::max<Duration>((state_.is_pool_saturated() ? std::max(reserve_, kFullPoolReserve) : reserve_) - gain_,
+                              0ms);
+  }
+
+  [[nodiscard]] bool leaves_repair_time(const SegmentForecast& forecast, int missing_count, TimePoint end_time) const {
+    // An attempt that delays no other segment costs nothing.
+    const Duration tolerance = kNegligibleDuration * (has_started_ && gain_ > 0ms ? 2 : 1);
+    if (compute_duration(missing_count) <= kNegligibleDuration || end_time <= forecast.end_time + tolerance)
+      return true;
+    // The reserve falls as the segment progresses, so that an error in the rate does not waste what has arrived.
+    const double missing_fraction = static_cast<double>(missing_count) / forecast.likely_count;
+    const Duration reserve =
+        scale_duration(compute_reserve(*forecast.download), std::max(2 * missing_fraction - 1, 0.0));
+    const TimePoint latest_time = forecast.download->deadline - state_.rtt;
+    return end_time <=
+           latest_time - std::min(reserve, scale_duration(latest_time - forecast.end_time, kMaxReserveFraction));
+  }
+
+  // A viewer loses nothing by starting a segment later, so it does not start on a backlog that would cost it a skip.
+  [[nodiscard]] bool endangers_second_segment(const SegmentForecast& first, const SegmentForecast& second,
+                                              TimePoint end_time) const {
+    const bool is_backlog = std::min(first.download->first_request_time, now_) > first.end_time - kNegligibleDuration;
+    const Duration duration = compute_duration(second.count_missing_packets());
+    const TimePoint latest_time = second.download->deadline - state_.rtt - reserve_ * 3 / 5;
+    return is_backlog && duration >= kNegligibleDuration &&
+           end_time + duration >= std::max(second.end_time + kNegligibleDuration, latest_time);
+  }
+
+  TimePoint now_;
+  const FetchState& state_;
+  DataRate rate_;
+  Duration round_duration_;
+  Duration reserve_;  // For the repairs of one segment.
+  Duration gain_;  // How much earlier, relative to its deadline, each segment of a backlog arrives than the one before.
+  TimePoint start_time_;
+  bool has_started_;
+  SegmentNumber omitted_segment_;
+};
+
 }  // namespace
 
 SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
-  if (!state.policy.whole_skips) return forecasts;
-  const DataRate rate = compute_max_fetch_rate(state);
-  const double loss = state.link.get_loss();
-  const int repair_round_count = loss > kTwoRoundLoss ? 2 : loss > kOneRoundLoss ? 1 : 0;
-  const Duration round_duration = state.rtt + kRepairMargin;
-  const Duration reserve = scale_duration(round_duration, repair_round_count + 0.5);
-  const bool is_pool_full = !has_ample_spare_capacity(state);
-  // How much earlier, relative to its deadline, each segment of a backlog arrives than the one before it.
-  const Duration gain =
-      std::max(scale_duration(state.profile.get_segment_duration(), 1 - state.profile.get_rate() / rate),
-               -scale_duration(round_duration, 1));
-
+  if (!state.policy.whole_skips || forecasts.empty()) return forecasts;
+  FeasibilityTest test(now, state);
   SegmentForecasts selection;
-  // The rate applies once the first bursts have measured the link.
-  TimePoint start_time =
-      now + scale_duration(state.rtt, 1 - state.link.get_pacing_rate() / state.link.get_expected_rate());
-  bool has_started = state.has_played || std::ranges::any_of(state.downloads, &Download::has_all_parts);
-  SegmentNumber omitted_segment =
-      state.has_skipped_last && !state.downloads.empty() ? state.downloads.front().get_segment() - 1 : 0;
-  for (const auto* forecast = forecasts.begin(); forecast != forecasts.end(); ++forecast) {
-    const Download& download = *forecast->download;
-    if (download.first_request_time != kNever && selection.empty())
-      start_time = std::max(now, start_time - (now - download.first_request_time));
-    const int missing_count = forecast->count_missing_packets();
-    const TimePoint end_time =
-        start_time + kMaxIpPacketSize * (missing_count + count_unsent_packets(now, state, download)) / rate;
-    const Duration slack = download.deadline - state.rtt - end_time;
-    // A segment with too few repair rounds is worth an attempt if the next one will have them all. The reserve falls as
-    // the segment progresses, so that an error in the rate does not waste what has arrived.
-    const double missing_fraction = static_cast<double>(missing_count) / std::max(forecast->likely_count, 1);
-    const Duration min_slack =
-        scale_duration(!has_started ? reserve
-                       : download.get_segment() == omitted_segment + 1 && is_pool_full
-                           ? reserve + scale_duration(round_duration, 1)
-                           : std::max<Duration>(reserve - gain - scale_duration(round_duration, 0), 0ms),
-                       std::max(2 * missing_fraction - 1, 0.0));
-    const bool delays_others =
-        kMaxIpPacketSize * missing_count / rate > kNegligibleDuration &&
-        end_time > forecast->end_time + kNegligibleDuration + (has_started ? std::max<Duration>(gain / 2, 0ms) : 0ms);
-    bool is_selected =
-        !delays_others ||
-        slack >= std::min(min_slack, scale_duration(download.deadline - state.rtt - forecast->end_time, 0.55));
-    if (is_selected && !has_started &&
-        std::min(download.first_request_time, now) > forecast->end_time - kNegligibleDuration &&
-        forecast + 1 != forecasts.end()) {
-      // A viewer loses nothing by starting a segment later, so it does not start where its second would be at risk.
-      const SegmentForecast& next = forecast[1];
-      const Duration next_duration = kMaxIpPacketSize * next.count_missing_packets() / rate;
-      is_selected = next_duration < kNegligibleDuration ||
-                    end_time + next_duration <
-                        std::max(next.end_time + kNegligibleDuration,
-                                 next.download->deadline - state.rtt - reserve - scale_duration(round_duration, 1));
-    }
-    if (!is_selected) {
-      omitted_segment = download.get_segment();
-      continue;
-    }
-    selection.push_back(*forecast);
-    start_time = end_time;
-    has_started = true;
+  for (const SegmentForecast& forecast : forecasts) {
+    if (test.add_segment(forecast, &forecast == &forecasts.back() ? nullptr : &forecast + 1))
+      selection.push_back(forecast);
   }
   return selection;
 }

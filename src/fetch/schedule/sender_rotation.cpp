@@ -9,23 +9,22 @@ namespace {
 // A window holds a round trip and this queue, so that the sender does not idle and a backlog stays at the viewer.
 constexpr Duration kQueueDuration = 150ms;
 // How far a sender may be ahead of its maximum rate, so that a large segment does not wait for it.
-constexpr Duration kRateTolerance = 300ms;
-constexpr Duration kBudgetRetryInterval = 40ms;
+constexpr Duration kRateTolerance = 100ms;
 constexpr double kMaxDeficitSeconds = 1;  // A sender that could not take its share does not make up for more.
 
-// Jobs that wait for their parts are no load on the sender.
+// Jobs that wait long for their parts are no load on the sender.
 bool is_window_full(TimePoint now, const FetchState& state, const SenderRate& sender) {
   int outstanding_count = 0;
   for (const PendingJob& job : sender.path->get_jobs()) {
     const Download& download = *find_download(state.downloads, job.segment);
     if (job.part_index < download.get_known_part_count() ||
-        now - job.send_time < sender.path->get_rtt() + from_milliseconds(200))
+        std::chrono::abs(now - job.send_time) < sender.path->get_rtt() + kQueueDuration)
       outstanding_count +=
           std::popcount(job.packets & ~job.received & make_position_mask(job.part_index, download.get_packet_count()));
   }
   const Duration min_backlog = std::ranges::min(state.senders, {}, &Path::get_backlog)->get_backlog();
-  if (sender.path->get_backlog() > min_backlog + from_milliseconds(150)) return outstanding_count > 0;
-  return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + from_milliseconds(150));
+  if (sender.path->get_backlog() > min_backlog + kQueueDuration) return outstanding_count > 0;
+  return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + kQueueDuration);
 }
 
 }  // namespace
@@ -45,10 +44,10 @@ Turn SenderRotation::select_turn(const FetchState& state, const RateAllocation& 
   for (const SenderRate& sender : senders) {
     if (state.policy.sender_windows && is_window_full(start_time, state, sender)) continue;
     const Account& account = get_account(*sender.path);
-    TimePoint time = std::max(start_time, account.idle_time - from_milliseconds(100));
+    TimePoint time = std::max(start_time, account.idle_time - kRateTolerance);
     if (turn.sender != nullptr && std::pair{time, account.virtual_time} >= std::pair{turn.start_time, virtual_time})
       continue;
-    if (sender.path->get_available_count(time) < BurstSizer::kMinBurstSize) time += kBudgetRetryInterval;
+    if (sender.path->get_available_count(time) < BurstSizer::kMinBurstSize) time += kRetryInterval;
     if (time > turn.start_time) continue;
     turn = {&sender, time};
     virtual_time = account.virtual_time;

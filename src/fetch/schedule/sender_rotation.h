@@ -4,6 +4,8 @@
 
 namespace braidcast {
 
+inline constexpr Duration kRetryInterval = 40ms;  // While the senders' limits refuse a job.
+
 // One sender's next range of packets.
 struct Turn {
   const SenderRate* sender = nullptr;  // Null while all senders' windows are full.

@@ -8,7 +8,7 @@ namespace braidcast {
 //
 // Bursts then meet no queue and arrive faster than the stream. They may also do so in a pause of other flows, or from a
 // policer's bucket, so each wrong verdict lengthens the time until the next.
-class ReliefDetector {
+class LinkRecoveryDetector {
  public:
   // Reports a job that was sent under a limit. Returns whether the limits should end.
   bool add_burst(TimePoint now, const BurstSample& sample, DataRate stream_rate);
@@ -25,7 +25,7 @@ class ReliefDetector {
   double slow_share_ = 0;  // Of the latest bursts.
   TimePoint slow_time_ = kDistantPast;
   TimePoint last_burst_time_ = kDistantPast;
-  TimePoint relief_time_ = kDistantPast;
+  TimePoint recovery_time_ = kDistantPast;
   Duration hold_duration_{};
 };
 

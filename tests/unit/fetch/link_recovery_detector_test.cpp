@@ -1,4 +1,4 @@
-#include "fetch/relief_detector.h"
+#include "fetch/link_recovery_detector.h"
 
 #include <gtest/gtest.h>
 
@@ -12,7 +12,7 @@ const BurstSample kFastBurst{
     .requested = 0b111111, .received = 0b111111, .queue_delay = 1ms, .arrival_rate = kStreamRate * 2};
 
 // Reports `sample` every 150 ms from `start_time` to `end_time`, and returns the times of the verdicts.
-std::vector<Duration> list_verdicts(ReliefDetector& detector, const BurstSample& sample, Duration start_time,
+std::vector<Duration> list_verdicts(LinkRecoveryDetector& detector, const BurstSample& sample, Duration start_time,
                                     Duration end_time) {
   std::vector<Duration> times;
   for (Duration time = start_time; time < end_time; time += 150ms) {
@@ -21,24 +21,24 @@ std::vector<Duration> list_verdicts(ReliefDetector& detector, const BurstSample&
   return times;
 }
 
-TEST(ReliefDetectorTest, QueuedSlowOrLossyBurstsKeepTheLimits) {
+TEST(LinkRecoveryDetectorTest, QueuedSlowOrLossyBurstsKeepTheLimits) {
   std::vector<BurstSample> samples(3, kFastBurst);
   samples[0].queue_delay = 20ms;
   samples[1].arrival_rate = kStreamRate;
   samples[2].received = 0b001111;
   for (const BurstSample& sample : samples) {
-    ReliefDetector detector;
+    LinkRecoveryDetector detector;
     EXPECT_TRUE(list_verdicts(detector, sample, 0s, 10s).empty());
   }
 }
 
-TEST(ReliefDetectorTest, LinkThatIsNeverSlowGetsOneVerdict) {
-  ReliefDetector detector;
+TEST(LinkRecoveryDetectorTest, LinkThatIsNeverSlowGetsOneVerdict) {
+  LinkRecoveryDetector detector;
   EXPECT_EQ(list_verdicts(detector, kFastBurst, 0s, 40s), std::vector<Duration>{300ms});
 }
 
-TEST(ReliefDetectorTest, LinkThatWasSlowGetsAFurtherVerdict) {
-  ReliefDetector detector;
+TEST(LinkRecoveryDetectorTest, LinkThatWasSlowGetsAFurtherVerdict) {
+  LinkRecoveryDetector detector;
   list_verdicts(detector, kFastBurst, 0s, 1s);
   BurstSample slow_burst = kFastBurst;
   slow_burst.arrival_rate = kStreamRate / 2;
@@ -46,8 +46,8 @@ TEST(ReliefDetectorTest, LinkThatWasSlowGetsAFurtherVerdict) {
   EXPECT_EQ(list_verdicts(detector, kFastBurst, 3s, 4s), std::vector<Duration>{3300ms});
 }
 
-TEST(ReliefDetectorTest, PeriodWithoutLimitsEndsTheBackoff) {
-  ReliefDetector detector;
+TEST(LinkRecoveryDetectorTest, PeriodWithoutLimitsEndsTheBackoff) {
+  LinkRecoveryDetector detector;
   list_verdicts(detector, kFastBurst, 0s, 11s);
   EXPECT_EQ(list_verdicts(detector, kFastBurst, 20s, 21s), std::vector<Duration>{20'300ms});
 }

@@ -1,4 +1,4 @@
-#include "fetch/relief_detector.h"
+#include "fetch/link_recovery_detector.h"
 
 #include <algorithm>
 #include <bit>
@@ -28,7 +28,7 @@ constexpr Duration kConfirmationDuration = 8s;  // Without a limit for this long
 
 }  // namespace
 
-bool ReliefDetector::add_burst(TimePoint now, const BurstSample& sample, DataRate stream_rate) {
+bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, DataRate stream_rate) {
   const int packet_count = std::popcount(sample.requested);
   const bool is_congested = sample.queue_delay.value_or(0ms) > kMaxQueueDelay ||
                             (packet_count >= kMinJobSize && 2 * std::popcount(sample.received) < packet_count) ||
@@ -46,11 +46,11 @@ bool ReliefDetector::add_burst(TimePoint now, const BurstSample& sample, DataRat
   run_.loss.add_packets(packet_count, packet_count - std::popcount(sample.received));
   if (sample.arrival_rate > stream_rate * kFastRateFactor) ++run_.fast_burst_count;
   if (run_.fast_burst_count < kMinFastBurstCount || now - run_.start_time < kMinQuietDuration ||
-      run_.loss.get_loss() > kMaxQuietLoss || now - relief_time_ < hold_duration_) {
+      run_.loss.get_loss() > kMaxQuietLoss || now - recovery_time_ < hold_duration_) {
     return false;
   }
   hold_duration_ = std::clamp(hold_duration_ * kHoldGrowth, kMinHoldDuration, kMaxHoldDuration);
-  relief_time_ = now;
+  recovery_time_ = now;
   return true;
 }
 

@@ -1,0 +1,136 @@
+#include "fetch/schedule/range_planner.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "fetch/schedule/repair_policy.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kLead = 20ms;         // A range is requested this long before it starts, for timers and jitter.
+constexpr Duration kMinSendDelay = 2ms;  // A sender takes a small job without a send delay for a repair.
+// Each sender has one turn per cycle. On a link with little to spare it is shorter, because a repair waits for a turn.
+constexpr Duration kMaxCycleDuration = 1s;
+constexpr double kMinCycleFraction = 0.3;
+constexpr double kScarceLinkHeadroom = 1.6;  // Below this, the period that a lost request leaves unused is missed.
+constexpr Duration kPhaseSpread = 125ms;     // The time between two full bursts.
+constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a burst is full.
+// With more loss, most turns carry repairs, so a standing job would save no request.
+constexpr double kMaxStandingJobLoss = 0.002;
+
+}  // namespace
+
+TimePoint RangePlanner::request_ranges(const SchedulingPass& pass) {
+  const Duration lead = kLead + bursts_.get_timing_margin();
+  for (RangeStart start = find_range_start(pass); start.segment != nullptr; start = find_range_start(pass)) {
+    const TimePoint release_time = start.segment->predict_part_time(start.part_index) + compute_lag(*start.segment);
+    const TimePoint send_time = bursts_.find_send_time(std::max(pass.now, release_time));
+    if (send_time > pass.now + lead) return send_time - lead;
+    const Turn turn = rotation_.select_turn(state_, pass.senders, send_time);
+    if (turn.sender == nullptr) return kNever;
+    if (turn.start_time > pass.now + lead) return turn.start_time - lead;
+    if (!request_range(pass, turn)) return pass.now + kRetryInterval;
+  }
+  return kNever;
+}
+
+RangePlanner::RangeStart RangePlanner::find_range_start(const SchedulingPass& pass) const {
+  const TimePoint send_time = bursts_.find_send_time(pass.now);
+  for (const SegmentForecast& segment : pass.segments) {
+    if (state_.compute_round_count(send_time, segment.download->deadline) == 0) continue;
+    const RepairBatch repairs = plan_repairs(pass.now, state_, *segment.download);
+    for (int index = 0; index < segment.get_part_count(); ++index) {
+      const PacketMask repaired = index < std::ssize(repairs.packets) ? repairs.packets[index] : 0;
+      if (const PacketMask packets = segment.get_missing_packets(index) & ~repaired) return {&segment, index, packets};
+    }
+  }
+  return {};
+}
+
+Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
+  // A job that waits for its part leaves outside its period on the link. A shallow queue cannot absorb that, so there
+  // the viewer waits until Statuses have announced most parts.
+  const Duration lag =
+      scale_duration(kPhaseSpread, phase_) + (state_.link.has_shallow_queue() ? state_.rtt + kPhaseSpread : 0ms);
+  const Duration slack =
+      segment.download->deadline - segment.end_time - state_.rtt - state_.round_duration * (kSufficientRoundCount - 1);
+  return std::clamp<Duration>(slack, -kLead, lag);
+}
+
+bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
+  Path& path = *turn.sender->path;
+  const double headroom = compute_link_headroom(state_);
+  const Duration cycle_duration = scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
+  const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
+                                    BurstSizer::kMinBurstSize, turn.sender->max_range_size);
+  const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&
+                                 state_.link.get_loss() < kMaxStandingJobLoss && !state_.link.has_shallow_queue();
+  int likely_count = 0;
+  bool has_jobs = false;
+  for (RangeStart start = find_range_start(pass); start.segment != nullptr; start = find_range_start(pass)) {
+    BurstRequest burst{.max_packet_count = std::min(bursts_.get_max_packet_count(), range_size * 5 / 4)};
+    add_waiting_repairs(pass, path, burst);
+    const int unlikely_count = add_next_packets(pass.now, start, burst);
+    // A range is a whole number of bursts. Packets that are unlikely to exist are not worth a request of their own.
+    const int added_count = burst.packet_count - (range_size >= kMaxBurstPacketCount ? unlikely_count * 7 / 8 : 0);
+    const bool is_full = likely_count + added_count > range_size + burst.max_packet_count / 2;
+    if (has_jobs && (is_full || burst.release_time > pass.now + kMaxCycleDuration / 2)) break;
+
+    const int round_count = state_.compute_round_count(burst.release_time, burst.pieces.front().download->deadline);
+    burst.request_copy_count = compute_range_request_copy_count(state_, round_count, headroom < kScarceLinkHeadroom);
+    const int packet_count = bursts_.request_burst(pass.now, path, burst);
+    has_jobs = has_jobs || packet_count > 0;
+    likely_count += std::min(added_count, packet_count);
+    if (packet_count < burst.packet_count) break;
+    if (has_standing_jobs) request_standing_burst(pass, path, *start.segment, burst);
+  }
+  rotation_.charge_sender(*turn.sender, turn.start_time, likely_count);
+  return has_jobs;
+}
+
+void RangePlanner::add_waiting_repairs(const SchedulingPass& pass, const Path& path, BurstRequest& burst) const {
+  for (const SegmentForecast& segment : pass.segments) {
+    const Download& download = *segment.download;
+    const RepairBatch batch = plan_repairs(pass.now, state_, download);
+    if (batch.round_count <= kScarceRoundCount) continue;
+    for (int index = 0; index < std::ssize(batch.packets); ++index)
+      burst.add_packets(download, index,
+                        filter_repairs(state_, download.get_parts()[index], batch.packets[index], path));
+  }
+}
+
+int RangePlanner::add_next_packets(TimePoint now, const RangeStart& start, BurstRequest& burst) const {
+  const SegmentForecast& segment = *start.segment;
+  const Duration lag = compute_lag(segment);
+  int unlikely_count = 0;
+  burst.release_time = now + kMinSendDelay;
+  for (int index = start.part_index; index < segment.get_part_count(); ++index) {
+    const TimePoint release_time = segment.predict_part_time(index) + lag;
+    if (index > start.part_index && release_time > burst.release_time + (lag < 0ms ? 0ms : kMaxPartWait)) break;
+    const PacketMask packets = burst.add_packets(
+        *segment.download, index, index == start.part_index ? start.packets : segment.get_missing_packets(index));
+    if (packets == 0) break;
+    unlikely_count += std::popcount(packets & ~make_position_mask(index, segment.likely_count));
+    burst.release_time = std::max(burst.release_time, release_time);
+  }
+  return unlikely_count;
+}
+
+void RangePlanner::request_standing_burst(const SchedulingPass& pass, Path& path, const SegmentForecast& segment,
+                                          const BurstRequest& burst) {
+  // Only at the live edge: a backlog goes to whichever sender is free then.
+  const SegmentForecast& next = pass.segments.back();
+  if (next.download->get_segment() != segment.download->get_segment() + 1 || segment.download->has_end() ||
+      compute_lag(next) < 0ms)
+    return;
+  BurstRequest standing{.max_packet_count = burst.max_packet_count};
+  for (const BurstRequest::Piece& piece : burst.pieces) {
+    if (piece.download != segment.download) continue;
+    standing.add_packets(*next.download, piece.part_index, piece.packets & next.get_missing_packets(piece.part_index));
+    standing.release_time = next.predict_part_time(piece.part_index) + compute_lag(next);
+  }
+  bursts_.request_burst(pass.now, path, standing);
+}
+
+}  // namespace braidcast
