@@ -16,6 +16,8 @@ constexpr Duration kMaxPacketInterval = 300ms;
 constexpr std::size_t kLargeSegmentSize = kMaxSegmentSize / 4 * 3;
 // Whole frames that are missing for longer than this are a gap. It is three at 24 frames per second.
 constexpr Duration kMaxConcealedFrameLoss = 130ms;
+// Assumed after a stream's first frame, which has no interval.
+constexpr Duration kDefaultFrameInterval = 40ms;
 // A clean splice whose first frame is late by less than this has lost nothing.
 constexpr Duration kSpliceTolerance = 200ms;
 
@@ -164,8 +166,9 @@ bool Segmenter::is_stream_broken(const Frame& frame) const {
 }
 
 bool Segmenter::follows_lost_frames(const Frame& frame) const {
-  return last_frame_ && (has_new_sender_ || follows_silence_ || frame.follows_loss) &&
-         frame.interval > last_frame_->frame.interval + kMaxConcealedFrameLoss;
+  if (!last_frame_ || !(has_new_sender_ || follows_silence_ || frame.follows_loss)) return false;
+  const Duration previous_interval = last_frame_->frame.interval;
+  return frame.interval > (previous_interval > 0s ? previous_interval : kDefaultFrameInterval) + kMaxConcealedFrameLoss;
 }
 
 void Segmenter::begin_gap() {
