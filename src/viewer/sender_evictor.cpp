@@ -23,6 +23,11 @@ bool is_withholding(const FetchState& state, const Path& path) {
          has_ample_spare_capacity(state);
 }
 
+// In a pool that fills up, an honest sender may be the first to fail its jobs.
+bool is_withholding_alone(const FetchState& state, const Path& path) {
+  return is_withholding(state, path) && std::ranges::count_if(state.paths, &Path::is_near_capacity) == 1;
+}
+
 // Any random loss raises the recent ratio for a moment, so that counts if the long-term one agrees, or if it lasts.
 bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanking& ranking, Path& path) {
   const ClientReport report = make_client_report(path, state.senders, {});
@@ -49,6 +54,7 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
     if (path->is_corrupt()) verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
     path->set_distrusted(check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
+                         is_withholding_alone(senders_.get_state(), *path) ||
                          (candidate != nullptr && now < candidate->avoided_until));
     if (senders_.get_contact().is_dead(*path) || path->is_corrupt() || has_false_clock || is_refused ||
         has_retired(*path)) {
