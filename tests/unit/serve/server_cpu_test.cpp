@@ -45,7 +45,9 @@ TEST_F(ServerCpuTest, FullThreadKeepsItsViewersAndTellsNewOnesWhenToRetry) {
   EXPECT_EQ(welcome.retry_delay, 500ms);
   connect_client();
   EXPECT_EQ(opening_status.committed_rate, DataRate{});
-  connect_client(1, {}, {.is_playing = true});
+  connect_client(1, {}, {.is_playing = true, .session_age = 1s});
+  EXPECT_EQ(opening_status.committed_rate, DataRate{});
+  connect_client(1, {}, {.is_playing = true, .session_age = 1min});
   EXPECT_EQ(opening_status.committed_rate, DataRate::from_mbps(1));
   EXPECT_TRUE(opening_status.load.is_cpu_limited);
   EXPECT_EQ(request_status(viewers.back()).committed_rate, viewers.back().desired_rate);
