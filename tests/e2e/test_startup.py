@@ -43,7 +43,7 @@ def test_wrong_and_expired_credentials_are_refused_and_no_secret_is_logged(deplo
     admitted.wait_for_events("played")
     secrets = [path.read_text().strip() for path in [*tmp_path.glob("*/*.key"), *tmp_path.glob("**/*.token")]]
     logs = "".join(path.read_text() for path in [*tmp_path.glob("*.log"), *tmp_path.glob("*.jsonl")])
-    assert len(secrets) == 7 and not any(secret[-24:] in logs for secret in secrets)
+    assert len(secrets) == 9 and not any(secret[-24:] in logs for secret in secrets)
 
 
 def test_sigterm_ends_every_role_with_status_0(deployment, publisher):
