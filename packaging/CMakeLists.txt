@@ -22,7 +22,7 @@ install(DIRECTORY examples ../examples ../scenarios DESTINATION ${data_directory
 install(FILES ../monitoring/alerts.yml ../monitoring/prometheus.yml DESTINATION ${data_directory}/monitoring)
 install(DIRECTORY ../build-browser/site/ DESTINATION ${data_directory}/browser OPTIONAL)  # From `make browser`.
 install(DIRECTORY ../docs TYPE DOC)
-install(FILES ../README.md TYPE DOC OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC)
 install(FILES copyright TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
