@@ -133,14 +133,15 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
+  drop_stalled_segments();
   health_.record_skip(read_clock());
   reporter_.report_skip(segment, reason, duration);
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.
-void WatchSession::flush_pending_skips() {
-  if (!file_output_ || !reporter_.has_pending_skip()) return;
+void WatchSession::drop_stalled_segments() {
+  if (!file_output_) return;
   const std::optional<SegmentNumber> first_segment = file_output_->drop_stalled_segments();
   if (first_segment) reporter_.cancel_writes(*first_segment, kStalledReason);
 }
@@ -155,7 +156,7 @@ void WatchSession::begin_shutdown() {
 void WatchSession::update_status() {
   const TimePoint now = read_clock();
   status_timer_.set_deadline(now + kStatusInterval);
-  flush_pending_skips();
+  if (reporter_.has_pending_skip()) drop_stalled_segments();
   const ViewerStatistics statistics = get_statistics();
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);

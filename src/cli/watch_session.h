@@ -43,7 +43,7 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
-  void flush_pending_skips();
+  void drop_stalled_segments();
   void begin_shutdown();
   void update_status();
   [[nodiscard]] MonitorSnapshot take_snapshot();

@@ -4,6 +4,8 @@
 #include <bitstream/mpeg/psi/psi.h>
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include <set>
+
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/stream_hub.h"
 #include "media/ts/format_check.h"
@@ -136,6 +138,11 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   append_packets(framer.finish_stream());
   segmenter.finish_stream(now);
   assert_invariant(kind == InputKind::kNetwork || segmented == framed, "segmenting changes no byte of a file or pipe");
+  std::set<std::size_t> packet_hashes;
+  visit_packets(framed, [&](TsPacket packet) { packet_hashes.insert(hash_bytes(packet.get_bytes())); });
+  visit_packets(segmented, [&](TsPacket packet) {
+    assert_invariant(packet_hashes.contains(hash_bytes(packet.get_bytes())), "each packet is one of the input");
+  });
   hub.wait_for_playlist(0s);
   hub.add_player(StreamHub::StartPoint::kPreviousKeyframe);
   return 0;
