@@ -17,6 +17,9 @@ def read_records(path: Path) -> list[dict[str, Any]]:
 def print_reports(directory: Path) -> None:
     totals: Counter[str] = Counter()
     for path in directory.rglob("load.json"):
+        if path.stat().st_size == 0:
+            print(f"{path} is empty: its viewers are still running or have crashed, and are not counted")
+            continue
         report = json.loads(path.read_text())
         totals.update({key: report[key] for key in ("viewer_count", "unstarted_viewers", "viewer_segments",
                                                     "skipped_segments", "stall_ms")})

@@ -149,8 +149,9 @@ CommandRunner configure_lab_command(CLI::App& parser) {
       parser.add_option("--output-directory", options->output_directory, "For this machine's records file");
   CLI::Option* tolerance = add_number_option(parser, "--clock-tolerance-ms", options->clock_tolerance_ms, 0, 1000,
                                              "Largest difference between the machines' clocks");
-  CLI::Option* dedicated = parser.add_flag("--dedicated-publisher", options->has_dedicated_publisher,
-                                           "The first host runs no seeder and no viewer");
+  CLI::Option* dedicated =
+      parser.add_flag("--dedicated-publisher", options->has_dedicated_publisher,
+                      "The first host, and the second with a standby, run no seeder and no viewer");
   hosts->type_name("HOST,")->needs(host_index, start_time, directory);
   start_time->type_name("T");
   directory->type_name("DIR");

@@ -60,11 +60,11 @@ def start_lab(tmp_path):
         process.wait()
 
 
-def start_hosts(start_lab, scenario_path, host_count):
+def start_hosts(start_lab, scenario_path, host_count, *options):
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
     hosts = ",".join(f"{network}.{index + 1}" for index in range(host_count))
     start_time_ms = int(time.time() * 1000) + 3000
-    return [start_lab(scenario_path, "--hosts", hosts, "--host-index", index, "--start-time-ms", start_time_ms,
+    return [start_lab(scenario_path, "--hosts", hosts, "--host-index", index, "--start-time-ms", start_time_ms, *options,
                       "--output-directory", scenario_path.parent / f"output{index}") for index in range(host_count)]
 
 
@@ -110,6 +110,16 @@ def test_two_hosts_merge_into_one_report(tmp_path, start_lab):
     report = run_for_report(tmp_path, "merge-reports", tmp_path)
     assert not report["passed"] and "records of 1 hosts are missing" in report["exceeded_limits"][0]
     assert report["viewer_count"] == 5 and report["diagnostics"]["machines"]["unobserved_viewer_count"] == 5
+
+
+def test_publisher_and_standby_each_have_a_dedicated_host(tmp_path, start_lab):
+    path = write_scenario(tmp_path, 7, [dict(at_s=3.6, action="kill", target="publisher")],
+                          "\n[publisher]\nstandby = true\n")
+    for host in start_hosts(start_lab, path, 3, "--dedicated-publisher"):
+        assert host.wait(timeout=60) == 0, host.read_log()
+    report = run_for_report(tmp_path, "merge-reports", tmp_path)
+    assert report["passed"] and report["skipped_segments"] == 0, report
+    assert run_for_report(tmp_path, "merge-reports", tmp_path / "output2")["viewer_count"] == 10
 
 
 def test_killed_host_leaves_no_process_and_is_reported(tmp_path, start_lab):

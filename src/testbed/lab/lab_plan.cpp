@@ -16,8 +16,10 @@ LabLayout::LabLayout(LabPlan plan)
     : plan_(std::move(plan)),
       world_(apply_overrides(parse_scenario(plan_.scenario_text, plan_.scenario_name), plan_.overrides)),
       start_time_(plan_.start_unix_time - read_unix_time_offset()) {
-  if (get_shared_host_count() < 1)
-    throw UserError("--dedicated-publisher is set; expected at least 2 entries in --hosts");
+  if (get_shared_host_count() < 1) {
+    throw UserError("--dedicated-publisher is set; expected at least {} entries in --hosts",
+                    get_dedicated_host_count() + 1);
+  }
   if (plan_.base_port + get_port_count() > UINT16_MAX) {
     throw UserError("--base-port is {}; expected room for {} ports above it", plan_.base_port, get_port_count());
   }
@@ -32,7 +34,7 @@ CheckConfig LabLayout::get_check_config() const {
 int LabLayout::get_host_index(NodeIndex node) const {
   if (world_.get_publishers().contains_node(node)) return static_cast<int>(node) % plan_.host_count;
   const NodeRange range = world_.get_seeders().contains_node(node) ? world_.get_seeders() : world_.get_viewers();
-  return plan_.has_dedicated_publisher + static_cast<int>(node - range.begin) % get_shared_host_count();
+  return get_dedicated_host_count() + static_cast<int>(node - range.begin) % get_shared_host_count();
 }
 
 std::vector<NodeIndex> LabLayout::list_nodes(NodeRange range, int host_index) const {

@@ -16,7 +16,7 @@ struct LabPlan {
   int host_count = 1;
   int host_index = 0;
   std::uint16_t base_port = 0;
-  bool has_dedicated_publisher = false;  // Host 0 runs no seeder and no viewer.
+  bool has_dedicated_publisher = false;  // The publishers' hosts run no seeder and no viewer.
   Duration start_unix_time{};            // Of the stream.
   Duration clock_tolerance{};
   Duration poll_interval = 1ms;  // Of the workers' event loops.
@@ -51,7 +51,10 @@ class LabLayout {
   [[nodiscard]] Endpoint get_viewer_endpoint(NodeIndex node) const;
 
  private:
-  [[nodiscard]] int get_shared_host_count() const { return plan_.host_count - plan_.has_dedicated_publisher; }
+  [[nodiscard]] int get_dedicated_host_count() const {
+    return plan_.has_dedicated_publisher ? static_cast<int>(world_.get_publishers().get_size()) : 0;
+  }
+  [[nodiscard]] int get_shared_host_count() const { return plan_.host_count - get_dedicated_host_count(); }
 
   LabPlan plan_;
   World world_;
