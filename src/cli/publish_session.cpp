@@ -51,6 +51,8 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().finish_segment(now, end->flags, end->duration); });
   } else if (const auto* gap = std::get_if<InputGap>(&event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
+  } else if (std::holds_alternative<InputLoss>(event)) {
+    publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     process_.handle_common_event(*log);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {

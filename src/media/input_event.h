@@ -28,8 +28,11 @@ struct InputGap {
   Duration duration{};  // By the stream's timestamps if they continue, otherwise by arrival times.
 };
 
+// Packets are missing in the open segment, or else at the start of the next. If much is missing, an InputGap follows.
+struct InputLoss {};
+
 // A FinishedEvent reports only an error. Nothing follows it, or a SegmentEnd with is_end_of_stream.
-using InputEvent = std::variant<MediaChunk, SegmentEnd, InputGap, LogEvent, FinishedEvent>;
+using InputEvent = std::variant<MediaChunk, SegmentEnd, InputGap, InputLoss, LogEvent, FinishedEvent>;
 using InputEventHandler = std::function<void(InputEvent)>;
 
 }  // namespace braidcast

@@ -119,6 +119,10 @@ std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& p
     const Duration gap = anchor != nullptr
                              ? segment.position + anchor->position_offset - commit.get_end_position()
                              : segment.get_ingest_time() - predecessor.ingest_time.value() - commit.duration;
+    // A predecessor that lacks only some packets ends at the same cut.
+    if (anchor != nullptr && segment.gap == 0s && abs(gap) < kMinSwitchGap) {
+      return ResumePoint{segment.offset, commit.get_end_position(), true};
+    }
     // Viewers skip an open segment that turns out to lack a keyframe.
     const bool is_useful =
         !segment.is_finished() || segment.flags.starts_with_keyframe || segment.flags.is_end_of_stream;

@@ -18,7 +18,7 @@ struct Predecessor {
 struct ResumePoint {
   InputOffset offset = 0;      // Of a cut.
   Duration position{};         // Of the segment that begins there, on the predecessor's timeline.
-  bool is_contiguous = false;  // The predecessor's last byte is the one before `offset`.
+  bool is_contiguous = false;  // The predecessor ends at this cut.
   Duration input_lag{};        // How much later this input has the same bytes, if that is known.
 };
 
@@ -38,6 +38,10 @@ class CommitLocator {
   // The newest commit, or an earlier one if this input can replace the segments after it and they fail `is_held`.
   [[nodiscard]] std::optional<Commit> select_predecessor(TimePoint min_ingest_time,
                                                          const std::function<bool(const Commit&)>& is_held) const;
+  // Whether the input has the bytes of a recent segment on the newest commit's timeline.
+  [[nodiscard]] bool has_same_feed() const {
+    return !records_.empty() && find_anchor(get_newest_commit()->descriptor.timeline) != nullptr;
+  }
   // Whether a located commit or a time relates the input to the timeline of `predecessor`.
   [[nodiscard]] bool can_continue(const Predecessor& predecessor) const;
   // Requires can_continue. Returns std::nullopt until the input has passed the end of `predecessor`.

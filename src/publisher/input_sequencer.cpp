@@ -48,7 +48,6 @@ void InputSequencer::end_epoch() {
 }
 
 void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
-  withdraw_stale_segments(now);
   if (epoch_ == 0 || (!offset_ && !resume_stream())) return;
   while (const InputSegment* segment = buffer_.find_segment(offset_.value())) {
     if (!pipeline_.has_open_segment()) {

@@ -27,8 +27,8 @@ class InputSequencer {
   void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
                    std::optional<Duration> clock_offset);
   void end_epoch();
-  // Passes new input to the pipeline, and withdraws the segments that are too old. The stream's last segment stays open
-  // unless `may_end_stream`.
+  void withdraw_stale_segments(TimePoint now);
+  // Passes new input to the pipeline. The stream's last segment stays open unless `may_end_stream`.
   void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);
   void record_commit(const Commit& commit);
 
@@ -40,7 +40,6 @@ class InputSequencer {
   [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
 
  private:
-  void withdraw_stale_segments(TimePoint now);
   bool resume_stream();
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);

@@ -37,7 +37,7 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
                .unix_time_offset = config.unix_time_offset},
               output),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
-      handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID")) | 1),
+      handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
       epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter")},
                         signer_, registry_),
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
@@ -151,7 +151,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   reply.clock = read_clock(now);
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
-    if (input_.is_flowing(now) && !handover_.is_leaving()) reply.standby_id = handover_.get_own_id();
+    reply.standby_id = get_offered_standby_id(now);
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {

@@ -56,6 +56,8 @@ class Publisher : public Node {
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration);
   // Records that `duration` of media is missing at the input. No segment may be open.
   void add_input_gap(TimePoint now, Duration duration);
+  // Records that packets are missing in the open segment, or else at the start of the next.
+  void add_input_loss(TimePoint now);
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -68,6 +70,7 @@ class Publisher : public Node {
   void refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat);
   HeartbeatReply handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
   void feed_pipeline(TimePoint now);
+  [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
   void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);

@@ -31,15 +31,15 @@ using Registrations = std::map<Endpoint, Registration>;
 // The value that `get_report`, which returns an optional, finds in the heartbeats of most live seeders.
 template <typename Getter>
 auto find_majority_report(const Registrations& registrations, Getter get_report) {
-  using Report = std::invoke_result_t<Getter, const Heartbeat&>;
-  std::map<Report, int> vote_counts;
+  using Vote = std::invoke_result_t<Getter, const Heartbeat&>;
+  std::map<Vote, int> vote_counts;
   int live_count = 0;
   for (const auto& [endpoint, registration] : registrations) {
     live_count += registration.is_live;
     if (registration.is_live) ++vote_counts[get_report(registration.heartbeat)];
   }
   const auto entry = std::ranges::find_if(vote_counts, [&](const auto& each) { return 2 * each.second > live_count; });
-  return entry == vote_counts.end() ? Report{} : entry->first;
+  return entry == vote_counts.end() ? Vote{} : entry->first;
 }
 
 }  // namespace braidcast

@@ -5,11 +5,12 @@ import time
 
 import pytest
 
-from feeds import Feed
+from feeds import DATAGRAM_SIZE, Feed
 from processes import allocate_address, wait_until
 from streams import make_encoder_command
 
 MUX_RATE_BPS = 4_500_000
+VIDEO_HEADER = b"\x47\x01\x00"
 
 
 def encode_media(duration_s, keyframe_interval_s=1):
@@ -61,6 +62,20 @@ def test_takeover_leaves_the_output_byte_identical(deployment, kind, failure, st
     if failure == signal.SIGSTOP:
         primary.publisher.send_signal(signal.SIGCONT)
         primary.publisher.wait_for_log("steps down to standby")
+    assert_identical_playback(viewer, media)
+
+
+def test_datagram_that_one_path_loses_comes_from_the_other(deployment):
+    media = encode_media(8, 2)
+    feeds = start_redundant_feeds(deployment, "udp")
+    viewer = deployment.start_viewer()
+    for feed, loss_time_s in zip(feeds, (2.5, 6.5)):
+        offset = int(loss_time_s * MUX_RATE_BPS / 8) // DATAGRAM_SIZE * DATAGRAM_SIZE
+        while not media.startswith(VIDEO_HEADER, offset):
+            offset += DATAGRAM_SIZE
+        feed.start_sending(media[:offset] + media[offset + DATAGRAM_SIZE:], 8, 0.5)
+    for feed in feeds:
+        feed.publisher.wait_for_log("lost packets; passing the stream")
     assert_identical_playback(viewer, media)
 
 

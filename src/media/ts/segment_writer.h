@@ -32,6 +32,7 @@ class SegmentWriter {
   // Ends the open segment, and reports the media that is missing before `next`. If only arrival times can measure
   // that, it has to exceed `tolerance`.
   void report_gap(const IngestedFrame& next, Duration tolerance);
+  void report_loss() const { handle_event_(InputLoss{}); }
 
   // The ingest time of the open segment, or kNever.
   [[nodiscard]] TimePoint get_ingest_time() const { return segment_ ? segment_->ingest_time : kNever; }

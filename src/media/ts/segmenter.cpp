@@ -14,10 +14,10 @@ constexpr std::size_t kMaxCandidateSize = 2048 * kTsPacketSize;
 constexpr Duration kMaxPacketInterval = 300ms;
 // Leaves room for the frame that crosses it.
 constexpr std::size_t kLargeSegmentSize = kMaxSegmentSize / 4 * 3;
-// Whole frames that are missing for longer than this are a gap. It is three at 24 frames per second.
-constexpr Duration kMaxConcealedFrameLoss = 130ms;
-// Assumed after a stream's first frame, which has no interval.
-constexpr Duration kDefaultFrameInterval = 40ms;
+// A gap lasts until the next keyframe, which may be 10 s away.
+constexpr Duration kMaxConcealedIntervalInLongGroup = 170ms;
+// The shortest outage that can become a gap.
+constexpr Duration kMinOutageDuration = kMaxConcealedInterval / 2;
 // A clean splice whose first frame is late by less than this has lost nothing.
 constexpr Duration kSpliceTolerance = 200ms;
 
@@ -30,15 +30,16 @@ void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity conti
     release_all_packets();
     parser_.restart_stream();
   }
-  if (continuity == Continuity::kAfterLoss) parser_.record_loss();
-  // One outage in eight leaves plausible continuity counters. A stream with audio is never silent by itself.
+  if (continuity == Continuity::kAfterLoss) {
+    parser_.record_loss();
+    writer_.report_loss();
+  }
   const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
-  follows_silence_ |= silence > kMaxPacketInterval && has_audio_ && last_frame_ && last_frame_->duration > 0s &&
-                      last_frame_->frame.interval <= kMaxConcealedLoss;
+  follows_silence_ |= is_unusual_silence(silence);
   has_new_sender_ |= continuity == Continuity::kNewSender;
   process_timeouts(now);
   // Only the next frame shows whether these packets belong before or after a gap.
-  if (silence > kMaxConcealedFrameLoss && kind_ != InputKind::kFile && last_frame_)
+  if (silence > kMinOutageDuration && kind_ != InputKind::kFile && last_frame_)
     incomplete_frame_time_ = silence > kMaxPacketInterval ? now : incomplete_frame_time_.value_or(now);
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
   if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
@@ -71,9 +72,19 @@ TimePoint Segmenter::get_hold_deadline() const {
   return hold_time_ + (incomplete_frame_time_ ? kFrameTimeout : kCandidateTimeout);
 }
 
+// One outage in 16 leaves a plausible continuity counter. A stream with null packets or audio is never silent.
+bool Segmenter::is_unusual_silence(Duration silence) const {
+  if (!last_frame_ || last_frame_->duration == 0s || last_frame_->frame.interval > kMaxConcealedLoss) return false;
+  return (has_null_packets_ && silence > kMaxConcealedInterval) || (has_audio_ && silence > kMaxPacketInterval);
+}
+
 void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
+  // It precedes the cut at this packet, which would complete the damaged segment.
+  const bool follows_loss = analysis.follows_packet_loss || (analysis.frame && monitor_.follows_missing_frames());
+  if (follows_loss && kind_ != InputKind::kFile) writer_.report_loss();
+  has_null_packets_ |= packet.get_pid() == kNullPid;
   const auto is_audio = [&](const ElementaryStream& each) {
     return each.pid == packet.get_pid() && each.kind == StreamKind::kAudio;
   };
@@ -168,7 +179,8 @@ bool Segmenter::is_stream_broken(const Frame& frame) const {
 bool Segmenter::follows_lost_frames(const Frame& frame) const {
   if (!last_frame_ || !(has_new_sender_ || follows_silence_ || frame.follows_loss)) return false;
   const Duration previous_interval = last_frame_->frame.interval;
-  return frame.interval > (previous_interval > 0s ? previous_interval : kDefaultFrameInterval) + kMaxConcealedFrameLoss;
+  const Duration limit = monitor_.has_frequent_keyframes() ? kMaxConcealedInterval : kMaxConcealedIntervalInLongGroup;
+  return frame.interval > std::max(limit, previous_interval * 3 / 2);
 }
 
 void Segmenter::begin_gap() {

@@ -89,9 +89,9 @@ void StreamMonitor::observe_frame(const Frame& frame) {
 // Names the losses that leave the 4-bit continuity counter intact.
 void StreamMonitor::observe_frame_interval(const Frame& frame) {
   const Duration excess = frame.interval - std::exchange(frame_interval_, frame.interval);
-  const bool has_jump =
-      excess > kMaxConcealedLoss && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
-  steady_frame_count_ = abs(excess) < frame.interval / 2 ? steady_frame_count_ + 1 : 0;
+  follows_missing_frames_ = excess > frame.interval / 3 && steady_frame_count_ >= kMinSteadyFrameCount;
+  const bool has_jump = follows_missing_frames_ && frame.interval > kMaxConcealedInterval && frame.follows_silence;
+  steady_frame_count_ = abs(excess) <= frame.interval / 3 ? steady_frame_count_ + 1 : 0;
   if (!std::exchange(has_counter_error_, false) && (frame.follows_loss || has_jump)) {
     missing_frames_position_ = frame.position;
     report_problem(
@@ -108,6 +108,7 @@ void StreamMonitor::observe_frame_interval(const Frame& frame) {
 
 void StreamMonitor::observe_keyframe(const Frame& frame) {
   const Duration interval = frame.position - std::exchange(keyframe_position_, frame.position);
+  has_frequent_keyframes_ = interval > 0s && interval <= kLongKeyframeInterval;
   if (interval > kLongKeyframeInterval && !std::exchange(has_reported_keyframe_interval_, true)) {
     log_warning(
         fmt::format("the keyframe interval is {:.3g} s, which delays joins and recovery after a skip by as "

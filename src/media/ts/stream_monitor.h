@@ -17,6 +17,9 @@ class StreamMonitor {
 
   // Why viewers cannot play the stream as it is now, or an empty string.
   [[nodiscard]] std::string get_problem() const { return problems_.empty() ? "" : problems_.begin()->second; }
+  // Whether the latest frame followed a pause in a steady frame rate.
+  [[nodiscard]] bool follows_missing_frames() const { return follows_missing_frames_; }
+  [[nodiscard]] bool has_frequent_keyframes() const { return has_frequent_keyframes_; }
   // Whether packets have kept arriving for seconds without a recognizable frame.
   [[nodiscard]] bool lacks_frames() const { return problems_.contains(Problem::kNoFrames); }
   // Whether the stream has gone so long without a recognizable keyframe that viewers should not wait for one.
@@ -45,6 +48,7 @@ class StreamMonitor {
   InputEventHandler handle_event_;
   Duration keyframe_position_{};
   int frame_count_since_keyframe_ = 0;
+  bool has_frequent_keyframes_ = false;
   bool has_reported_keyframe_interval_ = false;
   std::map<Problem, std::string> problems_;
   Duration parameter_set_position_{};
@@ -53,6 +57,7 @@ class StreamMonitor {
   Duration time_without_frames_{};  // Excludes stalls.
   Duration frame_interval_{};
   int steady_frame_count_ = 0;  // Consecutive frames with `frame_interval_`.
+  bool follows_missing_frames_ = false;
   Duration missing_frames_position_{};
   bool has_counter_error_ = false;  // Since the last frame.
   std::optional<Duration> window_start_;

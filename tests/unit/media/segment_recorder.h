@@ -22,6 +22,7 @@ struct SegmentRecorder {
   std::optional<RecordedSegment> open_segment;
   std::vector<RecordedSegment> segments;
   std::vector<Duration> gaps;
+  std::vector<std::size_t> damaged_indexes;  // Of `segments`, once for each InputLoss.
   std::string log;
   std::string error;
 
@@ -36,6 +37,8 @@ struct SegmentRecorder {
     } else if (const auto* gap = std::get_if<InputGap>(&event)) {
       if (open_segment) throw std::logic_error("InputGap inside a segment");
       gaps.push_back(gap->duration);
+    } else if (std::holds_alternative<InputLoss>(event)) {
+      damaged_indexes.push_back(segments.size());
     } else if (const auto* entry = std::get_if<LogEvent>(&event)) {
       log += (entry->level == LogEvent::Level::kWarning ? "warning: " : "") + entry->message + '\n';
     } else {

@@ -184,6 +184,28 @@ TEST_F(TakeoverTest, PublishesASegmentAgainIfItsHoldersAreGone) {
   EXPECT_EQ(publish_all(), hash_ranges({1000, 2000, 3000}));
 }
 
+TEST_F(TakeoverTest, ContinuesWithoutAKeyframeAfterASegmentThatLacksPackets) {
+  for (const int index : {0, 1}) ingest_source_segment(index);
+  publisher_.append_media(now_, now_, ByteView(source_).subspan(2000, 1000));
+  publisher_.finish_segment(now_, {}, 1s);
+  report_source_commit(0, 1000);
+  report_commit(1000, media_, 9s);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({2000, 3000}));
+  EXPECT_EQ(get_published().at(0).commit.previous_digest, seeders_[0].newest_commit.value().digest);
+}
+
+TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
+  const auto is_flagged = [&] { return (send_heartbeat(0).standby_id & Handover::kInexactFeedFlag) != 0; };
+  ingest_source_segment(0);
+  EXPECT_TRUE(is_flagged());
+  report_source_commit(0, 1000);
+  advance_time(50ms);
+  EXPECT_FALSE(is_flagged());
+  publisher_.add_input_loss(now_);
+  EXPECT_TRUE(is_flagged());
+}
+
 TEST_F(TakeoverTest, JoinsAnotherEncodersStreamAtTheNextKeyframe) {
   for (const int index : {0, 1, 2}) ingest_source_segment(index, 2400ms - 1s * index);
   report_commit(0, media_, 1700ms);
@@ -200,6 +222,33 @@ TEST_F(TakeoverTest, PublishesTheEndOfAStreamThatEndedDuringTheTakeover) {
   fail_active_publisher();
   EXPECT_EQ(publish_all(), hash_ranges({1000, 2000}));
   EXPECT_TRUE(get_published().at(0).commit.flags.is_end_of_stream);
+}
+
+class DamagedInputTest : public FiniteInputTest {
+ protected:
+  void ingest_damaged_segment(StandbyId standby_id) {
+    start_pool(3);
+    for (Heartbeat& heartbeat : seeders_) heartbeat.standby_id = standby_id;
+    advance_time(50ms);
+    publisher_.append_media(now_, now_, media_);
+    publisher_.add_input_loss(now_);
+    ingest_source_segment(0);
+  }
+};
+
+TEST_F(DamagedInputTest, SegmentWaitsBrieflyForAStandbyWithAnIntactCopy) {
+  ingest_damaged_segment(8);
+  advance_time(700ms);
+  EXPECT_THAT(publish_all(), IsEmpty());
+  EXPECT_EQ(send_heartbeat(0).standby_id, 8);
+  advance_time(100ms);
+  EXPECT_THAT(publish_all(), SizeIs(1));
+}
+
+TEST_F(DamagedInputTest, SegmentIsPublishedAtOnceIfTheStandbyHasNoBetterCopy) {
+  ingest_damaged_segment(8 | Handover::kInexactFeedFlag);
+  EXPECT_EQ(send_heartbeat(0).standby_id, 0);
+  EXPECT_THAT(publish_all(), SizeIs(1));
 }
 
 TEST_F(FiniteInputTest, EndOfInputEndsTheStreamOnlyIfNoStandbyHasInput) {
