@@ -29,6 +29,21 @@ multiplexer may put between two streams. A shorter one was silent at first. It c
 dropped, and a gap would discard an intact group of pictures in that case, so it is passed on and named instead.
 Both limits fell later, to 130 ms and 0.3 s; see [takeover.md](takeover.md).
 
+## Losses beside a standby
+
+The audit then lost the active feed for 135 ms. All six viewers played the hole, although the standby had the bytes.
+
+| option | result |
+| --- | --- |
+| Every continuity error is a gap, which already causes a handover. | Not built: without a standby, one datagram would cost a group of pictures. |
+| Every error causes a handover. | Not built: a loss that both paths share would pass the stream back and forth, and another encoder would cost a keyframe interval. |
+| The standby flags its ID while its feed is another encoder's or lossy. The active publisher holds a damaged segment only for an unflagged one. | Chosen. With 8 losses of 3 to 150 ms, the standby took over 15 to 208 ms after each was detected. Outputs were byte-identical, and 0 of 2,124 viewer-segments were skipped. |
+
+The limit without a standby fell to 100 ms between the surviving frames. Applied to all streams, it failed the test of
+cut agreement with 10 s keyframe intervals, where two lost frames cost up to 10 s. Those streams keep 170 ms.
+
+Two paths that both lose packets within 2.5 s still give a damaged segment. Merging them needs RTP copies on one port.
+
 ## Null packets
 
 They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's
