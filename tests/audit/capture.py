@@ -14,6 +14,9 @@ SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 HEADER_SIZE = 28  # IPv4 and UDP.
 MAX_PAYLOAD_SIZE = 1232
+MAX_QUIC_PAYLOAD_SIZE = 1280
+QUIC_SHORT_HEADERS = range(0x40, 0x80)
+NETWORK_PREFIX = bytes([172, 28])
 MEDIA, WELCOME, REQUEST, STATUS = 1, 3, 5, 6
 SAMPLE_INTERVAL = 500  # In datagrams.
 
@@ -26,15 +29,19 @@ def capture_datagrams(capture_socket, stop_event, connection):
             size, ancillary_data, _, _ = capture_socket.recvmsg_into([buffer], 64, socket.MSG_TRUNC)
         except TimeoutError:
             continue
-        if buffer[9] != socket.IPPROTO_UDP:
+        if buffer[9] != socket.IPPROTO_UDP or buffer[16:18] != NETWORK_PREFIX:
             continue
         seconds, nanoseconds = struct.unpack("qq", ancillary_data[0][2])
         # A UDP_SEGMENT burst crosses a veth pair unsplit. On a wire, each of its datagrams has headers.
         payload_size = size - HEADER_SIZE
-        ip_size = payload_size + HEADER_SIZE * math.ceil(payload_size / MAX_PAYLOAD_SIZE)
         first_byte = buffer[HEADER_SIZE]
+        is_quic = first_byte >= QUIC_SHORT_HEADERS.start
+        ip_size = payload_size + HEADER_SIZE * math.ceil(
+            payload_size / (MAX_QUIC_PAYLOAD_SIZE if is_quic else MAX_PAYLOAD_SIZE))
         job_payload = bytes(buffer[HEADER_SIZE:size]) if first_byte == REQUEST else b""
         segment = struct.unpack_from("<Q", buffer, HEADER_SIZE + 1)[0] if first_byte == MEDIA else 0
+        if first_byte in QUIC_SHORT_HEADERS and payload_size > MAX_PAYLOAD_SIZE:
+            first_byte = MEDIA  # QUIC encrypts the message type, so the size identifies it.
         rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], ip_size, first_byte, segment, job_payload,
                      decode_newest_segment(buffer[HEADER_SIZE:size]) if first_byte in (WELCOME, STATUS) else 0))
         if first_byte == MEDIA and len(rows) % SAMPLE_INTERVAL == 0:
@@ -101,7 +108,9 @@ def decode_request(payload):
         return value
 
     _, connection_id, _, flags = read_fields("BQIB")
-    offset += (25 if flags & 1 else 0) + (8 if flags & 2 else 0)
+    if flags & 1 and read_fields("QBQQ")[1] >> 2:  # An opening with a viewer limit has a viewer ID.
+        read_fields("I")
+    offset += 8 if flags & 2 else 0
     read_varint()
     read_varint()
     jobs, segment = [], 0

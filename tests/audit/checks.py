@@ -19,6 +19,7 @@ MIN_HOLDER_COUNT = 3
 RESTORATION_TIME_S = 2
 SERVING_GAP_S = 2.5  # An active sender delivers media for at least every other segment.
 UPTAKE_TIME_S = 5
+EXPIRY_TOLERANCE_S = 2  # Expiry has a resolution of 1 s, and jobs that were accepted earlier may still be sent.
 CATCH_UP_SEGMENT_COUNT = 4
 MAX_VIEWER_MEMORY_MB = 30
 PART_DATA_PACKET_COUNT = 63
@@ -86,9 +87,8 @@ def check_holdings(record):
 def check_access(record):
     for run in record.runs:
         if run.token_expiry != math.inf:
-            # Expiry has a resolution of 1 s, and jobs that were accepted earlier may still be sent.
             late_times = [datagram.time for datagram in record.datagrams if datagram.receiver == run.name
-                          and datagram.first_byte == MEDIA and datagram.time > run.token_expiry + 2]
+                          and datagram.first_byte == MEDIA and datagram.time > run.token_expiry + EXPIRY_TOLERANCE_S]
             yield run.start, f"{run.name} got {len(late_times)} bursts without a valid token" if late_times else None
     for time, name, received_rate, granted_rate in record.grants:
         # The rate is a mean over 6 s, and a burst allowance of one more second is tolerated.
@@ -203,7 +203,8 @@ def check_processes(record):
         problem = None
         if run.exit_status != run.expected_status:
             problem = f"has exit status {run.exit_status}; expected {run.expected_status}"
-        elif run.role == "watch" and run.peak_memory_mb > MAX_VIEWER_MEMORY_MB * max(1, run.live_delay_s / 12):
+        elif (run.role == "watch" and not run.is_browser
+              and run.peak_memory_mb > MAX_VIEWER_MEMORY_MB * max(1, run.live_delay_s / 12)):
             problem = f"used {run.peak_memory_mb:.1f} MB"
         yield min(run.end, record.end), problem and f"{run.name} {problem}"
 

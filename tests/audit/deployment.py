@@ -17,13 +17,15 @@ import time
 from capture import Capture
 from client import Client
 from encoder import Feed
+from media import restore_browser_output
 from network import Network
 from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE, Record, Run
 
 PORT = 7000
 MONITOR_INTERVAL_S = 0.1
 MIN_RECORDED_DELAY_S = 0.02
-CLOCK_LIBRARY_NAME = "wall_clock_offset.so"  # Beside the executable.
+CLOCK_LIBRARY_NAME = "wall_clock_offset.so"  # Beside the executable, like the next.
+BROWSER_DIRECTORY_NAME = "site"
 
 
 def start_thread(function, *arguments):
@@ -82,6 +84,7 @@ class Deployment:
         self.record = Record()
         self.select_source("keyframes_1s")
         self.feeds = {}
+        self.browser_kinds = {}  # By the names of the viewers that run in a browser.
         self.processes = []
         self.launch_settings = {}
         self.is_recording = True
@@ -133,12 +136,18 @@ class Deployment:
         if clock_offset_s:
             command += ["env", f"LD_PRELOAD={self.executable.with_name(CLOCK_LIBRARY_NAME)}",
                         f"WALL_CLOCK_OFFSET_S={clock_offset_s}"]
-        command += [self.executable, role, *arguments]
+        if run_fields.get("is_browser"):
+            command += [sys.executable, pathlib.Path(__file__).with_name("browser_viewer.py"), *arguments]
+        else:
+            command += [self.executable, role, *arguments]
         if role != "load":
             command += ["--events", f"{path_prefix}.events"]
+        state_directory = self.directory / f"{name}.state"
+        state_directory.mkdir(exist_ok=True)
         run = Run(name, role, time.time(), **run_fields)
         with open(f"{path_prefix}.log", "w") as log_file:
-            popen = subprocess.Popen(map(str, command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log_file)
+            popen = subprocess.Popen(map(str, command), stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log_file,
+                                     process_group=0, env=os.environ | {"STATE_DIRECTORY": str(state_directory)})
         if name in self.feeds:
             self.feeds[name].attach_process(popen)
         process = Process(run, popen, path_prefix, clock_offset_s)
@@ -173,19 +182,31 @@ class Deployment:
                                       live_delay_s * 1000, *arguments], clock_offset_s, live_delay_s=live_delay_s,
                       has_emulated_link="--emulate-link" in arguments)
 
+    def add_browser(self, name, bootstrap_names, home_link=None, token_path=None):
+        """Returns once the page has reached a seeder."""
+        self.network.add_node(name, home_link)
+        config = subprocess.check_output([self.executable, "page-config", "--key", self.keys / "seeder.key",
+                                          "--seeders", ",".join(map(self.get_endpoint, bootstrap_names))], text=True)
+        self.add_node(name, "watch", [self.browser_kinds[name], "--config", config, "--token-file",
+                                      token_path or self.keys / "viewer.token", "--browser-directory",
+                                      self.executable.with_name(BROWSER_DIRECTORY_NAME)],
+                      is_browser=True, has_emulated_link=bool(home_link))
+        log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
+        while not re.search(r'"state":"(?!connecting|no_seeder)', log_path.read_text()):
+            time.sleep(MONITOR_INTERVAL_S)
+
     def add_load(self, viewer_count, *arguments):
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3]), "--viewers",
                                        viewer_count, "--duration-s", 600, "--report", self.directory / "load.json",
                                        *arguments])
 
-    def issue_token(self, name, publisher_key_path, lifetime_s):
+    def issue_token(self, name, key_path, lifetime_s, *arguments):
         token_path = self.directory / f"{name}.token"
-        subprocess.run([self.executable, "token", "--key", publisher_key_path, "--expires-in-s", str(lifetime_s),
+        subprocess.run([self.executable, "token", "--key", key_path, "--expires-in-s", str(lifetime_s), *arguments,
                         "--output", token_path], check=True, capture_output=True)
         return token_path
 
-    def add_refused_viewer(self, name, publisher_key_path, lifetime_s, token_expiry):
-        token_path = self.issue_token(name, publisher_key_path, lifetime_s)
+    def add_refused_viewer(self, name, token_path, token_expiry):
         self.add_node(name, "watch", [*self.get_viewer_arguments(self.get_names("seed"), token_path), "--output", "-"],
                       token_expiry=token_expiry, expected_status=1)
 
@@ -263,6 +284,9 @@ class Deployment:
         self.record.datagrams, self.record.media_samples = self.capture.stop_capture(self.network.names)
         for process in self.processes:
             process.read_files()
+            if process.run.is_browser:
+                process.run.decoder_input = process.run.output
+                restore_browser_output(self.record, process.run)
         if "load" in self.launch_settings:
             self.record.load_report = json.loads((self.directory / "load.json").read_text())
         return self.record

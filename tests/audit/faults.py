@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import os
 import signal
 import time
 
@@ -83,10 +84,10 @@ class FaultInjector:
         self.log_fault("SIGSTOP", names)
         with self.record_interval(self.record.unreachable, names):
             for name in names:
-                self.deployment.get_process(name).popen.send_signal(signal.SIGSTOP)
+                os.killpg(self.deployment.get_process(name).popen.pid, signal.SIGSTOP)
             yield
             for name in names:
-                self.deployment.get_process(name).popen.send_signal(signal.SIGCONT)
+                os.killpg(self.deployment.get_process(name).popen.pid, signal.SIGCONT)
         self.log_fault("SIGCONT " + " ".join(names))
 
     @contextlib.contextmanager

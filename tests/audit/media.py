@@ -3,14 +3,39 @@
 import collections
 import itertools
 
-from record import SOURCE_SIZE, compute_media_time
+from record import SOURCE_SIZE, TS_PACKET_SIZE, compute_media_time
 
 GAP_TOLERANCE_S = 0.1
+VIDEO_PID, AUDIO_PID = 0x100, 0x101  # ffmpeg's defaults.
 
 # `output_end` is its end offset in the player's input. `reports` are the skip reports up to the next played segment.
 PlayedSegment = collections.namedtuple("PlayedSegment", "event offset start_s end_s output_end reports")
 # What lies between two played segments. Its duration is 0 if nothing is missing, and negative if media is repeated.
 Gap = collections.namedtuple("Gap", "time duration_s changes_encoder reports")
+
+
+def select_packets(stream, pids):
+    packets = (stream[offset:offset + TS_PACKET_SIZE] for offset in range(0, len(stream), TS_PACKET_SIZE))
+    return [packet for packet in packets if int.from_bytes(packet[1:3]) & 0x1FFF in pids]
+
+
+def restore_browser_output(record, viewer):
+    """Replaces each segment of a browser's output by the source bytes with its hash, if their tracks are identical.
+
+    The decoder gets only the tracks that it can play. A segment that differs in any of their bytes fails `integrity`.
+    """
+    chunks, input_offset, next_offset = [], 0, 0
+    for event in viewer.get_events("played"):
+        content = viewer.decoder_input[input_offset:input_offset + event["decoder_input_size"]]
+        input_offset += len(content)
+        if (offset := record.find_source_offset(event | {"ingest_time": event["time"] - viewer.live_delay_s},
+                                                next_offset)) is not None:
+            next_offset = offset + event["size_bytes"]
+            pids = (VIDEO_PID, AUDIO_PID) if event["has_audio"] else (VIDEO_PID,)
+            if select_packets(record.source[offset:next_offset], pids) == select_packets(content, pids):
+                content = record.source[offset:next_offset]
+        chunks.append(content)
+    viewer.output = b"".join(chunks)
 
 
 def locate_publications(record):

@@ -15,6 +15,8 @@ from record import EVENT_RESOLUTION_S, FILLER_PACKET, SOURCE_SIZE, compute_media
 STARTUP_TIMEOUT_S = 5
 MAX_INGEST_LAG_S = 0.25
 PLAYER_BUFFER_S = 0.2
+DECODER_BACKLOG_S = 2  # Media that a browser has not shown yet at its last event.
+MIN_DECODED_RATIO = 0.9  # A browser seeks past frames to stay at the live edge.
 
 
 def has_filler(record, run, publication):
@@ -72,7 +74,8 @@ def check_gap_reports(record):
 
 def find_play_time(record, viewer, played):
     """Returns when the player had the whole segment, unless the player itself was stalled."""
-    if any(stall.includes(viewer.name, played.event["time"], 0.1) for stall in record.stalled_players):
+    if viewer.is_browser or any(stall.includes(viewer.name, played.event["time"], 0.1)
+                                for stall in record.stalled_players):
         return played.event["time"]
     read_index = min(bisect.bisect_left(viewer.output_times, (played.output_end,)), len(viewer.output_times) - 1)
     return max(played.event["time"], viewer.output_times[read_index][1])
@@ -156,6 +159,19 @@ def check_frames(record):
             yield record.feed_times[0] + index / FRAME_RATE, problem
 
 
+def check_pictures(record):
+    """A browser decodes the frames that it was given."""
+    for viewer in record.get_runs("watch"):
+        if viewer.is_browser:
+            expected_count = FRAME_RATE * sum(each.end_s - each.start_s for each in list_played_segments(record, viewer))
+            # The browser's count restarts with its decoder, after a gap.
+            counts = itertools.pairwise([0, *(event["frame_count"] for event in viewer.events)])
+            frame_count = sum(second - first if second >= first else second for first, second in counts)
+            margin = FRAME_RATE * DECODER_BACKLOG_S
+            yield record.end, None if frame_count >= MIN_DECODED_RATIO * (expected_count - margin) else (
+                f"{viewer.name} decoded {frame_count} of {expected_count:.0f} frames")
+
+
 def check_file_input(record):
     """A publisher that has read a file exits with status 0 only if it has published all of it."""
     for run in record.get_runs("publish"):
@@ -177,4 +193,4 @@ def check_load_count(record):
 
 
 MEDIA_CHECKS = [check_integrity, check_gap_reports, check_live_edge, check_continuity, check_stalls, check_frames,
-                check_file_input, check_load_count]
+                check_pictures, check_file_input, check_load_count]

@@ -15,6 +15,10 @@ def get_viewer(record):
     return record.get_runs("watch")[0]
 
 
+def get_browser(record):
+    return next(run for run in record.runs if run.is_browser)
+
+
 def get_publication(record):
     return list(record.get_publications().values())[EVENT_INDEX]
 

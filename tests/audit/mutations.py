@@ -6,8 +6,9 @@ import hashlib
 
 from capture import MEDIA
 from checks import CHECKS
-from mutation_support import (EVENT_INDEX, MUTATIONS, get_publication, get_viewer, register_mutation, remove_plays,
-                              replace_play_by_report)
+from media import restore_browser_output
+from mutation_support import (EVENT_INDEX, MUTATIONS, get_browser, get_publication, get_viewer, register_mutation,
+                              remove_plays, replace_play_by_report)
 from record import SOURCE_SIZE
 
 
@@ -171,6 +172,26 @@ def report_played_media(record):
 @register_mutation("frames", "independent_encoders")
 def switch_encoders_between_keyframes(record):
     get_viewer(record).output += record.source[SOURCE_SIZE + 188 * 9000:SOURCE_SIZE + 188 * 10000]
+
+
+@register_mutation("integrity", "browser_seeder_faults")
+def invert_decoder_input_byte(record):
+    browser = get_browser(record)
+    browser.decoder_input = bytearray(browser.decoder_input)
+    browser.decoder_input[-1] ^= 0xFF
+    restore_browser_output(record, browser)
+
+
+@register_mutation("pictures", "browser_seeder_faults")
+def freeze_picture(record):
+    for event in get_browser(record).events:
+        event["frame_count"] = min(event["frame_count"], 1000)
+
+
+@register_mutation("recovery", "browser_seeder_faults")
+def skip_in_browser_after_failures(record):
+    remove_plays(get_browser(record),
+                 lambda event: any(6 < event["time"] - failure.start < 7.2 for failure in record.sender_failures))
 
 
 @register_mutation("file_input", "small_caps")

@@ -5,6 +5,8 @@ import pathlib
 import subprocess
 import time
 
+from home_link import open_tun_device, start_home_link
+
 
 def run_ip_commands(commands, prefix=()):
     subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
@@ -20,7 +22,7 @@ class Network:
         run_ip_commands(["link set lo up"])
         pathlib.Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
 
-    def add_node(self, name):
+    def add_node(self, name, home_link=None):
         self.names.append(name)
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -28,10 +30,16 @@ class Network:
         self.namespace_holders[name] = holder
         self.host_numbers[name] = 2
         subnet = self.get_subnet(name)
-        run_ip_commands([f"link add name {name} type veth peer name eth0 netns {holder.pid}",
-                         f"address add {subnet}.1/24 dev {name}", f"link set dev {name} up"])
+        if home_link:
+            descriptors = [open_tun_device(name), open_tun_device("eth0")]
+            run_ip_commands([f"link set dev eth0 netns {holder.pid}"])
+        else:
+            run_ip_commands([f"link add name {name} type veth peer name eth0 netns {holder.pid}"])
+        run_ip_commands([f"address add {subnet}.1/24 dev {name}", f"link set dev {name} up"])
         run_ip_commands(["link set lo up", "link set eth0 up", f"address add {subnet}.2/24 dev eth0",
                          f"route add default via {subnet}.1"], self.get_command_prefix(name))
+        if home_link:
+            start_home_link(descriptors, home_link)
 
     def get_subnet(self, name):
         return f"172.28.{self.names.index(name)}"

@@ -3,6 +3,7 @@
 import time
 
 from deployment import start_thread
+from home_link import HomeLink
 
 # Emulated home links of viewer0, viewer1, and so on. The others have the bare veth pair.
 HOME_LINKS = ["loss_percent=2,rtt_ms=60", "loss_percent=5,rtt_ms=150", "loss_percent=10,rtt_ms=300"]
@@ -22,9 +23,12 @@ def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, vie
         deployment.add_seeder(name, cap_mbps, "--threads", 1 + index % 2,
                               *(["--advertise", deployment.get_endpoint("relay")] if is_relayed else []))
     for index in range(viewer_count):
-        link_arguments = ["--emulate-link", HOME_LINKS[index]] if index < len(HOME_LINKS) else []
-        deployment.add_viewer(f"viewer{index}", [seeders[1 + index % (seeder_count - 1)]], *link_arguments,
-                              clock_offset_s=CLOCK_OFFSETS_S.get(index, 0))
+        name, bootstrap_names = f"viewer{index}", [seeders[1 + index % (seeder_count - 1)]]
+        if name in deployment.browser_kinds:
+            deployment.add_browser(name, bootstrap_names, HomeLink(0.1, 0.3, deployment.generator.random()))
+        else:
+            link_arguments = ["--emulate-link", HOME_LINKS[index]] if index < len(HOME_LINKS) else []
+            deployment.add_viewer(name, bootstrap_names, *link_arguments, clock_offset_s=CLOCK_OFFSETS_S.get(index, 0))
     if load_viewer_count:
         deployment.add_load(load_viewer_count, *load_arguments)
     time.sleep(4)

@@ -51,6 +51,16 @@ def run_short_failures(deployment, injector, transport):
             injector.sleep_for(0)
 
 
+def run_packet_loss(deployment, injector):
+    """The active publisher's feed loses one datagram to 150 ms, and the standby's nothing. No loss is permitted."""
+    start_stream(deployment, has_standby=True, feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
+    durations_s = [0.003, 0.003, 0.01, 0.03, 0.06, 0.09, 0.12, 0.15]
+    for duration_s in injector.generator.sample(durations_s, len(durations_s)):
+        injector.sleep_for(WARM_UP_S)
+        with injector.fail_active_publisher(injector.lose_feeds):
+            time.sleep(duration_s)
+
+
 def run_independent_encoders(deployment, injector):
     """Each publisher has its own encoder. A switch may cost one keyframe interval, and may corrupt no frame."""
     deployment.select_source("keyframes_2s", "independent_2s")
@@ -204,6 +214,16 @@ def run_split_network(deployment, injector):
         injector.sleep_for(10)
 
 
+def run_split_without_standby(deployment, injector):
+    """Half of the seeders answer viewers but get no media. The others can carry all. No skip is permitted."""
+    seeders = start_stream(deployment, cap_mbps=100, load_arguments=["--emulate-link", MATCH_LINKS])
+    for _ in range(5):
+        injector.sleep_for(8)
+        injector.generator.shuffle(seeders)
+        with injector.split_servers(["publisher0", *seeders[:4]], seeders[4:]):
+            injector.sleep_for(6)
+
+
 def run_split_audience(deployment, injector):
     """Each publisher keeps half of the seeders and of the viewers, which must not repeat media when the split ends."""
     seeders = start_stream(deployment, has_standby=True, cap_mbps=100, load_viewer_count=0, feed_lag_s=FEED_LAG_S)
@@ -246,4 +266,5 @@ PUBLISHER_SCENARIOS = {
     **{function.__name__.removeprefix("run_"): function for function in [
         run_independent_encoders, run_publisher_faults, run_standby_takeover, run_split_network, run_split_audience,
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
-        run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression]}}
+        run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression, run_packet_loss,
+        run_split_without_standby]}}

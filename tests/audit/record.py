@@ -73,9 +73,11 @@ class Run:
     feed_lag_s: float = 0.0
     live_delay_s: float = 4.0
     has_emulated_link: bool = False
+    is_browser: bool = False
     expects_whole_source: bool = False  # To publish or to play it.
     token_expiry: float = math.inf  # From then on the viewer may get no media.
     output: bytes = b""
+    decoder_input: bytes = b""  # Of a browser, whose `output` is derived from it.
     output_times: list = dataclasses.field(default_factory=list)  # (total byte count, time of the read)
 
     def get_events(self, kind):

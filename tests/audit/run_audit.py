@@ -24,7 +24,7 @@ import tempfile
 import time
 
 from checks import CHECKS
-from deployment import CLOCK_LIBRARY_NAME, Deployment
+from deployment import BROWSER_DIRECTORY_NAME, CLOCK_LIBRARY_NAME, Deployment
 from encoder import encode_sources
 from faults import FaultInjector
 from mutations import MUTATIONS, list_undetected_mutations
@@ -129,8 +129,10 @@ def run_audit(arguments):
     shutil.copy(arguments.executable, arguments.output_directory / "braidcast")  # A rebuild cannot affect restarts.
     subprocess.run(["gcc", "-shared", "-fPIC", pathlib.Path(__file__).with_name("wall_clock_offset.c"), "-o",
                     arguments.output_directory / CLOCK_LIBRARY_NAME], check=True)
-    encode_sources(arguments.output_directory)
     names, verdicts = select_scenarios(arguments.scenario or ["*"]), collections.Counter()
+    if any(name.startswith("browser_") for name in names):
+        shutil.copytree(arguments.browser_directory, arguments.output_directory / BROWSER_DIRECTORY_NAME)
+    encode_sources(arguments.output_directory)
     checked_counts, violation_counts = collections.Counter(), collections.Counter()
     with concurrent.futures.ThreadPoolExecutor(arguments.jobs) as executor:
         for name, result in zip(names, executor.map(lambda name: launch_scenario(arguments, name), names)):
@@ -150,6 +152,8 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--executable", type=pathlib.Path, help="default: $BRAIDCAST, or else build/braidcast",
                         default=os.environ.get("BRAIDCAST", pathlib.Path(__file__).parents[2] / "build/braidcast"))
+    parser.add_argument("--browser-directory", type=pathlib.Path, help="default: build-browser/site",
+                        default=pathlib.Path(__file__).parents[2] / "build-browser/site")
     parser.add_argument("--scenario", action="append", metavar="PATTERN",
                         help=f"repeatable; default: all of {', '.join(SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1, help="selects the nodes that fail, and when")

@@ -7,16 +7,18 @@ import socket
 import subprocess
 import time
 
+from checks import EXPIRY_TOLERANCE_S
 from deployment import PORT
 from faults import LIVE_DELAY_S, THREE_SEGMENTS_S
 from pool import start_stream
-from publisher_scenarios import PUBLISHER_SCENARIOS
+from publisher_scenarios import MATCH_LINKS, PUBLISHER_SCENARIOS
 from record import Interval, PermittedGap
 
 # A probe takes 1.2 s, and the nearest segment can be 0.5 s older; the window is 30 s.
 OLDEST_PROBED_AGE_S = 28
 # Half of the longest round trip in HOME_LINKS. The veth pairs need no time for a transfer.
 MIN_FETCH_TIME_S = 0.15
+RULE_CHANGE_TIME_S = 0.03  # Adding and removing the rules of a partition prolongs it.
 
 
 def run_seeder_faults(deployment, injector):
@@ -180,8 +182,9 @@ def run_access_control(deployment, injector):
     injector.sleep_for(3)
     other_keys = deployment.directory / "other_keys"
     subprocess.run([deployment.executable, "keygen", other_keys], check=True, capture_output=True)
-    deployment.add_refused_viewer("foreign", other_keys / "publisher.key", 3600, 0)
-    deployment.add_refused_viewer("expiring", deployment.keys / "publisher.key", 8, time.time() + 8)
+    deployment.add_refused_viewer("foreign", deployment.issue_token("foreign", other_keys / "publisher.key", 3600), 0)
+    deployment.add_refused_viewer("expiring", deployment.issue_token("expiring", deployment.keys / "publisher.key", 8),
+                                  time.time() + 8)
     for name in seeders[:2]:
         injector.log_fault(f"exceed the grant of {name}")
         rates = deployment.connect_client(name).exceed_grant(deployment.find_publication(1)["segment"], 6)
@@ -211,6 +214,56 @@ def run_access_control(deployment, injector):
             time.sleep(0.001)
 
 
+def run_revocation(deployment, injector):
+    """A token is revoked at one seeder, and stays so after all servers restart. Another exceeds its viewer limit."""
+    seeders = start_stream(deployment)
+    deployment.record.omitted_checks = ("replication",)  # No copy of the window survives the restart.
+    issuer_key_path = deployment.keys / "issuer.key"
+    token_path = deployment.issue_token("revoked", issuer_key_path, 3600)
+    limited_token_path = deployment.issue_token("limited", issuer_key_path, 3600, "--max-viewers", "1")
+    deployment.browser_kinds["revoked0"] = "chromium"
+    deployment.add_browser("revoked0", seeders[:1], token_path=token_path)
+    revocation_time = time.time() + 8
+    browser_run = deployment.get_process("revoked0").run
+    browser_run.token_expiry, browser_run.expected_status = revocation_time + 5 - EXPIRY_TOLERANCE_S, 1
+    deployment.add_refused_viewer("revoked1", token_path, browser_run.token_expiry)
+    deployment.add_refused_viewer("displaced", limited_token_path, revocation_time + 10 - EXPIRY_TOLERANCE_S)
+    time.sleep(revocation_time - time.time())
+    deployment.add_node("displacing", "watch",
+                        [*deployment.get_viewer_arguments(seeders, limited_token_path), "--output", "-"])
+    injector.log_fault("revoke a token")
+    subprocess.run([deployment.executable, "revoke", "--key", issuer_key_path, "--token-file", token_path, "--seeders",
+                    deployment.get_endpoint(injector.generator.choice(seeders))], check=True, capture_output=True)
+    injector.sleep_for(16)
+    with injector.permit_gap(deployment.get_names("watch")), injector.kill_nodes(["publisher0", *seeders]):
+        pass
+    deployment.add_refused_viewer("revoked2", token_path, 0)
+
+
+def run_pool_stalls(deployment, injector):
+    """All seeders stop for 1 s, eight times, with and without the publisher. No skip is permitted."""
+    seeders = start_stream(deployment, cap_mbps=30, load_arguments=["--emulate-link", MATCH_LINKS])
+    for index in range(8):
+        injector.sleep_for(7)
+        with injector.pause_nodes(seeders + ["publisher0"] * (index % 2)):
+            time.sleep(1)
+
+
+def run_link_outages(deployment, injector):
+    """Home links are down for as long as docs/guarantees.md permits, six times each. No skip is permitted."""
+    seeders = start_stream(deployment, viewer_count=0)
+    links = {2.5: "downlink_mbps=100,rtt_ms=40", 1.5: "downlink_mbps=12,rtt_ms=80"}
+    names = {outage_s: [f"viewer{3 * index + member}" for member in range(3)] for index, outage_s in enumerate(links)}
+    for outage_s, link in links.items():
+        for name in names[outage_s]:
+            deployment.add_viewer(name, seeders[:1], "--emulate-link", link)
+    injector.sleep_for(10)
+    for outage_s in 6 * list(links):
+        with injector.isolate_nodes(names[outage_s]):
+            time.sleep(outage_s - RULE_CHANGE_TIME_S)
+        injector.sleep_for(3)
+
+
 def run_mixed_faults(deployment, injector):
     """Faults of a publisher, seeders and a viewer overlap, and many are too short to be detected."""
     seeders = start_stream(deployment, has_standby=True, cap_mbps=100)
@@ -233,11 +286,22 @@ def run_mixed_faults(deployment, injector):
     deployment.record.permitted_gaps += [dataclasses.replace(gap, end=time.time() + 1) for gap in gaps]
 
 
+def run_with_browsers(deployment, injector, scenario):
+    """Two of the scenario's recorded viewers are browsers, each behind a link with 10% loss and 300 ms."""
+    deployment.browser_kinds = {"viewer1": "firefox", "viewer2": "chromium"}
+    scenario(deployment, injector)
+
+
 SCENARIOS = PUBLISHER_SCENARIOS | {function.__name__.removeprefix("run_"): function for function in [
     run_viewer_faults, run_seeder_faults, run_mixed_faults, run_few_seeders, run_rolling_restart, run_corruption,
     run_small_caps, run_overload, run_access_control, run_half_pool_failure, run_overload_and_failure,
-    run_publisher_return, run_tight_restoration]} | {
+    run_publisher_return, run_tight_restoration, run_pool_stalls, run_link_outages]} | {
+    "browser_revocation": run_revocation,
     "late_publisher_return": functools.partial(run_publisher_return, outages_s=(2.5, 4, 5)),
     **{behavior: functools.partial(run_corruption, behavior=behavior)
        for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity",
                         "conceal_corruption"]}}
+SCENARIOS |= {f"browser_{name}": functools.partial(run_with_browsers, scenario=SCENARIOS[name])
+              for name in ["takeovers_udp_1s", "takeovers_srt_2s", "publisher_faults", "viewer_faults", "seeder_faults",
+                           "half_pool_failure", "rolling_restart", "missed_takeovers", "overload",
+                           "end_during_takeover"]}

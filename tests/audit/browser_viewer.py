@@ -1,0 +1,85 @@
+"""Runs the browser viewer with the interface of `braidcast watch --output -`. It needs a private network namespace.
+
+Standard output gets what the page gives to its decoder. The exit status is 0 at the stream's end, and 1 on an error.
+"""
+
+import argparse
+import functools
+import http.server
+import json
+import os
+import pathlib
+import queue
+import signal
+import subprocess
+import sys
+import threading
+
+PAGE_PATH = pathlib.Path(__file__).with_name("browser_recorder.html")
+FIREFOX_PREFERENCES = {"network.dns.disabled": True, "browser.preonboarding.enabled": False}
+messages = queue.SimpleQueue()
+
+
+class RecordingHandler(http.server.SimpleHTTPRequestHandler):
+    def do_POST(self):
+        messages.put(self.rfile.read(int(self.headers["Content-Length"])))
+        self.send_response(204)
+        self.end_headers()
+
+    def log_request(self, *_):
+        pass
+
+
+def start_browser(kind, profile_directory, url):
+    profile_directory.mkdir()
+    (profile_directory / "user.js").write_text("".join(
+        f"user_pref({json.dumps(preference)[1:-1]});\n" for preference in FIREFOX_PREFERENCES.items()))
+    command = {"firefox": ["firefox-esr", "--no-remote", "--profile", profile_directory],
+               "chromium": ["chromium", "--no-sandbox", "--disable-gpu", f"--user-data-dir={profile_directory}",
+                            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE 172.28.*"]}[kind]
+    return subprocess.Popen([*command, "--headless", url], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
+                            env={"PATH": os.environ["PATH"], "HOME": profile_directory})
+
+
+def write_messages(events_file):
+    """Returns the exit status."""
+    while message := messages.get():
+        line, media = message.split(b"\n", 1)
+        event = json.loads(line)
+        if event["event"] in ("played", "skipped"):
+            sys.stdout.buffer.write(media)
+            sys.stdout.flush()
+            print(json.dumps(event | {"decoder_input_size": len(media)}), file=events_file, flush=True)
+        else:
+            print(line.decode(), file=sys.stderr)
+        if event["event"] in ("ended", "error"):
+            return int(event["event"] == "error")
+    return 0
+
+
+def run_viewer(arguments):
+    site_directory = arguments.events.with_suffix(".site")
+    site_directory.mkdir()
+    for path in [*arguments.browser_directory.iterdir(), PAGE_PATH]:
+        (site_directory / path.name).symlink_to(path.resolve())
+    (site_directory / "options.json").write_text(json.dumps(
+        {"token": arguments.token_file.read_text().strip(), "config": json.loads(arguments.config)}))
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", 0),
+                                             functools.partial(RecordingHandler, directory=site_directory))
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    signal.signal(signal.SIGTERM, lambda *_: messages.put(None))
+    browser = start_browser(arguments.kind, arguments.events.with_suffix(".profile"),
+                            f"http://127.0.0.1:{server.server_port}/{PAGE_PATH.name}")
+    with arguments.events.open("w") as events_file:
+        exit_status = write_messages(events_file)
+    browser.terminate()
+    return exit_status
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kind", choices=["chromium", "firefox"])
+    parser.add_argument("--config", required=True, help="the output of `braidcast page-config`")
+    for option in ("--browser-directory", "--token-file", "--events"):
+        parser.add_argument(option, type=pathlib.Path, required=True)
+    sys.exit(run_viewer(parser.parse_args()))
