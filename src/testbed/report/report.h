@@ -1,4 +1,4 @@
-// The result of `sim`, `lab`, `merge-reports` and `load`. docs/testing.md defines the fields.
+// The result of `sim`, `lab`, `merge-reports` and `load`. docs/reports.md defines the fields.
 #pragma once
 
 #include <filesystem>
