@@ -163,7 +163,8 @@ def check_pictures(record):
     """A browser decodes the frames that it was given."""
     for viewer in record.get_runs("watch"):
         if viewer.is_browser:
-            expected_count = FRAME_RATE * sum(each.end_s - each.start_s for each in list_played_segments(record, viewer))
+            expected_count = FRAME_RATE * sum(played.end_s - played.start_s
+                                              for played in list_played_segments(record, viewer))
             # The browser's count restarts with its decoder, after a gap.
             counts = itertools.pairwise([0, *(event["frame_count"] for event in viewer.events)])
             frame_count = sum(second - first if second >= first else second for first, second in counts)

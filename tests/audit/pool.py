@@ -12,11 +12,12 @@ CLOCK_OFFSETS_S = {3: 3 * 3600, 4: -5 * 3600}
 
 
 def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, viewer_count=6, load_viewer_count=30,
-                 transport="udp", load_arguments=(), **standby_settings):
+                 transport="udp", load_arguments=(), publisher_arguments=(), **standby_settings):
     """Starts all nodes, then the feed, and returns the seeders' names once viewers play. Odd seeders have 2 threads."""
-    deployment.add_publisher("publisher0", transport=transport)
+    deployment.add_publisher("publisher0", *publisher_arguments, transport=transport)
     if has_standby:
-        deployment.add_publisher("publisher1", "--standby", transport=transport, **standby_settings)
+        deployment.add_publisher("publisher1", "--standby", *publisher_arguments, transport=transport,
+                                 **standby_settings)
     seeders = [f"seeder{index}" for index in range(seeder_count)]
     for index, name in enumerate(seeders):
         is_relayed = index == 0 and "relay" in deployment.network.names

@@ -15,12 +15,13 @@ FAILURE_DURATION_S = 4
 WARM_UP_S = 6
 
 
-def run_takeovers(deployment, injector, transport, keyframe_interval_s):
+def run_takeovers(deployment, injector, transport, keyframe_interval_s, publisher_arguments=()):
     """Nine takeovers on one feed, at 75% utilization after the loss of a site. No skip and no stall is permitted."""
     deployment.select_source(f"keyframes_{keyframe_interval_s}s")
     lag_s = injector.generator.choice([FEED_LAG_S, injector.generator.uniform(0, FEED_LAG_S)])
     seeders = start_stream(deployment, seeder_count=9, cap_mbps=40, has_standby=True, transport=transport,
-                           load_arguments=["--emulate-link", MATCH_LINKS], feed_lag_s=lag_s)
+                           load_arguments=["--emulate-link", MATCH_LINKS], publisher_arguments=publisher_arguments,
+                           feed_lag_s=lag_s)
     sites = {"publisher0": seeders[:3], "publisher1": seeders[3:6]}
 
     def split_site(names):
@@ -39,6 +40,20 @@ def run_takeovers(deployment, injector, transport, keyframe_interval_s):
         with injector.fail_active_publisher(fault):
             injector.sleep_for(FAILURE_DURATION_S)
         injector.sleep_for(WARM_UP_S)
+
+
+def run_distant_takeovers(deployment, injector):
+    run_takeovers(deployment, injector, "udp", 2, ["--emulate-link", "loss_percent=1,rtt_ms=80"])
+
+
+def run_common_failures(deployment, injector):
+    """Both publishers, or both feeds, fail at once. Nothing may be repeated, and each gap is reported."""
+    start_stream(deployment, has_standby=True, feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
+    faults = [(fault, duration_s) for fault in injector.list_publisher_faults() for duration_s in (0.3, 3)]
+    for fault, duration_s in injector.generator.sample(faults, len(faults)):
+        injector.sleep_for(WARM_UP_S + 2)
+        with injector.permit_gap(), fault(deployment.get_names("publish")):
+            injector.sleep_for(duration_s)
 
 
 def run_short_failures(deployment, injector, transport):
@@ -267,4 +282,4 @@ PUBLISHER_SCENARIOS = {
         run_independent_encoders, run_publisher_faults, run_standby_takeover, run_split_network, run_split_audience,
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
         run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression, run_packet_loss,
-        run_split_without_standby]}}
+        run_split_without_standby, run_distant_takeovers, run_common_failures]}}

@@ -13,6 +13,7 @@ SOURCE_SIZE = 56_000 * FEED_DATAGRAM_SIZE  # Of one encoder: 140 s.
 # A null packet that the source does not contain.
 FILLER_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_SIZE, b"\xa5")
 TABLE_HEADERS = (b"\x47\x40\x00", b"\x47\x50\x00")  # Of ffmpeg's PAT and PMT.
+TAKEOVER_TIME_S = 2  # Until the successor's first publication.
 EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 # A new epoch starts at least 180,000 above the last, so numbers that are closer than this share an epoch.
 EPOCH_DISTANCE = 10_000
@@ -148,7 +149,7 @@ class Record:
         return packet.startswith(header) and packet[4:] == self.source[offset + 4:offset + TS_PACKET_SIZE]
 
     def count_takeovers(self):
-        return sum(any(run.name not in failure.names and failure.start < event["time"] < failure.end
+        return sum(any(run.name not in failure.names and failure.start < event["time"] < failure.end + TAKEOVER_TIME_S
                        for run in self.get_runs("publish") for event in run.get_events("published"))
                    for failure in self.takeovers)
 
