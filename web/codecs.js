@@ -1,11 +1,11 @@
-// The codecs that mpegts.js can pass to a browser, by their names in src/media/ts/program_tracker.cpp.
+// The codecs that mpegts.js can pass to a browser, by their names in a TrackSelection (src/media/outputs).
 const MIME_TYPES = {
   'H.264': 'video/mp4; codecs="avc1.42E01E"',
   'HEVC': 'video/mp4; codecs="hvc1.1.6.L93.B0"',
   'AV1': 'video/mp4; codecs="av01.0.05M.08"',
   'AAC': 'audio/mp4; codecs="mp4a.40.2"',
   'AAC LATM': 'audio/mp4; codecs="mp4a.40.2"',
-  'MPEG audio': 'audio/mpeg',
+  'MP3': 'audio/mpeg',
   'AC-3': 'audio/mp4; codecs="ac-3"',
   'E-AC-3': 'audio/mp4; codecs="ec-3"',
   'Opus': 'audio/mp4; codecs="opus"',

@@ -16,6 +16,8 @@ STREAMS = {
     "open_gop": (f"{OPEN_GOP} -g 26", "H.264 · AAC"),
     "short_open_gop_without_cabac": (f"{OPEN_GOP}:cabac=0 -g 12", "H.264 · AAC"),
     "intra_refresh_with_absent_audio": ("-x264-params intra-refresh=1", "H.264"),
+    "mp2": ("-c:a mp2", "H.264"),
+    "mp2_then_mp3": ("-map 0 -map 1 -map 1 -c:a:0 mp2 -c:a:1 libmp3lame", "H.264 · MP3"),
     "radio_and_ac3_first": ("-map 0 -map 1 -map 1 -map 1 -c:a:0 ac3 -c:a:2 mp2 -program st=3 -program st=0:st=1:st=2",
                             "H.264 · AAC"),
 }

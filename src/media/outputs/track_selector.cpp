@@ -1,5 +1,8 @@
 #include "media/outputs/track_selector.h"
 
+#include <bitstream/mpeg/mpga.h>
+#include <bitstream/mpeg/pes.h>
+
 #include <algorithm>
 
 namespace braidcast {
@@ -9,6 +12,14 @@ namespace {
 constexpr Duration kAudioTimeout = 900ms;
 constexpr Duration kVideoTimeout = 5s;
 
+// All layers of MPEG audio share their stream types, and browsers decode only Layer III.
+bool starts_mp3_frame(ByteView pes) {
+  if (pes.size() < PES_HEADER_SIZE_NOPTS) return false;
+  const std::size_t offset = PES_HEADER_SIZE_NOPTS + pes_get_headerlength(pes.data());
+  return pes.size() >= offset + MPGA_HEADER_SIZE && pes[offset] == 0xFF && pes[offset + 1] >= 0xE0 &&
+         mpga_get_layer(&pes[offset]) == MPGA_LAYER_3;
+}
+
 }  // namespace
 
 void TrackSelector::read_segment(const PlayerSegment& segment) {
@@ -16,7 +27,11 @@ void TrackSelector::read_segment(const PlayerSegment& segment) {
   for (auto& [pid, activity] : activities_) activity.idle_duration += std::max<Duration>(segment.duration, 1ms);
   visit_packets(*segment.media, [&](TsPacket packet) {
     tracker_.read_packet(packet);
-    if (packet.starts_unit()) activities_[packet.get_pid()] = {.is_scrambled = packet.is_scrambled()};
+    if (!packet.starts_unit()) return;
+    Activity& activity = activities_[packet.get_pid()];
+    // A PES packet need not start with a frame.
+    activity = {.is_scrambled = packet.is_scrambled(),
+                .is_mp3 = activity.is_mp3 || starts_mp3_frame(packet.get_payload())};
   });
 }
 
@@ -47,13 +62,15 @@ TrackSelection TrackSelector::select_program_tracks(const Program& program) cons
     ElementaryStream& track = stream.is_video() ? selection.video : selection.audio;
     std::string_view& unplayable = stream.is_video() ? selection.unplayable_video : selection.unplayable_audio;
     if (track.pid != kNullPid || !is_active(stream)) continue;
-    const bool is_scrambled = activities_.at(stream.pid).is_scrambled;
-    if (!is_scrambled && std::ranges::find(codec_names_, stream.codec_name) != codec_names_.end()) {
-      track = stream;
+    const Activity& activity = activities_.at(stream.pid);
+    const std::string_view codec_name =
+        activity.is_mp3 && stream.codec_name == "MPEG audio" ? "MP3" : stream.codec_name;
+    if (!activity.is_scrambled && std::ranges::find(codec_names_, codec_name) != codec_names_.end()) {
+      track = {stream.pid, stream.kind, codec_name};
       unplayable = {};
       append_bytes(selection.pmt_entries, program.pmt_entries[index]);
     } else if (unplayable.empty()) {
-      unplayable = is_scrambled ? "scrambled" : stream.codec_name;
+      unplayable = activity.is_scrambled ? "scrambled" : codec_name;
     }
   }
   return selection;

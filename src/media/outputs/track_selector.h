@@ -32,6 +32,7 @@ class TrackSelector {
   struct Activity {
     Duration idle_duration{};  // Of the segments since the last one in which a PES packet started.
     bool is_scrambled = false;
+    bool is_mp3 = false;
   };
 
   [[nodiscard]] bool is_active(const ElementaryStream& stream) const;
