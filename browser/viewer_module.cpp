@@ -58,6 +58,7 @@ class BrowserViewer : private NodeOutput {
   Duration process_timeouts() {
     const TimePoint now = read_clock();
     if (viewer_.get_next_timeout() <= now) viewer_.process_timeouts(now);
+    if (!has_picture_) post_preview();
     if (status_time_ <= now) post_status(now);
     return std::min(viewer_.get_next_timeout(), status_time_) - read_clock();
   }
@@ -80,19 +81,32 @@ class BrowserViewer : private NodeOutput {
     }
   }
 
-  void play_segment(const PlayedEvent& event) {
+  [[nodiscard]] PlayerSegment make_player_segment(const Segment& segment) const {
     const auto media = std::make_shared<Bytes>();
-    decrypt_segment(event.segment, config_.token.content_secret, *media);
-    const Commit& commit = event.segment.commit;
-    const SegmentNumber number = commit.descriptor.segment;
-    const std::string digest = format_hex(compute_sha256(*media));
+    decrypt_segment(segment, config_.token.content_secret, *media);
+    return {segment.commit.descriptor.segment, media, segment.commit.flags, false, segment.commit.duration};
+  }
+
+  void post_preview() {
+    const std::optional<Segment> segment = viewer_.find_preview_segment();
+    if (!segment) return;
+    has_picture_ = true;
+    // A copy of the feed, which must get each segment once.
+    post_json({{"type", "preview"}}, BrowserFeed(feed_).make_record(make_player_segment(*segment)));
+  }
+
+  void play_segment(const PlayedEvent& event) {
+    PlayerSegment segment = make_player_segment(event.segment);
+    const std::string digest = format_hex(compute_sha256(*segment.media));
     if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
-      return post_skip({number, *reason, commit.duration});
+      return post_skip({segment.number, *reason, segment.duration});
     }
     status_tracker_.record_play(read_clock());
-    post_json({{"type", "played"}, {"segment", number}, {"size_bytes", media->size()}, {"sha256", digest}},
-              feed_.make_record(
-                  {number, media, commit.flags, event.follows_gap || release_gate_.follows_skip(), commit.duration}));
+    has_picture_ = true;
+    segment.follows_gap = event.follows_gap || release_gate_.follows_skip();
+    post_json(
+        {{"type", "played"}, {"segment", segment.number}, {"size_bytes", segment.media->size()}, {"sha256", digest}},
+        feed_.make_record(segment));
   }
 
   static void post_skip(const SkippedEvent& event) {
@@ -122,6 +136,7 @@ class BrowserViewer : private NodeOutput {
   BrowserFeed feed_;
   StreamStatusTracker status_tracker_;
   TimePoint status_time_ = kDistantPast;
+  bool has_picture_ = false;
 };
 
 std::optional<BrowserViewer> instance;

@@ -20,6 +20,7 @@ export class LivePlayer {
   #transmuxer = null;
   #controller = null;
   #isContinuous = false; // The transmuxer has had every segment up to the latest.
+  #isPreview = false; // The latest segment is not yet due.
   #recentSegments = []; // Since the latest keyframe.
   #appendTime = 0;
   #restartTime = 0;
@@ -58,8 +59,20 @@ export class LivePlayer {
     return this.#controller?.margin ?? 0;
   }
 
+  // Shows the first picture of `segment`, which starts with a keyframe, until the first call of appendSegment.
+  showPreview(segment) {
+    this.appendSegment(segment);
+    this.#isPreview = true;
+    this.#controlPlayback();
+  }
+
   // Call with each result of parseRecord.
   appendSegment(segment) {
+    if (this.#isPreview) {
+      this.#isPreview = false;
+      this.#appendTime = performance.now();
+      this.#isContinuous &&= segment.number === this.latestSegment.number;
+    }
     if (this.#recentSegments.some(({ number }) => number === segment.number)) return; // Its source has reconnected.
     this.latestSegment = segment;
     this.#appendTime = performance.now();
@@ -93,7 +106,7 @@ export class LivePlayer {
       this.#unplayedSegmentCount = 0;
       this.hasFailed = false;
     }
-    if (now - this.#appendTime >= APPEND_DURATION_MS) {
+    if (!this.#isPreview && now - this.#appendTime >= APPEND_DURATION_MS) {
       this.#controller?.controlLatency(this.#appendTime - this.latestSegment.age_ms);
     }
     this.#progress.position = video.currentTime;

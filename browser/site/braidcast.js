@@ -15,6 +15,13 @@ const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short
 // From the end of a stream until a new viewer waits for the next one.
 const RESTART_DELAY_MS = 5000;
 
+// Streaming compilation would depend on the web server's media type for this file.
+async function compileModule() {
+  const response = await fetch(new URL('viewer.wasm', import.meta.url));
+  if (!response.ok) throw new Error(`viewer.wasm has HTTP status ${response.status}`);
+  return WebAssembly.compile(await response.arrayBuffer());
+}
+
 function describeError(message) {
   if (/expired/.test(message)) return { label: 'No access', message: 'This link has expired. Ask for a new one.' };
   if (/revoked/.test(message)) return { label: 'No access', message: 'This link has been canceled. Ask for a new one.' };
@@ -50,7 +57,10 @@ export class BraidcastPlayer extends EventTarget {
       this.#worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
       this.#worker.onmessage = ({ data }) => this.#handleEvent(data);
       this.#worker.onerror = ({ message }) => this.#handleEvent({ type: 'error', message: message ?? 'worker.js did not load' });
-      this.#worker.postMessage(this.#options);
+      compileModule().then((module) => {
+        this.#options.module = module;
+        this.#worker?.postMessage(this.#options);
+      }).catch((error) => this.#worker?.onerror(error));
     } else if (config.hls_url) {
       this.#startFallback();
     } else {
@@ -72,6 +82,10 @@ export class BraidcastPlayer extends EventTarget {
       this.#status = detail;
       return;
     }
+    if (type === 'preview') {
+      if (this.#lastSegment === 0) this.#livePlayer.showPreview(parseRecord(record));
+      return;
+    }
     if (type === 'played') {
       // The next viewer may start within the stream that has just ended.
       if (detail.segment <= this.#lastSegment) return;
@@ -85,9 +99,14 @@ export class BraidcastPlayer extends EventTarget {
       if (this.#hasEnded) return;
       this.#hasEnded = true;
     } else if (type === 'error') {
+      const description = describeError(detail.message);
+      if (this.#options.hls_url && description.label !== 'No access') {
+        this.#startFallback();
+        return this.#handleEvent({ type: 'log', ...detail });
+      }
       this.#stopWorker();
       this.#status = { state: 'failed', senders: [] };
-      this.#finalDescription = describeError(detail.message);
+      this.#finalDescription = description;
     }
     this.dispatchEvent(new CustomEvent(type, { detail }));
   }

@@ -1,5 +1,3 @@
-import { BraidcastPlayer } from './braidcast.js';
-
 function renderStatus({ label, message, notice }) {
   for (const [id, text] of Object.entries({ state: label, message, notice })) {
     const element = document.getElementById(id);
@@ -8,13 +6,18 @@ function renderStatus({ label, message, notice }) {
   document.getElementById('state').dataset.state = label;
 }
 
-async function startPlayer() {
+async function fetchConfig() {
   const response = await fetch('braidcast.json', { cache: 'no-cache' });
   if (!response.ok) throw new Error(`braidcast.json has HTTP status ${response.status}`);
+  return response.json();
+}
+
+async function startPlayer() {
+  const [config, { BraidcastPlayer }] = await Promise.all([fetchConfig(), import('./braidcast.js')]);
   // Browsers send the fragment to no server, not even in a Referer header.
   const player = new BraidcastPlayer(document.querySelector('video'), {
     token: decodeURIComponent(location.hash.slice(1)),
-    config: await response.json(),
+    config,
     lastFrame: document.getElementById('last-frame'),
   });
   player.addEventListener('status', ({ detail }) => renderStatus(detail));

@@ -1,4 +1,4 @@
-// Loads the C++ viewer, and runs its timer. browser/viewer_module.cpp is the other side of this interface.
+// Runs the C++ viewer and its timer. browser/viewer_module.cpp is the other side of this interface.
 
 // performance.now stops while some systems are suspended. The viewer's clock must not, or it would play stale media.
 const MIN_SUSPENSION_MS = 1000;
@@ -24,9 +24,8 @@ export class ViewerCore {
   #timerDeadline = Infinity;
 
   // `handlers` has sendDatagram(address, bytes) and handleEvent(event). Neither may call this object.
-  static async load(handlers) {
-    const core = new ViewerCore();
-    const view = (pointer, size) => new Uint8Array(core.#exports.memory.buffer, pointer, size);
+  constructor(module, handlers) {
+    const view = (pointer, size) => new Uint8Array(this.#exports.memory.buffer, pointer, size);
     const readText = (pointer, size) => decoder.decode(view(pointer, size));
     const env = {
       sendDatagram: (address, addressSize, payload, payloadSize) =>
@@ -37,17 +36,13 @@ export class ViewerCore {
       fillRandom: (pointer, size) => crypto.getRandomValues(view(pointer, size)),
       throwError: (pointer, size) => {
         const message = readText(pointer, size);
-        core.#exports = null;
+        this.#exports = null;
         throw new Error(message);
       },
     };
     const wasi = new Proxy({}, { get: () => () => WASI_NOT_SUPPORTED });
-    // Streaming instantiation would depend on the web server's media type for this file.
-    const response = await fetch(new URL('viewer.wasm', import.meta.url));
-    const { instance } = await WebAssembly.instantiate(await response.arrayBuffer(), { env, wasi_snapshot_preview1: wasi });
-    core.#exports = instance.exports;
-    core.#exports._initialize();
-    return core;
+    this.#exports = new WebAssembly.Instance(module, { env, wasi_snapshot_preview1: wasi }).exports;
+    this.#exports._initialize();
   }
 
   startViewer(options) {

@@ -7,23 +7,28 @@ import { ViewerCore } from './viewer_core.js';
 const STOP_DELAY_MS = 100;
 
 let sessions;
-const loadedCore = ViewerCore.load({
-  sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
-  handleEvent: (event) => postMessage(event, [event.record.buffer]),
-});
+let core;
 
-addEventListener('unhandledrejection', ({ reason }) => postMessage({ type: 'error', message: reason.message }));
+function postError({ message }) {
+  postMessage({ type: 'error', message });
+}
 
-// The message is the viewer's options, or null to stop.
-addEventListener('message', async ({ data: options }) => {
-  const core = await loadedCore;
+addEventListener('error', (event) => postError(event.error ?? event));
+addEventListener('unhandledrejection', ({ reason }) => postError(reason));
+
+// The message is the viewer's options with the compiled `module`, or null to stop.
+addEventListener('message', ({ data: options }) => {
   if (!options) {
     setTimeout(close, STOP_DELAY_MS);
-    return core.stopViewer();
+    return core?.stopViewer();
   }
   sessions ??= new SessionPool(options.certificates, {
     handleDatagram: (address, payload) => core.receiveDatagram(address, payload),
     handleSessionStart: (address) => core.probeSeeder(address),
+  });
+  core ??= new ViewerCore(options.module, {
+    sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
+    handleEvent: (event) => postMessage(event, [event.record.buffer]),
   });
   core.startViewer(options);
 });

@@ -54,6 +54,16 @@ void Playout::process_timeouts(TimePoint now) {
   next_timeout_ = release_time_ = release_entries(now);
 }
 
+std::optional<Segment> Playout::find_preview_segment() {
+  for (const TimelineEntry& entry : timeline_.get_entries()) {
+    if (entry.is_timed && !entry.is_replaced && entry.commit && entry.commit->flags.starts_with_keyframe &&
+        entry.is_complete()) {
+      return Segment{*entry.commit, entry.parts};
+    }
+  }
+  return std::nullopt;
+}
+
 void Playout::update_downloads(TimePoint now) {
   for (TimelineEntry& entry : timeline_.get_entries()) {
     const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;

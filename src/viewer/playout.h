@@ -24,6 +24,9 @@ class Playout {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
+  // The first published segment that starts with a keyframe, is complete and waits for its deadline.
+  [[nodiscard]] std::optional<Segment> find_preview_segment();
+
   [[nodiscard]] bool is_finished() const { return timeline_.has_passed_end(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }

@@ -56,6 +56,8 @@ class Viewer : public Node, private FetchObserver {
   Viewer(const ViewerConfig& config, NodeOutput& output);
 
   [[nodiscard]] ViewerStatistics get_statistics() const;
+  // For a player that shows a still picture until the first segment is due.
+  [[nodiscard]] std::optional<Segment> find_preview_segment() { return playout_.find_preview_segment(); }
   // Whether no seeder has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);

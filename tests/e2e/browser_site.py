@@ -5,11 +5,13 @@ import json
 import os
 import sys
 import threading
+import time
 import urllib.parse
 from pathlib import Path
 
 from processes import REPOSITORY, allocate_port, run_braidcast
 
+BROWSERS = ["chromium", "firefox"]
 SITE_DIRECTORY = REPOSITORY / "build-browser" / "site"
 CHROMIUM_FLAGS = ["headless", "disable-gpu", "no-first-run", "disable-background-networking", "disable-sync",
                   "disable-component-update", "no-proxy-server", "disable-popup-blocking",
@@ -23,6 +25,10 @@ FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.trr.mode": 5, "net
 
 
 class SiteHandler(http.server.SimpleHTTPRequestHandler):
+    def do_GET(self):
+        time.sleep(self.server.response_delay_s)
+        super().do_GET()
+
     def do_POST(self):
         with open(self.server.browsers[self.path[1:]].events_path, "ab") as events_file:
             events_file.write(self.rfile.read(int(self.headers["Content-Length"])) + b"\n")
@@ -35,6 +41,7 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
 
 class Site(http.server.ThreadingHTTPServer):
     request_queue_size = 64
+    response_delay_s = 0
 
     def __init__(self, deployment):
         self.deployment = deployment
@@ -53,12 +60,12 @@ class Site(http.server.ThreadingHTTPServer):
                                *arguments, check=True)
         (self.directory / "braidcast.json").write_text(result.stdout)
 
-    def start_browser(self, kind, token=None, **options):
-        """Returns a process whose events are those of the player in browser_recorder.html."""
+    def start_browser(self, kind, token=None, page="browser_recorder.html", **options):
+        """Returns a process whose events are those that `page` posts."""
         profile_directory = self.deployment.make_path_prefix(kind)
         profile_directory.mkdir()
         query = urllib.parse.urlencode({"name": profile_directory.name, **options})
-        url = f"{self.url}browser_recorder.html?{query}#{token or self.deployment.token_path.read_text().strip()}"
+        url = f"{self.url}{page}?{query}#{token or self.deployment.token_path.read_text().strip()}"
         if kind == "chromium":
             flags = [*CHROMIUM_FLAGS, f"user-data-dir={profile_directory}", *["no-sandbox"] * (os.geteuid() == 0)]
             command = ["chromium", *(f"--{flag}" for flag in flags), url]

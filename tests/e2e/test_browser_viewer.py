@@ -1,12 +1,10 @@
 """The WebAssembly viewer, in real browsers."""
 import pytest
 
-from browser_site import Site, start_seeders_behind_link
+from browser_site import BROWSERS, Site, start_seeders_behind_link
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, run_braidcast, wait_until
 from test_failover import start_feed
-
-BROWSERS = ["chromium", "firefox"]
 
 
 @pytest.fixture
