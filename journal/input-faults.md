@@ -42,7 +42,9 @@ The audit then lost the active feed for 135 ms. All six viewers played the hole,
 The limit without a standby fell to 100 ms between the surviving frames. Applied to all streams, it failed the test of
 cut agreement with 10 s keyframe intervals, where two lost frames cost up to 10 s. Those streams keep 170 ms.
 
-Two paths that both lose packets within 2.5 s still give a damaged segment. Merging them needs RTP copies on one port.
+A loss that both paths share can cause one handover before the flag arrives, at most one in 2.5 s. Waiting for the flag
+would prevent that, but add 0.55 s to every handover. Two paths that both lose packets within 2.5 s still give a damaged
+segment. Merging them needs RTP copies on one port.
 
 ## Null packets
 

@@ -110,7 +110,7 @@ int run_status_command(const StatusOptions& options) {
     return kExitSuccess;
   }
   if (const auto& reason = survey.get_node().get_refusal_reason()) {
-    log_error("the token was refused: {}", describe_refusal(*reason));
+    log_error("a seeder refused the survey: {}", describe_refusal(*reason));
   } else {
     log_error("no seeder answered within {} s; the first bootstrap address is {}", options.duration_s,
               format_endpoint(access.bootstrap_seeders.front()));

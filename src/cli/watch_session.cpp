@@ -103,6 +103,8 @@ void WatchSession::end_stream() {
 }
 
 void WatchSession::finish_output(const std::string& error) {
+  // A slow player must not get a segment that is reported as skipped.
+  if (file_output_) reporter_.confirm_writes(file_output_->cancel_writes());
   reporter_.cancel_writes(0, "write_failed");
   process_.finish_run(viewer_error_);
   process_.finish_run(error);

@@ -16,8 +16,8 @@
 namespace braidcast {
 namespace {
 
-// At destruction, a reader that takes nothing for this long is abandoned.
-constexpr Duration kStallTimeout = 500ms;
+// Bounds the wait in cancel_writes.
+constexpr Duration kPollTimeout = 100ms;
 // No event tells that a pipe's content fits a smaller size.
 constexpr Duration kPipeResizeInterval = 20ms;
 
@@ -40,9 +40,13 @@ class FileOutput::Writer {
     thread_ = std::jthread([this](const std::stop_token& stop) { run_thread(stop); });
   }
 
-  ~Writer() {
+  ~Writer() { cancel_writes(); }
+
+  SegmentNumber cancel_writes() {
     thread_.request_stop();
     queue_.close_queue();
+    if (thread_.joinable()) thread_.join();
+    return last_written_segment_;
   }
 
   PlayerQueue& get_queue() { return queue_; }
@@ -59,11 +63,14 @@ class FileOutput::Writer {
 
     int error = 0;
     while (error == 0 && !queue_.is_finished()) {
-      if (const std::optional<PlayerSegment> segment = queue_.wait_for_segment(kStallTimeout)) {
+      if (const std::optional<PlayerSegment> segment = queue_.wait_for_segment(kPollTimeout)) {
         if (std::exchange(is_resumed_recording_, false)) error = pad_partial_packet(file_.get());
         if (error == 0) error = write_media(*segment->media, stop);
-        if (error == 0) handlers_.handle_write(segment->number);
-        if (error == 0) restore_pipe_size(stop);
+        if (error == 0) {
+          last_written_segment_ = segment->number;
+          handlers_.handle_write(segment->number);
+          restore_pipe_size(stop);
+        }
         queue_.pop_segment();
       }
     }
@@ -79,10 +86,8 @@ class FileOutput::Writer {
       if (is_pipe() && !is_pipe_enlarged_ && queue_.is_dropping()) {
         is_pipe_enlarged_ = fcntl(file_.get(), F_SETPIPE_SZ, pipe_size_ + static_cast<int>(media.size() - offset)) > 0;
       }
-      if (!wait_for_descriptor(file_.get(), POLLOUT, kStallTimeout)) {
-        if (stop.stop_requested()) return ECANCELED;
-        continue;
-      }
+      if (stop.stop_requested() && !is_regular_file_) return ECANCELED;
+      if (!wait_for_descriptor(file_.get(), POLLOUT, kPollTimeout)) continue;
       // A writable pipe takes PIPE_BUF bytes without blocking. O_NONBLOCK would also affect processes that share it.
       const std::size_t size = std::min<std::size_t>(media.size() - offset, is_regular_file_ ? SIZE_MAX : PIPE_BUF);
       const ssize_t written_size = write(file_.get(), &media[offset], size);
@@ -115,6 +120,7 @@ class FileOutput::Writer {
   bool is_pipe_enlarged_ = false;
   bool is_regular_file_ = false;
   bool is_resumed_recording_ = false;  // And nothing has been appended to it yet.
+  SegmentNumber last_written_segment_ = 0;
   PlayerQueue queue_;
   std::jthread thread_;
 };
@@ -134,5 +140,7 @@ std::optional<SegmentNumber> FileOutput::drop_stalled_segments() {
 }
 
 void FileOutput::close_stream() { writer_->get_queue().close_queue(); }
+
+SegmentNumber FileOutput::cancel_writes() { return writer_->cancel_writes(); }
 
 }  // namespace braidcast

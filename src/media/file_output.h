@@ -9,7 +9,7 @@
 
 namespace braidcast {
 
-// Writes segments to a file or pipe on its own thread. Call the methods from one thread; none blocks.
+// Writes segments to a file or pipe on its own thread. Call the methods from one thread; only cancel_writes blocks.
 class FileOutput {
  public:
   // Both are called on the output's thread.
@@ -23,7 +23,7 @@ class FileOutput {
 
   // `path` is "-" for standard output. It appends to an existing recording. Throws UserError as open_recording does.
   FileOutput(const std::string& path, Handlers handlers);
-  // Writes what is queued unless the reader has stalled, and joins the thread.
+  // Cancels the remaining writes.
   ~FileOutput();
 
   // Returns false if the segment is dropped because the reader has fallen behind; report it as skipped. Segments are
@@ -33,6 +33,9 @@ class FileOutput {
   // first of them. The pipe is enlarged for the rest of the current segment, so its write ends without the reader.
   std::optional<SegmentNumber> drop_stalled_segments();
   void close_stream();
+  // Stops writing, also within a segment, and returns the last segment that was written in full, or 0. It waits for the
+  // thread, and no handler is called afterwards.
+  SegmentNumber cancel_writes();
 
  private:
   class Writer;

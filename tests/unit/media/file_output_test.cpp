@@ -82,6 +82,21 @@ TEST_F(FileOutputTest, IsDestroyedAlthoughTheReaderNeverReads) {
   output.reset();
 }
 
+TEST_F(FileOutputTest, CompletesNoSegmentAfterItsWritesAreCanceled) {
+  open_pipe();
+  Bytes buffer(1 << 20);
+  PlayerSegment segment = make_segment(Bytes(10));
+  segment.number = 7;
+  EXPECT_TRUE(output->write_segment(segment));
+  EXPECT_TRUE(output->write_segment(make_segment(buffer)));
+  EXPECT_EQ(read(reader.get(), buffer.data(), 10), 10);
+  EXPECT_EQ(output->cancel_writes(), 7);
+  EXPECT_FALSE(output->write_segment(segment));
+  output.reset();
+  EXPECT_LT(read(reader.get(), buffer.data(), buffer.size()), buffer.size());
+  EXPECT_EQ(written_count, 1);
+}
+
 TEST_F(FileOutputTest, ReportsAClosedPipe) {
   open_pipe();
   reader = FileDescriptor();
