@@ -4,7 +4,7 @@ import math
 import time
 from collections.abc import Sequence
 
-from fanout.testbed import SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
+from fanout.testbed import BACKEND_ARGUMENTS, SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
 from harness.environment import get_braidcast_path
 from harness.pool import STARTUP_TIME_S, Pool
 from harness.sandbox import format_options, sleep_for
@@ -12,6 +12,7 @@ from harness.sandbox import format_options, sleep_for
 UNLIMITED_CAP_MBPS = 100_000
 FIRST_METRICS_PORT = 9710
 SETTLING_TIME_S = 8  # For viewers to catch up and their estimates to settle.
+HUGE_PAGE_PREFIX = ["env", "GLIBC_TUNABLES=glibc.malloc.hugetlb=1"]  # Saves a tenth of the time of `load`.
 # The viewer links of scenarios/match.toml, emulated inside `load`.
 MATCH_ARGUMENTS = ["--emulate-link", "downlink_mbps=[12,100],loss_percent=[0,10],rtt_ms=[20,280],path_rtt_ms=[0,20],"
                    "jitter_ms=[0,10]"]
@@ -23,9 +24,10 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
                 testbed.client_cores)
+    seed_arguments = BACKEND_ARGUMENTS[arguments.backend] + arguments.seed_arguments
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,
-                          ["--metrics", f"127.0.0.1:{port}", *arguments.seed_arguments])
+                          ["--metrics", f"127.0.0.1:{port}", *seed_arguments])
     sleep_for(STARTUP_TIME_S + 1)
     return pool
 
@@ -46,7 +48,8 @@ def start_load(testbed: Testbed, pool: Pool, viewer_count: int, load_arguments: 
         options = format_options(viewers=len(viewers), threads=1, duration_s=duration_s,
                                  join_rate=len(viewers) / testbed.arguments.join_s, report=deployment.report_paths[-1])
         deployment.clients.append(pool.start_viewer(
-            testbed.client, "load", [*options, *load_arguments, *testbed.arguments.load_arguments], [core]))
+            testbed.client, "load", [*options, *load_arguments, *testbed.arguments.load_arguments], [core],
+            prefix=HUGE_PAGE_PREFIX))
         deployment.clients[-1].max_exit_status = 1  # A violated promise, which the report counts.
     return deployment
 

@@ -17,10 +17,10 @@ sender.sendto(bytes.fromhex(sys.argv[2]), (sys.argv[1], 0))
 """
 # An unread packet socket makes the kernel copy a zero-copy message before tc clones it.
 CAPTURE_SCRIPT = """
-import signal, socket
+import signal, socket, sys
 capture = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
 capture.setsockopt(263, 23, 1)  # PACKET_IGNORE_OUTGOING
-capture.bind(("veth0", 3))  # ETH_P_ALL
+capture.bind((sys.argv[1], 3))  # ETH_P_ALL
 signal.pause()
 """
 RETAINED_MESSAGE_COUNT = 1000
@@ -33,7 +33,7 @@ def send_frame(namespace: Namespace, device: str, core: int, value: int = 0) -> 
 
 
 def set_device_attribute(namespace: Namespace, pattern: str, value: object) -> None:
-    namespace.run_command("sh", "-c", f"tee /sys/class/net/veth0/{pattern}", input_text=str(value))
+    namespace.run_command("sh", "-c", f"tee /sys/class/net/{pattern}", input_text=str(value))
 
 
 def poll_server_input(server: Namespace, client: Namespace, server_cores: Sequence[int]) -> None:
@@ -42,17 +42,33 @@ def poll_server_input(server: Namespace, client: Namespace, server_cores: Sequen
     client.run_command("ethtool", "-K", "veth0", "tso", "off")
     client.run_command("tc", "qdisc", "add", "dev", "veth0", "root", "mq" if len(server_cores) > 1 else "pfifo")
     server.run_command("ethtool", "-K", "veth0", "gro", "on")
-    set_device_attribute(server, "gro_flush_timeout", INTERRUPT_INTERVAL_NS)
-    set_device_attribute(server, "napi_defer_hard_irqs", 10**9)
+    set_device_attribute(server, "veth0/gro_flush_timeout", INTERRUPT_INTERVAL_NS)
+    set_device_attribute(server, "veth0/napi_defer_hard_irqs", 10**9)
     for core in server_cores:  # A queue's timer stays on the core that started it.
         send_frame(client, "veth0", core)
 
 
-def poll_client_input(sandbox: Sandbox, client: Namespace, network_cores: Sequence[int], timeout_s: float) -> None:
+def connect_vxlan(server: Namespace, server_host: str, client: Namespace, client_host: str) -> None:
+    """Routes the server's packets through two local VXLAN devices named vxlan0, which encapsulate nothing.
+
+    A veth copies a packet ring's frames on the sending core. These devices pass the pages on, as to a network card.
+    """
+    client_address = "02:00:00:00:00:02"
+    server.configure_network(
+        "link add vxlan0 up type vxlan id 1 dstport 4789",
+        f"link add vxlan0 netns {client.name} address {client_address} type vxlan id 2 dstport 4789 nolearning",
+        f"route add {client_host} dev vxlan0 src {server_host}",
+        f"neighbor add {client_host} lladdr {client_address} dev vxlan0")
+    server.run_command("bridge", "fdb", "add", client_address, "dev", "vxlan0", "dst", "127.0.0.1", "vni", 2)
+    client.configure_network(f"address add {client_host}/32 dev vxlan0", "link set vxlan0 up")
+
+
+def poll_client_input(sandbox: Sandbox, client: Namespace, device: str, network_cores: Sequence[int],
+                      timeout_s: float) -> None:
     """`network_cores` run the viewers' receive path. They poll for it until the sandbox ends, or for `timeout_s`."""
     mask = sum(1 << core for core in network_cores)
     words = (f"{mask >> shift & 0xFFFFFFFF:x}" for shift in reversed(range(0, mask.bit_length(), 32)))
-    set_device_attribute(client, "queues/rx-*/rps_cpus", ",".join(words))
+    set_device_attribute(client, f"{device}/queues/rx-*/rps_cpus", ",".join(words))
     program_path = sandbox.directory / "poll_backlog.o"
     run_command("clang", "-O2", "-target", "bpf", "-I", f"/usr/include/{run_command('gcc', '-dumpmachine').strip()}",
                 "-c", Path(__file__).with_name("poll_backlog.bpf.c"), "-o", program_path)
@@ -73,16 +89,16 @@ def add_software_segmentation(server: Namespace) -> None:
                        "action mirred egress mirror dev sink0\n")
 
 
-def retain_received_pages(sandbox: Sandbox, client: Namespace) -> None:
+def retain_received_pages(sandbox: Sandbox, client: Namespace, device: str) -> None:
     """Makes the network cores free the pages of received messages, which the kernel would return to the server core.
 
     A zero-copy message is copied into pages of the receiver, which a server with a network card never sees. A queue
     that never drains holds a clone of each message, and drops that last reference when later messages displace it.
     """
-    sandbox.start_process(client, [sys.executable, "-c", CAPTURE_SCRIPT])
+    sandbox.start_process(client, [sys.executable, "-c", CAPTURE_SCRIPT, device])
     client.configure_network("link add hold0 up type ifb")
     client.run_command("tc", "-batch", "-", input_text=(
         "qdisc add dev hold0 root handle 1: tbf rate 8kbit burst 128k limit 1\n"
         f"qdisc add dev hold0 parent 1:1 pfifo_head_drop limit {RETAINED_MESSAGE_COUNT}\n"
-        "qdisc add dev veth0 clsact\n"
-        "filter add dev veth0 ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev hold0\n"))
+        f"qdisc add dev {device} clsact\n"
+        f"filter add dev {device} ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev hold0\n"))

@@ -10,7 +10,8 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fanout.network import add_software_segmentation, poll_client_input, poll_server_input, retain_received_pages
+from fanout.network import (add_software_segmentation, connect_vxlan, poll_client_input, poll_server_input,
+                            retain_received_pages)
 from harness.sandbox import BenchmarkError, Process, Sandbox, connect_veth, sleep_until
 from harness.stream import make_tool_command
 from harness.usage import CpuMeter, CpuUsage, parse_cores
@@ -18,8 +19,10 @@ from harness.usage import CpuMeter, CpuUsage, parse_cores
 SERVER_HOST = "10.0.0.1"
 CLIENT_HOST = "10.0.0.2"
 MAX_SETUP_TIME_S = 90
+MAX_READING_DELAY_S = 0.5  # A later reading includes idle time after the viewers have left.
 MAX_TCP_BUFFER_SIZE = 8 << 20
 TCP_BUFFER_SIZE = 2 << 20  # A whole segment fits from the first request on.
+BACKEND_ARGUMENTS = {"copy": [], "zero-copy": ["--zero-copy", "on"], "ring": ["--packet-ring", "vxlan0"]}
 
 
 def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,7 +33,8 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration-s", type=int, default=10, help="length of each measurement")
     parser.add_argument("--network-core-count", type=int, default=2, help="cores for the viewers' network stack")
     parser.add_argument("--no-offload", action="store_true", help="a network card without UDP segmentation offload")
-    parser.add_argument("--retain-pages", action="store_true", help="the network cores free the received pages")
+    parser.add_argument("--backend", choices=BACKEND_ARGUMENTS, default="copy",
+                        help="how seeders send; by default they choose copy on a veth, and zero-copy on a network card")
     parser.add_argument("--openssl-directory", type=Path,
                         help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
     parser.add_argument("--join-s", type=int, default=10, help="time over which Braidcast's viewers join")
@@ -54,6 +58,7 @@ class Testbed(Sandbox):
     def __init__(self, arguments: argparse.Namespace, server_core_count: int) -> None:
         super().__init__()
         self.arguments = arguments
+        self._output_device = "vxlan0" if arguments.backend == "ring" else "veth0"
         cores = sorted(os.sched_getaffinity(0), reverse=True)
         self.server_cores: list[int] = (arguments.server_cores or cores)[:server_core_count]
         other_cores = [core for core in cores if core not in self.server_cores + (arguments.client_cores or [])]
@@ -67,6 +72,7 @@ class Testbed(Sandbox):
     def create_network(self) -> None:
         self.server = self.create_namespace("server")
         self.client = self.create_namespace("client")
+        self._idle_process = self.start_process(self.server, ["sleep", "infinity"])
         connect_veth(self.server, SERVER_HOST, self.client, CLIENT_HOST, len(self.server_cores))
         self.client.configure_network("link set veth0 txqueuelen 10000")
         for namespace in (self.server, self.client):
@@ -74,17 +80,21 @@ class Testbed(Sandbox):
             namespace.set_parameters(f"net.ipv4.tcp_rmem={buffer_sizes}", f"net.ipv4.tcp_wmem={buffer_sizes}",
                                      "net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.ip_local_port_range=10000 65000")
         poll_server_input(self.server, self.client, self.server_cores)
-        poll_client_input(self, self.client, self.network_cores,
+        if self.arguments.backend == "ring":
+            connect_vxlan(self.server, SERVER_HOST, self.client, CLIENT_HOST)
+        poll_client_input(self, self.client, self._output_device, self.network_cores,
                           MAX_SETUP_TIME_S + self.arguments.join_s + 3 * self.arguments.duration_s)
-        if self.arguments.retain_pages:
-            retain_received_pages(self, self.client)
+        if self.arguments.backend != "copy":
+            retain_received_pages(self, self.client, self._output_device)
         if self.arguments.no_offload:
             add_software_segmentation(self.server)
 
     def read_link_counters(self) -> tuple[float, int, int, int]:
         """Returns the time, and the server's sent bytes, sent messages and received messages. A burst counts once."""
-        counters = json.loads(self.server.run_command("ip", "-j", "-s", "link", "show", "veth0"))[0]["stats64"]
-        return time.monotonic(), counters["tx"]["bytes"], counters["tx"]["packets"], counters["rx"]["packets"]
+        # Unlike `ip`, this neither starts a process nor waits for the kernel's RTNL lock.
+        text = Path(f"/proc/{self._idle_process.popen.pid}/net/dev").read_text()
+        sent, received = (text.partition(f"{device}:")[2].split() for device in (self._output_device, "veth0"))
+        return time.monotonic(), int(sent[8]), int(sent[9]), int(received[1])
 
 
 @dataclass
@@ -150,6 +160,8 @@ def measure_system(arguments: argparse.Namespace, start_system: StartFunction, v
         sleep_until(deployment.window_start_s + arguments.duration_s - 0.1)
         server_usage, client_usage = (meter.get_usage() for meter in meters)
         elapsed_s, size, sent_count, received_count = map(operator.sub, testbed.read_link_counters(), start_counters)
+        if (delay_s := time.monotonic() - deployment.window_start_s - arguments.duration_s) > MAX_READING_DELAY_S:
+            raise BenchmarkError(f"the meters were read {delay_s:.1f} s late; expected {MAX_READING_DELAY_S} s at most")
         counts = deployment.sum_reports()
         for profiler in profilers:
             profiler.wait_for_exit()

@@ -39,8 +39,8 @@ class Pool:
         return self.seeders[-1]
 
     def start_viewer(self, namespace: Namespace, command_name: str, arguments: Sequence[str],
-                     cores: Sequence[int] = (), stdout: Stream = None) -> Process:
+                     cores: Sequence[int] = (), stdout: Stream = None, prefix: Sequence[str] = ()) -> Process:
         """Starts `watch` or `load`."""
         options = format_options(token_file=self.key_directory / "viewer.token", seeders=",".join(self.endpoints))
-        return self._sandbox.start_process(namespace, [self._executable, command_name, *options, *arguments],
+        return self._sandbox.start_process(namespace, [*prefix, self._executable, command_name, *options, *arguments],
                                            cores=cores, stdout=stdout)
