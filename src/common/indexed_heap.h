@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/time.h"
 
 namespace braidcast {
@@ -46,6 +47,15 @@ class IndexedHeap {
   // Requires an entry.
   [[nodiscard]] std::uint32_t get_first_index() const { return entries_.front().index; }
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
+  // Appends the entries whose time is at most `time`, in no particular order.
+  void collect_entries(TimePoint time, std::vector<Entry>& entries, std::size_t position = 0) const {
+    if (position >= entries_.size() || entries_[position].time > time) return;
+    entries.push_back(entries_[position]);
+    for (std::size_t child = 1; child <= kArity; ++child) collect_entries(time, entries, position * kArity + child);
+  }
+  void prefetch_position(std::uint32_t index) const {
+    if (index < positions_.size()) prefetch_memory(&positions_[index], sizeof positions_[index]);
+  }
 
  private:
   static constexpr std::uint32_t kAbsent = UINT32_MAX;
@@ -59,10 +69,13 @@ class IndexedHeap {
     }
     for (std::size_t first = position * kArity + 1; first < entries_.size(); first = position * kArity + 1) {
       std::size_t least = first;
+      TimePoint least_time = entries_[first].time;
       for (std::size_t child = first + 1; child < std::min(first + kArity, entries_.size()); ++child) {
-        if (entries_[child].time < entries_[least].time) least = child;
+        const TimePoint time = entries_[child].time;
+        least += static_cast<std::size_t>(time < least_time) * (child - least);  // A branch would be unpredictable.
+        least_time = std::min(least_time, time);
       }
-      if (entry.time <= entries_[least].time) break;
+      if (entry.time <= least_time) break;
       store_entry(position, entries_[least]);
       position = least;
     }

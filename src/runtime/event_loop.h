@@ -74,6 +74,7 @@ class EventLoop {
 
   // Descriptors that were readable at this time are handled before the timers of the current iteration.
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  void set_poll_interval(Duration interval) { poll_interval_ = interval; }
   // Starts the next iteration at once.
   void skip_poll_interval() { skips_poll_interval_ = true; }
   // The total time for which the loop chose to wait. A wakeup that comes late adds nothing to it.

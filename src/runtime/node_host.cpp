@@ -2,6 +2,7 @@
 
 #include "runtime/receive_batch.h"
 #include "runtime/send_batch.h"
+#include "serve/server.h"
 
 namespace braidcast {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr Duration kMaxCatchUpDuration = 100ms;
 // A timeout that runs this long after the socket was polled may be for a datagram that has arrived since.
 constexpr Duration kMaxPollAge = 5ms;
+// Half the depth of PacedOutput's bucket. See journal/seeder-cost.md.
+constexpr Duration kMaxPollInterval = 4ms;
 
 }  // namespace
 
@@ -74,6 +77,12 @@ void NodeHost::attach_tunnel(const TunnelFactory& make_tunnel) {
   tunnel_ = std::make_unique<TunnelHost>(*this, make_tunnel, std::bind_front(&NodeHost::deliver_datagram, this));
 }
 
+void NodeHost::attach_server(const Server& server) {
+  server_ = &server;
+  // An emulated link has exact timeouts of its own, and a small socket buffer cannot hold a long batch.
+  adapts_poll_interval_ = !decorator_ && socket_->read_buffer_size() >= kServerBufferSize;
+}
+
 void NodeHost::call_node(const std::function<void(TimePoint)>& call) {
   call(read_clock());
   finish_input();
@@ -129,7 +138,9 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
     const TimePoint start_time = read_clock();
     TimePoint now;
     const std::uint8_t* previous_end = nullptr;
-    for (const Datagram& datagram : batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count)) {
+    const auto datagrams = batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count);
+    if (server_ != nullptr) server_->prefetch_connections(datagrams);
+    for (const Datagram& datagram : datagrams) {
       ++statistics_.received_datagram_count;
       // The datagrams of one coalesced message are adjacent, and arrived together.
       if (datagram.payload.data() != previous_end) now = read_clock();
@@ -168,6 +179,9 @@ void NodeHost::process_timeouts() {
 void NodeHost::finish_input() {
   flush_bursts();
   timer_.set_deadline(node_->get_next_timeout());
+  if (!adapts_poll_interval_) return;
+  loop_.set_poll_interval(
+      std::clamp(server_->get_next_exact_timeout() - loop_.get_poll_time(), kBusyPollInterval, kMaxPollInterval));
 }
 
 void NodeHost::flush_bursts() {

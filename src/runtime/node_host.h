@@ -13,6 +13,7 @@
 namespace braidcast {
 
 class NodeHost;
+class Server;
 
 // Called from within the node, so it must not call or destroy the node; it may post a task that does.
 using EventHandler = std::function<void(const Event&)>;
@@ -45,6 +46,8 @@ class NodeHost : public NodeOutput {
   void attach_node(Node& node);
   // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
   void attach_tunnel(const TunnelFactory& make_tunnel);
+  // `server` is that of the node. It gets to prefetch, and sets the poll interval of the loop.
+  void attach_server(const Server& server);
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
   void call_node(const std::function<void(TimePoint now)>& call);
@@ -94,6 +97,8 @@ class NodeHost : public NodeOutput {
   std::unique_ptr<TunnelHost> tunnel_;
   std::unique_ptr<NodeDecorator> decorator_;
   Node* node_ = nullptr;  // The decorator, if there is one.
+  const Server* server_ = nullptr;
+  bool adapts_poll_interval_ = false;
   bool is_shutting_down_ = false;
   TimePoint drain_time_ = kDistantPast;  // When the socket was last read until it was empty.
   bool is_overloaded_ = false;           // The socket has not been empty since the last attempt to catch up.

@@ -12,6 +12,7 @@
 #include <atomic>
 
 #include "common/error.h"
+#include "common/prefetch.h"
 #include "protocol/part.h"
 #include "runtime/log.h"
 #include "runtime/socket_address.h"
@@ -142,6 +143,7 @@ bool PacketRing::add_message(TimePoint now, Endpoint source, const Endpoint& des
   slot_header.tp_len = static_cast<std::uint32_t>(output - slot - kFrameOffset);
   status.store(TP_STATUS_SEND_REQUEST, std::memory_order_release);
   slot_index_ = (slot_index_ + 1) % kSlotCount;
+  prefetch_memory(slots_.get() + (slot_index_ + 1) % kSlotCount * kSlotSize, sizeof slot_header);
   if (++unflushed_count_ >= kMaxUnflushedCount) flush_messages();
   return true;
 }

@@ -95,6 +95,7 @@ class ServingThreads::Worker {
   Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
         budget_timer_(host_, host_.get_node().server, pool, index) {
+    host_.attach_server(host_.get_node().server);
     accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap);
     thread_ = std::thread([this] { loop_.run_until_stopped(); });
   }
@@ -128,6 +129,7 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                     (kMinCapPerServer * thread_count).to_mbps(), thread_count);
   }
   NodeDecorator::attach_node(seeder);
+  host.attach_server(seeder.get_server());
   accept_browsers(host, seeder.get_server(), config.key, config.upload_cap);
   budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
 

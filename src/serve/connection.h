@@ -10,7 +10,8 @@
 
 namespace braidcast {
 
-struct Connection {
+// The alignment saves one of its cache lines.
+struct alignas(kCacheLineSize) Connection {
   ConnectionId id = 0;
   MacKey key{};
   Endpoint endpoint;
@@ -18,6 +19,7 @@ struct Connection {
   bool needs_status = false;
   bool has_sent_media = false;
   bool is_shed = false;
+  bool needs_exact_timing = false;                     // Its newest request had a RequestTiming.
   JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
   std::uint32_t status_sequence = 0;
@@ -42,12 +44,6 @@ struct Connection {
   EventBudget message_budget;
   SlidingWindowCounter sent_counter;
   JobList jobs;
-
-  // The kernel's copies evict a connection from the cache between its bursts.
-  void prefetch_state() const {
-    prefetch_memory(this, sizeof *this);
-    jobs.prefetch_jobs();
-  }
 
   // For a message in either direction.
   void count_message(TimePoint now) { message_budget.add_event(now, grant.compute_message_rate()); }

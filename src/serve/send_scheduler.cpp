@@ -53,6 +53,7 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
     const Duration interval = is_cpu_bound_ ? kMinAnnouncementInterval : Duration{};
     request_statuses(now, subscribers_, has_news ? interval : Duration::max());
     scratch_entries_.assign(waiting_.get_entries().begin(), waiting_.get_entries().end());
+    prefetch_connections(scratch_entries_);
     for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);
   }
   if (content_->is_draining && !previous->is_draining) request_statuses(now, timers_, 0ms);
@@ -94,6 +95,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   }
 
   timers_.set_time(index, timer);
+  exact_timers_.set_time(index, connection.needs_exact_timing ? schedule.next_due_time : kNever);
   ready_.set_time(index, priority);
   waiting_.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
   if (can_send_status == statuses_.has_index(index)) return;
@@ -156,12 +158,27 @@ void SendScheduler::set_announcements(std::uint32_t index, bool needs_announceme
 }
 
 void SendScheduler::remove_connection(std::uint32_t index) {
-  for (IndexedHeap* heap : {&timers_, &ready_, &statuses_, &waiting_, &subscribers_}) heap->remove_index(index);
+  for (IndexedHeap* heap : {&timers_, &exact_timers_, &ready_, &statuses_, &waiting_, &subscribers_})
+    heap->remove_index(index);
 }
 
 std::optional<std::uint32_t> SendScheduler::find_elapsed_timer(TimePoint now) const {
   if (timers_.get_first_time() > now) return std::nullopt;
   return timers_.get_first_index();
+}
+
+void SendScheduler::prefetch_connections(std::span<const IndexedHeap::Entry> entries) const {
+  for (const IndexedHeap::Entry& entry : entries) {
+    prefetch_memory(&connections_[entry.index], sizeof(Connection));
+    for (const IndexedHeap* heap : {&timers_, &ready_, &waiting_}) heap->prefetch_position(entry.index);
+  }
+  for (const IndexedHeap::Entry& entry : entries) connections_[entry.index].jobs.prefetch_jobs();
+}
+
+void SendScheduler::prefetch_elapsed_timers(TimePoint now) {
+  scratch_entries_.clear();
+  timers_.collect_entries(now, scratch_entries_);
+  prefetch_connections(scratch_entries_);
 }
 
 void SendScheduler::send_due_messages(TimePoint now) {

@@ -46,9 +46,17 @@ class SendScheduler {
   // A connection that has expired, or needs schedule_connection.
   [[nodiscard]] std::optional<std::uint32_t> find_elapsed_timer(TimePoint now) const;
 
+  // A connection leaves the cache between its messages. Loading several at once overlaps their cache misses.
+  void prefetch_connections(std::span<const IndexedHeap::Entry> entries) const;
+  void prefetch_elapsed_timers(TimePoint now);
+
   // Sends what is due and what the rate allows, but returns within about 1 ms, so that the driver can read its sockets.
   void send_due_messages(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  // The first timeout that does not tolerate a delay of a few milliseconds.
+  [[nodiscard]] TimePoint get_next_exact_timeout() const {
+    return is_rate_limited() ? kDistantPast : exact_timers_.get_first_time();
+  }
 
  private:
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
@@ -86,11 +94,12 @@ class SendScheduler {
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
 
-  IndexedHeap timers_;       // All connections.
-  IndexedHeap ready_;        // Those with a due job, by priority.
-  IndexedHeap statuses_;     // Those that need a Status: the urgent ones, then the oldest.
-  IndexedHeap waiting_;      // Those with a job that waits for content.
-  IndexedHeap subscribers_;  // Those that need announcements.
+  IndexedHeap timers_;        // All connections.
+  IndexedHeap exact_timers_;  // Those that need exact timing, by their next job.
+  IndexedHeap ready_;         // Those with a due job, by priority.
+  IndexedHeap statuses_;      // Those that need a Status: the urgent ones, then the oldest.
+  IndexedHeap waiting_;       // Those with a job that waits for content.
+  IndexedHeap subscribers_;   // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
   TimePoint burst_time_ = kNever;                // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;           // Since when due bursts have been waiting for the rate limit.

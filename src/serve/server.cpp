@@ -1,6 +1,7 @@
 #include "serve/server.h"
 
 #include "common/error.h"
+#include "protocol/wire.h"
 
 namespace braidcast {
 namespace {
@@ -19,6 +20,10 @@ constexpr int kMinBusyTokenConnectionCount = 8;
 
 // A fall of the link's measured rate to below this ratio explains the loss so far.
 constexpr double kSignificantRateRatio = 0.9;
+
+// Fewer viewers cause too few wakeups for batches to be worth a delay of replication.
+constexpr int kMinBatchedViewerCount = 100;
+constexpr std::size_t kPrefetchBatchSize = 64;
 
 }  // namespace
 
@@ -54,6 +59,25 @@ void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
   update_limits(now);
 }
 
+void Server::prefetch_connections(std::span<const Datagram> datagrams) const {
+  absl::InlinedVector<ConnectionId, kPrefetchBatchSize> ids;
+  for (const Datagram& datagram : datagrams) {
+    WireReader reader(datagram.payload);
+    if (static_cast<MessageType>(reader.read_u8()) == MessageType::kRequest)
+      connection_indexes_.prefetch(ids.emplace_back(reader.read_u64()));
+  }
+  absl::InlinedVector<IndexedHeap::Entry, kPrefetchBatchSize> entries;
+  for (const ConnectionId id : ids) {
+    if (const auto entry = connection_indexes_.find(id); entry != connection_indexes_.end())
+      entries.push_back({.index = entry->second});
+  }
+  scheduler_.prefetch_connections(entries);
+}
+
+TimePoint Server::get_next_exact_timeout() const {
+  return statistics_.viewer_count < kMinBatchedViewerCount ? kDistantPast : scheduler_.get_next_exact_timeout();
+}
+
 void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (datagram.payload.empty()) return;
   detect_stall(now);
@@ -81,8 +105,8 @@ std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, c
 
 void Server::process_timeouts(TimePoint now) {
   detect_stall(now);
+  scheduler_.prefetch_elapsed_timers(now);
   while (const auto index = scheduler_.find_elapsed_timer(now)) {
-    connections_[*index].prefetch_state();
     if (connections_[*index].get_expiry_time() <= now) {
       close_connection(now, *index);
     } else {
@@ -131,7 +155,6 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     index = open_connection(now, datagram, *request);
   } else {
     const Connection& connection = connections_[entry->second];
-    connection.prefetch_state();
     if (!connection.requests.is_new(request->sequence) || !verify_mac(datagram.payload, connection.key)) return;
     // After a pause, the socket holds old requests of clients that have left. They must not renew their grants.
     if (connection.get_expiry_time() > now) index = entry->second;
@@ -214,6 +237,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   Connection& connection = connections_[index];
   connection.idle_start_time = now;
   connection.known_segment = request.known_segment;
+  connection.needs_exact_timing = request.timing.has_value();
   connection.needs_status |= request.needs_status || request.opening.has_value();
   connection.jobs.set_pacing_rate(request.pacing_rate);
   scheduler_.set_announcements(index, request.needs_announcements);

@@ -36,12 +36,16 @@ class Server {
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
 
+  // Optional: speeds up the calls of receive_datagram for `datagrams`.
+  void prefetch_connections(std::span<const Datagram> datagrams) const;
   // Handles Hello and Request.
   void receive_datagram(TimePoint now, const Datagram& datagram);
   // Returns what the owner should tell the publisher, if `datagram` is a viewer's authentic CorruptionReport.
   std::optional<ForwardedReport> accept_corruption_report(TimePoint now, const Datagram& datagram);
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return scheduler_.get_next_timeout(); }
+  // Until this time, a driver may delay datagrams and timeouts by a few milliseconds, to handle them in batches.
+  [[nodiscard]] TimePoint get_next_exact_timeout() const;
 
   // Sends one of the owner's own messages ahead of media, within the upload cap.
   void send_message(TimePoint now, const Endpoint& destination, ByteView message) {

@@ -72,6 +72,33 @@ TEST_F(ServerJobsTest, DelayedTrainDoesNotBecomeABurst) {
               ElementsAre(match_burst(start + 9ms, 2), match_burst(start + 10ms, 1), match_burst(start + 12ms, 1)));
 }
 
+TEST_F(ServerJobsTest, AllowsBatchesOnlyWithManyViewersAndUntilAJobNeedsExactTiming) {
+  add_all_parts();
+  TestClient exact_client = connect_client();
+  TestClient other_client = connect_client();
+  EXPECT_LE(server.get_next_exact_timeout(), now);
+  for (int count = 0; count < 100; ++count) connect_client();
+  send_request(other_client, {.jobs = {other_client.make_job(0, 1, 10ms)}});
+  EXPECT_EQ(server.get_next_exact_timeout(), kNever);
+  send_request(exact_client, {.jobs = {exact_client.make_job(0, 1, 20ms)}, .timing = RequestTiming{}});
+  EXPECT_EQ(server.get_next_exact_timeout(), now + 20ms);
+  advance_time(20ms);
+  EXPECT_EQ(server.get_next_exact_timeout(), kNever);
+}
+
+TEST_F(ServerJobsTest, PrefetchAcceptsTruncatedRequestsAndConsumesNone) {
+  add_all_parts();
+  TestClient client = connect_client();
+  const Bytes request = encode_request(client, {.jobs = {client.make_job(0, 1)}});
+  std::vector<Datagram> datagrams;
+  for (std::size_t size = 0; size <= request.size(); ++size)
+    datagrams.push_back({client.endpoint, ByteView(request).first(size)});
+  server.prefetch_connections(datagrams);
+  deliver_datagram(client.endpoint, request);
+  advance_time();
+  EXPECT_THAT(sent, ElementsAre(match_burst(now, 1)));
+}
+
 TEST_F(ServerJobsTest, CountsSendDelaysFromARecentOriginOnly) {
   add_all_parts();
   TestClient client = connect_client();
