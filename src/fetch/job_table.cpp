@@ -104,8 +104,7 @@ void JobTable::record_outcome(TimePoint now, Path& path, const PendingJob& job) 
     arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
   }
   if (arrival_rate > DataRate{}) {
-    // Near the sender's cap, the narrowest link may be the sender's own, and the home link's rate is unknown.
-    const bool is_home_rate = arrival_rate < path.get_upload_cap() * 0.7;
+    const bool is_home_rate = arrival_rate < path.get_upload_cap() * kMeasurableCapFraction;
     sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
   }
 

@@ -19,6 +19,7 @@ constexpr double kMaxFlowCount = 20;
 constexpr double kLinkUtilization = 0.96;
 constexpr double kPacingUtilization = 0.98;
 constexpr double kInexactUtilization = 0.9;
+constexpr double kShallowUtilization = 0.5;  // More must be shown to pass a shallow queue.
 // Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
 constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr double kMinDisplacedRateFactor = 0.8;
@@ -46,6 +47,7 @@ constexpr int kMinPacedBurstSize = 8;
 // A sender up to this multiple of the stream's rate splits bursts, which then lose no tail when they overflow the link.
 constexpr double kSplittingCapFactor = 6;
 constexpr double kHeavyLossErrorCount = 4.5;  // In standard errors of independent loss.
+constexpr double kCommonLossPriorCount = 5;   // Lost packets, so that a path with few samples does not seem clean.
 constexpr double kMaxOverflowRunLoss = 0.6;
 constexpr Duration kRecoveryMemory = 5s;  // Segments that are due this soon after a limit has ended began under it.
 
@@ -59,7 +61,9 @@ int LinkModel::get_burst_size() const {
 }
 
 bool LinkModel::needs_trains() const {
-  return algorithm_ != kTfrc && burst_sizer_.get_max_burst_size() < kMinPacedBurstSize;
+  // A small sender delays bursts, and then merges them.
+  const bool may_merge = has_shallow_queue() && sender_cap_ < stream_rate_ * kSplittingCapFactor;
+  return algorithm_ != kTfrc && burst_sizer_.get_max_burst_size() < kMinPacedBurstSize * (may_merge ? 2 : 1);
 }
 
 DataRate LinkModel::get_expected_rate() const {
@@ -104,10 +108,13 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
 void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample& sample) {
   const bool was_shallow = has_shallow_queue();
   const bool needed_trains = needs_trains();
+  sender_cap_ = path.get_upload_cap();
+  const int previous_size = burst_sizer_.get_max_burst_size();
   burst_sizer_.add_burst(now, sample);
+  if (burst_sizer_.get_max_burst_size() < previous_size) own_loss_time_ = now + path.get_rtt() + kPlanningHorizon;
   // Longer runs of losses than such a burst has packets are a radio link's.
   const bool has_heavy_loss =
-      run_loss_.get_loss() < kMaxOverflowRunLoss &&
+      run_loss_.get_loss() < kMaxOverflowRunLoss && max_common_loss_ > kMaxRandomLoss &&
       link_loss_.get_loss() > kMaxRandomLoss + kHeavyLossErrorCount * link_loss_.get_standard_error(kMaxRandomLoss);
   if (sample.is_split && has_heavy_loss && !needed_trains && path.get_upload_cap() < stream_rate_ * kSplittingCapFactor)
     burst_sizer_.shrink_to_minimum(now);
@@ -146,7 +153,7 @@ void LinkModel::clear_limits(TimePoint now) {
 void LinkModel::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
-  const double excess_loss = detector_.get_interval_excess_loss();
+  const double excess_loss = std::min(detector_.get_interval_excess_loss(), max_common_loss_);
   // A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
   if (is_policed()) detector_.clear_baseline();
   const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
@@ -203,16 +210,19 @@ void LinkModel::update_link_rate(TimePoint now) {
   detector_.set_pacing(is_constrained_, is_constrained_ && is_exact);
   detector_.set_jitter(is_constrained_ && capacity && !is_exact);
 
-  const bool is_plausible = !has_shallow_queue();
-  DataRate rate = pacing_search_.get_rate(
-      now, get_demand(),
-      is_plausible ? std::min(capacity_.get_median_rate() * kInexactUtilization, stream_rate_ * kMaxPacingFactor)
-                   : DataRate{});
+  // A burst shows no more of the link than the rate at which it left.
+  const DataRate burst_rate =
+      std::min(capacity_.get_median_rate() * kInexactUtilization, sender_cap_ * kMeasurableCapFraction);
+  DataRate rate = pacing_search_.get_rate(now, get_demand(), has_shallow_queue() ? DataRate{} : burst_rate);
   // Under jitter, the highest of the delivery rates is as noisy as the fastest burst.
   if (capacity && !has_shallow_queue())
     rate = std::min(
         rate, std::max(capacity_.get_median_rate() * PacingRate::kGrowth, get_demand() * PacingRate::kMinRateFactor));
-  if (capacity && (is_exact || *capacity < stream_rate_)) rate = *capacity * kPacingUtilization;
+  if (capacity && (is_exact || *capacity < stream_rate_)) {
+    // Bursts that their senders delay collide in a shallow queue, and the more so the closer they follow each other.
+    rate = std::min(*capacity * kPacingUtilization,
+                    has_shallow_queue() ? std::max(rate, *capacity * kShallowUtilization) : kUnlimitedRate);
+  }
   const double drain_share =
       std::min(to_seconds(pacing_search_.get_own_delay()) / to_seconds(kDrainDuration), kMaxDrainShare);
   expected_rate_ =
@@ -260,10 +270,14 @@ void LinkModel::update_rates(TimePoint now, const Paths& paths, DataRate stream_
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
   absl::InlinedVector<Duration, 12> queue_delays;
   LossEstimator uplink_loss(1);
+  max_common_loss_ = 1;
   for (const auto& path : paths) {
+    // Senders take turns, so an overflow of the home link hits them unequally.
+    if (now < own_loss_time_) path->get_estimates().limit_loss(get_random_loss());
     uplink_loss.merge_packets(path->get_estimates().get_uplink_loss());
-    if (path->get_estimates().get_recent_loss().get_packet_count() > 0)
-      queue_delays.push_back(path->get_estimates().get_queue_delay());
+    const LossEstimator& loss = path->get_estimates().get_recent_loss();
+    max_common_loss_ = std::min(max_common_loss_, loss.get_loss(1, kCommonLossPriorCount));
+    if (loss.get_packet_count() > 0) queue_delays.push_back(path->get_estimates().get_queue_delay());
   }
   detector_.set_uplink_loss(uplink_loss);
   std::ranges::sort(queue_delays);

@@ -12,6 +12,9 @@
 
 namespace braidcast {
 
+// Of a sender's cap. For a burst that arrives faster, the narrowest link may be the sender's own.
+inline constexpr double kMeasurableCapFraction = 0.7;
+
 // Models the home link as a token bucket with random loss: its rate, its depth, and the loss that congestion causes.
 // From that loss, the TCP-friendly equation sets each path's allowed rate.
 class LinkModel {
@@ -78,6 +81,8 @@ class LinkModel {
   DataRate expected_rate_ = pacing_rate_;
   PacingRate pacing_search_;
   LinkCapacityEstimator capacity_;
+  DataRate sender_cap_;                      // Of the last burst that measured the capacity.
+  TimePoint own_loss_time_ = kDistantPast;   // Until then, oversized bursts arrive.
   DataRate overflow_rate_ = kUnlimitedRate;  // What was delivered when the smallest bursts last overflowed.
   TimePoint overflow_time_ = kDistantPast;
   TimePoint evidence_time_ = kDistantPast;  // Earlier bursts were planned under limits that have fallen since.
@@ -88,6 +93,7 @@ class LinkModel {
   Duration recovery_duration_ = 1s;
   DataRate delivery_rate_;
   DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
+  double max_common_loss_ = 1;   // That of the cleanest path. More loss on others is their senders'.
   bool is_constrained_ = false;
   bool is_lossy_ = false;
   int policed_interval_count_ = 0;

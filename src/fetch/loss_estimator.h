@@ -20,6 +20,7 @@ class LossEstimator {
     packet_count_ += other.packet_count_;
     lost_count_ += other.lost_count_;
   }
+  void limit_loss(double max_loss) { lost_count_ = std::fmin(lost_count_, packet_count_ * max_loss); }
   void clear_packets() { packet_count_ = lost_count_ = 0; }
 
   // Shrinks toward `prior_loss`, which weighs as much as `prior_packet_count` packets.

@@ -29,8 +29,8 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   window_.received_count += std::popcount(sample.received);
   window_.min_queue_delay = std::min(window_.min_queue_delay, sample.queue_delay.value_or(Duration::max()));
   window_.max_queue_delay = std::max(window_.max_queue_delay, sample.queue_delay.value_or(0ms));
-  const bool is_far_from_limit =
-      now - overload_time_ > kOverloadMemory && window_.max_queue_delay < lasting_delay_ + kOverloadDelay / 2;
+  const bool is_far_from_limit = !sample.is_train && now - overload_time_ > kOverloadMemory &&
+                                 window_.max_queue_delay < lasting_delay_ + kOverloadDelay / 2;
   const Duration send_duration = sample.send_time - window_.first_send_time;
   if (kMaxIpPacketSize * window_.packet_count <
           std::max(demand * kWindowMediaDuration, kMaxIpPacketSize * kMinWindowPacketCount) ||

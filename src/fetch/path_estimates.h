@@ -33,6 +33,11 @@ class PathEstimates {
   // Returns the queueing delay. `one_way_delay_us` includes the unknown offset between the clocks, modulo 2^32.
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
   void add_packets(TimePoint now, int packet_count, int lost_count);
+  // Discards the loss beyond the ratio `max_loss`.
+  void limit_loss(double max_loss) {
+    recent_loss_.limit_loss(max_loss);
+    long_term_loss_.limit_loss(max_loss);
+  }
   // The arguments are those of the newest Status.
   void add_acknowledgment(std::uint32_t request_sequence, std::uint32_t request_mask);
 

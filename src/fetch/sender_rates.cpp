@@ -24,6 +24,9 @@ constexpr double kSmallCapRatio = 3.5;  // Of the stream's rate. A larger sender
 constexpr Duration kMaxRangeDuration = 150ms;
 constexpr double kUncommittedShare = 0.6;
 constexpr double kMinUncommittedFraction = 0.1;
+// A new viewer counts on this share of what a sender has free below this utilization.
+constexpr double kJoinShare = 0.15;
+constexpr double kMaxJoinUtilization = 0.85;
 
 // A seeder's own figures make it attractive, and each viewer must find out by itself whether it delivers. A new
 // sender's weight therefore starts low, and grows with the packets that it has delivered.
@@ -133,6 +136,15 @@ DataRate compute_max_fetch_rate(const FetchState& state) {
     }
   }
   return std::min(total_rate, state.link.get_expected_rate()) * get_delivery_ratio(state);
+}
+
+DataRate compute_join_rate(const FetchState& state) {
+  DataRate total_rate = kMinRate;
+  for (const auto& path : state.paths) {
+    const double free_fraction = std::max(kMaxJoinUtilization - path->get_status().load.utilization, 0.0);
+    total_rate += path->get_committed_rate() + path->get_upload_cap() * free_fraction * kJoinShare;
+  }
+  return total_rate * get_delivery_ratio(state);
 }
 
 bool has_small_senders(const FetchState& state) {

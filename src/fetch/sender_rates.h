@@ -33,6 +33,8 @@ using RateAllocation = absl::InlinedVector<SenderRate, 12>;
 [[nodiscard]] double compute_link_headroom(const FetchState& state);
 // The highest rate at which a backlog arrives. Above 0.
 [[nodiscard]] DataRate compute_max_fetch_rate(const FetchState& state);
+// What a new viewer can expect of its senders while other viewers join them too. Above 0.
+[[nodiscard]] DataRate compute_join_rate(const FetchState& state);
 
 // Whether the senders' caps are near or below the stream's rate.
 [[nodiscard]] bool has_small_senders(const FetchState& state);

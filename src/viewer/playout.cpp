@@ -133,6 +133,7 @@ void Playout::play_first_entry(TimePoint now) {
   const Commit& commit = entry.commit.value();
   const bool is_contiguous = played_commit_ && commit.continues_segment(*played_commit_);
   if (!is_contiguous && !commit.flags.starts_with_keyframe) return skip_first_entry(now, SkipReason::kNoKeyframe);
+  if (!reporter_.has_begun() && start_selector_.is_premature(now)) return skip_first_entry(now, SkipReason::kLate);
 
   reporter_.record_played(entry);
   played_commit_ = commit;

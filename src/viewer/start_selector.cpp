@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fetch/schedule/segment_selection.h"
+
 namespace braidcast {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr SegmentNumber kMaxInitialSegmentCount = 3;
 // From a stream's first byte until every seeder has its first commit.
 constexpr Duration kMaxFirstCommitDelay = 2s;
 constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
+constexpr Duration kMaxStartDelay = 2s;   // A viewer that is still behind by then would not gain by waiting.
 
 }  // namespace
 
@@ -50,6 +53,8 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   if (state.compute_round_count(now + transfer_duration, deadline) >= 3) {
     // The oldest segment that is still ahead of its deadline. The fetcher leaves out those that it cannot complete.
     const Duration spare_time = std::clamp<Duration>(deadline - now - state.rtt, 0s, kMaxStartupAge);
+    if (std::ranges::any_of(state.senders, &Path::is_near_capacity)) return published_.segment;
+    selection_time_ = now;
     return published_.segment -
            std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
   }
@@ -60,6 +65,10 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   // With a short live delay, no moment is better than just after a commit.
   deferred_segment_ = published_.segment;
   return std::nullopt;
+}
+
+bool StartSelector::is_premature(TimePoint now) const {
+  return now < selection_time_ + kMaxStartDelay && !can_start_playing(now, fetcher_.get_state());
 }
 
 }  // namespace braidcast

@@ -17,11 +17,15 @@ class StartSelector {
   [[nodiscard]] std::optional<TimePoint> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
   // Returns std::nullopt if a later moment is better.
   std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
+  // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next
+  // ones.
+  [[nodiscard]] bool is_premature(TimePoint now) const;
 
  private:
   Duration live_delay_;
   const Fetcher& fetcher_;
   SegmentDescriptor published_;                  // Of the newest commit.
+  TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.
   SegmentNumber ended_timeline_ = UINT64_MAX;    // Of a stream that had ended before a Welcome.
   SegmentNumber deferred_segment_ = UINT64_MAX;  // The newest when the start was put off until the next.

@@ -13,6 +13,8 @@ constexpr Duration kMinSendDelay = 2ms;  // A sender takes a small job without a
 // Each sender has one turn per cycle. On a link with little to spare it is shorter, because a repair waits for a turn.
 constexpr Duration kMaxCycleDuration = 1s;
 constexpr double kMinCycleFraction = 0.3;
+// Near the deadline all senders share each part, so that none of them has a long queue.
+constexpr Duration kUrgentCycleDuration = 160ms;
 constexpr double kScarceLinkHeadroom = 1.6;  // Below this, the period that a lost request leaves unused is missed.
 constexpr Duration kPhaseSpread = 125ms;     // The time between two full bursts.
 constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a burst is full.
@@ -61,7 +63,11 @@ Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
 bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
   Path& path = *turn.sender->path;
   const double headroom = compute_link_headroom(state_);
-  const Duration cycle_duration = scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
+  const bool is_urgent = state_.compute_round_count(
+                             turn.start_time, find_range_start(pass).segment->download->deadline) <= kScarceRoundCount;
+  const Duration cycle_duration =
+      is_urgent ? kUrgentCycleDuration
+                : scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
   const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
                                     BurstSizer::kMinBurstSize, turn.sender->max_range_size);
   const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&

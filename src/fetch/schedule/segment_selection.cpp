@@ -18,6 +18,9 @@ constexpr double kTwoRoundLoss = 0.05;
 constexpr Duration kFullPoolReserve = 800ms;  // A full pool's rate is too uncertain for less, however clean the link.
 // Of the time that a segment has after its ingest, which a short live delay makes less than the reserve.
 constexpr double kMaxReserveFraction = 0.55;
+// A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
+constexpr double kCertainSurplusFraction = 0.6;
+constexpr Duration kMinStartupReserve = 600ms;
 
 // The packets of known parts in jobs that are not due yet, or that wait in a sender's queue.
 int count_unsent_packets(TimePoint now, const FetchState& state, const Download& download) {
@@ -43,6 +46,22 @@ TimePoint compute_start_time(TimePoint now, const FetchState& state) {
   return std::max(now, std::min(now, first_request_time) + delay);
 }
 
+// Whether `forecasts` all keep their repair rounds if they are requested at `rate` from `start_time` on. A new viewer
+// loses nothing by starting a segment later, so it does not start on a backlog that may cost it a skip.
+bool can_catch_up(const FetchState& state, std::span<const SegmentForecast> forecasts, TimePoint start_time,
+                  DataRate rate) {
+  const DataRate stream_rate = state.profile.get_rate();
+  rate = std::min({rate, stream_rate + (rate - stream_rate) * kCertainSurplusFraction, compute_join_rate(state)});
+  const bool may_overflow = state.link.has_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
+  const Duration reserve = std::max(state.rtt + state.round_duration * (may_overflow ? 3 : 2), kMinStartupReserve);
+  return std::ranges::all_of(forecasts, [&](const SegmentForecast& forecast) {
+    const int missing_count = forecast.count_missing_packets();
+    start_time += kMaxIpPacketSize * missing_count / rate;
+    return missing_count == 0 ||
+           start_time <= std::max(forecast.end_time + kNegligibleDuration, forecast.download->deadline - reserve);
+  });
+}
+
 // Decides on the segments of one pass, in deadline order.
 class FeasibilityTest {
  public:
@@ -55,16 +74,16 @@ class FeasibilityTest {
         gain_(std::max(scale_duration(state.profile.get_segment_duration(), 1 - state.profile.get_rate() / rate_),
                        -round_duration_)),
         start_time_(compute_start_time(now, state)),
-        has_started_(state.has_played || std::ranges::any_of(state.downloads, &Download::has_all_parts)),
-        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : 0) {}
+        has_started_(state.has_played),
+        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : UINT64_MAX) {}
 
-  // `next` is the following forecast, or null.
-  bool add_segment(const SegmentForecast& forecast, const SegmentForecast* next) {
+  // `later` are the forecasts that follow it.
+  bool add_segment(const SegmentForecast& forecast, std::span<const SegmentForecast> later) {
     const int missing_count = forecast.count_missing_packets();
     const TimePoint end_time =
         start_time_ + compute_duration(missing_count + count_unsent_packets(now_, state_, *forecast.download));
     if (!leaves_repair_time(forecast, missing_count, end_time) ||
-        (!has_started_ && next != nullptr && endangers_second_segment(forecast, *next, end_time))) {
+        (!has_started_ && is_backlog(forecast, missing_count) && !can_catch_up(state_, later, end_time, rate_))) {
       omitted_segment_ = forecast.download->get_segment();
       return false;
     }
@@ -75,6 +94,11 @@ class FeasibilityTest {
 
  private:
   [[nodiscard]] Duration compute_duration(int packet_count) const { return kMaxIpPacketSize * packet_count / rate_; }
+
+  [[nodiscard]] bool is_backlog(const SegmentForecast& forecast, int missing_count) const {
+    return std::min(forecast.download->first_request_time, now_) > forecast.end_time - kNegligibleDuration &&
+           compute_duration(missing_count) > kNegligibleDuration;
+  }
 
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
     if (!has_started_) return std::max(reserve_ - gain_, reserve_ / 2);
@@ -101,16 +125,6 @@ class FeasibilityTest {
            latest_time - std::min(reserve, scale_duration(latest_time - forecast.end_time, kMaxReserveFraction));
   }
 
-  // A viewer loses nothing by starting a segment later, so it does not start on a backlog that would cost it a skip.
-  [[nodiscard]] bool endangers_second_segment(const SegmentForecast& first, const SegmentForecast& second,
-                                              TimePoint end_time) const {
-    const bool is_backlog = std::min(first.download->first_request_time, now_) > first.end_time - kNegligibleDuration;
-    const Duration duration = compute_duration(second.count_missing_packets());
-    const TimePoint latest_time = second.download->deadline - state_.rtt - reserve_ * 3 / 5;
-    return is_backlog && duration >= kNegligibleDuration &&
-           end_time + duration >= std::max(second.end_time + kNegligibleDuration, latest_time);
-  }
-
   TimePoint now_;
   const FetchState& state_;
   DataRate rate_;
@@ -129,10 +143,14 @@ SegmentForecasts select_segments(TimePoint now, const FetchState& state, const S
   FeasibilityTest test(now, state);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {
-    if (test.add_segment(forecast, &forecast == &forecasts.back() ? nullptr : &forecast + 1))
-      selection.push_back(forecast);
+    if (test.add_segment(forecast, {&forecast + 1, forecasts.end()})) selection.push_back(forecast);
   }
   return selection;
+}
+
+bool can_start_playing(TimePoint now, const FetchState& state) {
+  return !state.senders.empty() &&
+         can_catch_up(state, forecast_segments(now, state), now, compute_max_fetch_rate(state));
 }
 
 SkipReason find_abandonment_reason(const FetchState& state) {

@@ -10,6 +10,9 @@ namespace braidcast {
 [[nodiscard]] SegmentForecasts select_segments(TimePoint now, const FetchState& state,
                                                const SegmentForecasts& forecasts);
 
+// Whether the incomplete segments will arrive in time even if the rate falls somewhat.
+[[nodiscard]] bool can_start_playing(TimePoint now, const FetchState& state);
+
 // Why a segment that select_segments leaves out now is skipped.
 [[nodiscard]] SkipReason find_abandonment_reason(const FetchState& state);
 
