@@ -64,8 +64,9 @@ def start_hosts(start_lab, scenario_path, host_count, *options):
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
     hosts = ",".join(f"{network}.{index + 1}" for index in range(host_count))
     start_time_ms = int(time.time() * 1000) + 3000
-    return [start_lab(scenario_path, "--hosts", hosts, "--host-index", index, "--start-time-ms", start_time_ms, *options,
-                      "--output-directory", scenario_path.parent / f"output{index}") for index in range(host_count)]
+    return [start_lab(scenario_path, "--hosts", hosts, "--host-index", index, "--start-time-ms", start_time_ms,
+                      "--output-directory", scenario_path.parent / f"output{index}", *options)
+            for index in range(host_count)]
 
 
 def test_every_fault_action_keeps_the_promises(tmp_path):
