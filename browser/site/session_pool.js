@@ -1,13 +1,18 @@
 // Gives the viewer what a UDP socket would: it keeps one WebTransport session for each seeder that it sends to.
 
-const CONNECT_TIMEOUT_MS = 5000;
-// Chromium delays all new sessions after failed ones, so a dead seeder is retried less and less often.
-const MIN_RETRY_DELAY_MS = 250;
-const MAX_RETRY_DELAY_MS = 16000;
-// Eight senders, and spare sessions for a failover without a handshake. Seeders close idle ones after 30 s.
+import { HandshakeLimiter } from './handshake_limiter.js';
+
+// Includes the time for which Chromium delays the start of a handshake.
+const CONNECT_TIMEOUT_MS = 10_000;
+// Eight senders, and spare sessions for a failover without a handshake. Both sides close idle ones after 30 s.
 const MAX_SESSION_COUNT = 24;
 // A session that was used this recently may be a sender's, and is not replaced.
 const MIN_IDLE_DURATION_MS = 2000;
+// Above the longest round trip, and the interval of a sender's messages.
+const ANSWER_TIMEOUT_MS = 1000;
+// While no seeder answers, datagrams are this fraction of the silence apart. More would fill the browser's congestion
+// windows, and a session with a full window sends nothing until its next probe timeout, which doubles without limit.
+const SILENT_INTERVAL_RATIO = 0.08;
 // Above a sender's packets in the longest stall of this worker that playback survives.
 const MAX_BUFFERED_DATAGRAM_COUNT = 1024;
 
@@ -25,7 +30,9 @@ export class SessionPool {
   #certificates;
   #handlers;
   #sessions = new Map();
-  #failures = new Map();
+  #limiter = new HandshakeLimiter();
+  #sendTime = -Infinity;
+  #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
 
   // `handlers` has handleDatagram(address, bytes) and handleSessionStart(address).
   constructor(certificates, handlers) {
@@ -36,53 +43,60 @@ export class SessionPool {
 
   // Discards `payload` until the session is ready, so that the viewer does not measure the handshake as a round trip.
   sendDatagram(address, payload) {
-    const session = this.#sessions.get(address) ?? this.#openSession(address);
-    if (!session) return;
-    session.sendTime = performance.now();
-    session.writer?.write(payload).catch(() => {}); // #runSession sees the failure too.
+    const now = performance.now();
+    const session = this.#sessions.get(address);
+    if (!session) return this.#openSession(now, address);
+    const silenceMs = now - this.#unansweredTime;
+    if (!session.writer || (silenceMs > ANSWER_TIMEOUT_MS && now - this.#sendTime < SILENT_INTERVAL_RATIO * silenceMs)) return;
+    this.#sendTime = session.sendTime = now;
+    this.#unansweredTime = Math.min(this.#unansweredTime, now);
+    session.unansweredTime = Math.min(session.unansweredTime, now);
+    session.writer.write(payload).catch(() => {}); // #runSession sees the failure too.
   }
 
-  #openSession(address) {
-    if (performance.now() < this.#failures.get(address)?.retryTime) return null;
+  #openSession(now, address) {
+    const isAnswering = ({ writer, unansweredTime }) => writer && now - unansweredTime < ANSWER_TIMEOUT_MS;
+    if (!this.#limiter.canStartHandshake(now, address, [...this.#sessions.values()].filter(isAnswering).length)) return;
     if (this.#sessions.size >= MAX_SESSION_COUNT) {
       const [oldestAddress, oldest] = [...this.#sessions].reduce((a, b) => (a[1].sendTime <= b[1].sendTime ? a : b));
-      if (performance.now() - oldest.sendTime < MIN_IDLE_DURATION_MS) return null;
+      if (now - oldest.sendTime < MIN_IDLE_DURATION_MS) return;
       this.#sessions.delete(oldestAddress);
       oldest.transport.close();
     }
     const serverCertificateHashes = selectCertificateHashes(this.#certificates);
-    const session = { transport: new WebTransport(`https://${address}/braidcast`, { serverCertificateHashes }) };
+    const transport = new WebTransport(`https://${address}/braidcast`, { serverCertificateHashes });
+    const session = { transport, sendTime: now, unansweredTime: Infinity };
     this.#sessions.set(address, session);
     this.#runSession(address, session).finally(() => {
+      this.#limiter.recordEnd(performance.now(), address);
       if (this.#sessions.get(address) === session) this.#sessions.delete(address);
     });
-    return session;
   }
 
   async #runSession(address, session) {
     const { transport } = session;
-    transport.closed.catch(() => {});
-    const timer = setTimeout(() => transport.close(), CONNECT_TIMEOUT_MS);
-    const isReady = await transport.ready.then(() => true, () => false);
-    clearTimeout(timer);
-    if (!isReady) return this.#recordFailure(address);
+    const closed = transport.closed.catch(() => {});
+    this.#limiter.recordStart();
+    const timeout = new Promise((resolve) => setTimeout(resolve, CONNECT_TIMEOUT_MS, false));
+    const isReady = await Promise.race([transport.ready.then(() => true, () => false), timeout]);
+    this.#limiter.recordResult(performance.now(), address, isReady);
+    if (!isReady) return transport.close();
 
-    this.#failures.delete(address);
     const { datagrams } = transport;
     // The specification has renamed both the limit and the writable stream, and browsers have either name.
     datagrams.incomingMaxBufferedDatagrams = datagrams.incomingHighWaterMark = MAX_BUFFERED_DATAGRAM_COUNT;
     session.writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
+    this.#unansweredTime = Infinity;
     this.#handlers.handleSessionStart(address);
-    const reader = datagrams.readable.getReader();
-    for (let payload; (payload = (await reader.read().catch(() => ({}))).value);) {
-      this.#handlers.handleDatagram(address, payload);
-    }
+    // Firefox does not end a pending read when the connection fails.
+    await Promise.race([this.#receiveDatagrams(address, session), closed]);
   }
 
-  #recordFailure(address) {
-    const isIsolated = ![...this.#sessions.values()].some((session) => session.writer);
-    const previousDelayMs = isIsolated ? 0 : this.#failures.get(address)?.delayMs ?? 0;
-    const delayMs = Math.min(Math.max(2 * previousDelayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
-    this.#failures.set(address, { delayMs, retryTime: performance.now() + delayMs });
+  async #receiveDatagrams(address, session) {
+    const reader = session.transport.datagrams.readable.getReader();
+    for (let payload; (payload = (await reader.read().catch(() => ({}))).value);) {
+      this.#unansweredTime = session.unansweredTime = Infinity;
+      this.#handlers.handleDatagram(address, payload);
+    }
   }
 }

@@ -1,12 +1,15 @@
 """A browser's home link: relays in front of seeders, which impair QUIC packets and pass all others at once.
 
 Usage: browser_link.py LOSS RTT_MS DOWNLINK_MBPS RELAY_PORT:SEEDER_PORT...
+
+SIGUSR1 starts an outage, and SIGUSR2 ends it.
 """
 import functools
 import heapq
 import itertools
 import random
 import selectors
+import signal
 import socket
 import sys
 import time
@@ -24,6 +27,9 @@ class Link:
         self.queue = []
         self.sequence_numbers = itertools.count()
         self.downlink_idle_time = 0
+        self.is_down = False
+        for number in (signal.SIGUSR1, signal.SIGUSR2):
+            signal.signal(number, lambda received, _: setattr(self, "is_down", received == signal.SIGUSR1))
 
     def open_socket(self, port, handle_datagram):
         udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -46,7 +52,7 @@ class Link:
                     return
                 send_time = max(send_time, self.downlink_idle_time) + (len(payload) + HEADER_SIZE) / self.byte_rate
                 self.downlink_idle_time = send_time
-            if self.generator.random() < self.loss:
+            if self.is_down or self.generator.random() < self.loss:
                 return
             send_time += self.delay_s
         heapq.heappush(self.queue, (send_time, next(self.sequence_numbers), udp_socket, payload, destination))

@@ -78,13 +78,16 @@ class Site(http.server.ThreadingHTTPServer):
 
 
 def start_seeders_behind_link(deployment, count, *arguments, loss=0, rtt_ms=30, downlink_mbps=50):
-    """Each seeder's `public_address` leads through one emulated home link, which affects only browsers."""
+    """Each seeder's `public_address` leads through the home link `deployment.link`, which affects only browsers."""
     port_pairs = [(allocate_port(), allocate_port()) for _ in range(count)]
-    deployment.start_process("link", [sys.executable, Path(__file__).with_name("browser_link.py"), loss, rtt_ms,
-                                      downlink_mbps, *(f"{relay_port}:{port}" for relay_port, port in port_pairs)])
-    seeders = []
-    for relay_port, port in port_pairs:
-        public_address = f"127.0.0.1:{relay_port}"
-        seeders.append(deployment.start_seeder("--advertise", public_address, *arguments, address=f"127.0.0.1:{port}"))
-        seeders[-1].public_address = public_address
-    return seeders
+    deployment.link = deployment.start_process("link", [
+        sys.executable, Path(__file__).with_name("browser_link.py"), loss, rtt_ms, downlink_mbps,
+        *(f"{relay_port}:{port}" for relay_port, port in port_pairs)])
+    return [start_relayed_seeder(deployment, f"127.0.0.1:{port}", f"127.0.0.1:{relay_port}", *arguments)
+            for relay_port, port in port_pairs]
+
+
+def start_relayed_seeder(deployment, address, public_address, *arguments):
+    seeder = deployment.start_seeder("--advertise", public_address, *arguments, address=address)
+    seeder.public_address = public_address
+    return seeder

@@ -1,7 +1,10 @@
 """The WebAssembly viewer, in real browsers."""
+import signal
+import time
+
 import pytest
 
-from browser_site import BROWSERS, Site, start_seeders_behind_link
+from browser_site import BROWSERS, Site, start_relayed_seeder, start_seeders_behind_link
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, run_braidcast, wait_until
 from test_failover import start_feed
@@ -17,6 +20,12 @@ def site(deployment):
 def wait_for_status(browser, label):
     return wait_until(lambda: [event for event in browser.read_events("status")[-1:] if event["label"] == label],
                       f"the status {label!r}", 60)[0]
+
+
+def interrupt_link(deployment, duration_s):
+    deployment.link.send_signal(signal.SIGUSR1)
+    time.sleep(duration_s)
+    deployment.link.send_signal(signal.SIGUSR2)
 
 
 def assert_reports_match_publication(browser, publishers):
@@ -72,6 +81,31 @@ def test_narrow_link_plays_until_the_token_expires(deployment, site, long_sample
     browser.wait_for_events("played", 8)
     assert {event["event"] for event in assert_reports_match_publication(browser, [publisher])} == {"played"}
     assert wait_for_status(browser, "No access")["message"] == "This link has expired. Ask for a new one."
+
+
+@pytest.mark.parametrize("kind", BROWSERS)
+def test_sessions_recover_from_outages_and_from_restarts_of_all_seeders(deployment, site, long_sample_path, kind):
+    seeders = start_seeders_behind_link(deployment, 5, loss=0.01, rtt_ms=40)
+    publisher = deployment.start_publisher(long_sample_path)
+    site.write_config(seeders[0].public_address)
+    browser = site.start_browser(kind)
+    browser.wait_for_events("played", 2, timeout_s=60)
+    for seeder in seeders:
+        seeder.kill()
+        seeder.wait()
+        start_relayed_seeder(deployment, seeder.address, seeder.public_address)
+        browser.wait_for_events("played", 2, timeout_s=10)
+    interrupt_link(deployment, 2)
+    browser.wait_for_events("played", 4, timeout_s=10)
+    assert browser.read_events("skipped") == []
+
+    interrupt_link(deployment, 18)
+    played = browser.wait_for_events("played", 2, timeout_s=10)
+    published = {event["segment"]: event for event in publisher.read_events("published")}
+    assert all(event["sha256"] == published[event["segment"]]["sha256"] for event in played)
+    missing_count = played[-1]["segment"] - played[0]["segment"] + 1 - len(played)
+    assert sum(event["duration_ms"] for event in browser.read_events("skipped")) == pytest.approx(
+        1000 * missing_count, abs=100)
 
 
 def test_browsers_without_webtransport_or_udp_say_so_or_play_hls(deployment, site, publisher):

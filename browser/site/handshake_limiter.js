@@ -1,0 +1,60 @@
+// Decides when a session may be opened. Chromium remembers a failed handshake for up to 5 minutes, and each one doubles
+// the delay of all later ones: 7 cause 0.6 s, and 14 a minute. See journal/browser-viewer.md.
+
+const FAILURE_MEMORY_MS = 300_000;
+// All of them fail if the home link does.
+const MAX_PENDING_COUNT = 6;
+const MIN_SENDER_COUNT = 4;
+const MIN_SPARE_COUNT = 2;
+// While the viewer has enough sessions. It doubles with each remembered failure, which keeps them at about 5.
+const OPTIONAL_RETRY_DELAY_MS = 2000;
+// Lets a seeder that has ended a session finish its restart.
+const RECONNECT_DELAY_MS = 5000;
+// While it has too few. It doubles with each consecutive failure, and the maximum keeps them at about 10.
+const URGENT_RETRY_DELAY_MS = 500;
+const MAX_URGENT_RETRY_DELAY_MS = 25_000;
+
+export class HandshakeLimiter {
+  #pendingCount = 0;
+  #failures = []; // Each has an `address` and a `time`. Oldest first.
+  #consecutiveFailureCount = 0;
+  #endTimes = new Map(); // By address, of the last session or failed handshake.
+  #failedAddresses = new Set(); // Whose last handshake failed.
+
+  // `sessionCount` is the number of sessions whose seeders answer.
+  canStartHandshake(now, address, sessionCount) {
+    if (this.#pendingCount >= MAX_PENDING_COUNT) return false;
+    this.#failures = this.#failures.filter(({ time }) => now - time < FAILURE_MEMORY_MS);
+    const failureAgeMs = now - (this.#failures.at(-1)?.time ?? -Infinity);
+    if (sessionCount >= MIN_SENDER_COUNT + (this.#endTimes.has(address) ? 0 : MIN_SPARE_COUNT)) {
+      return failureAgeMs >= OPTIONAL_RETRY_DELAY_MS * 2 ** this.#failures.length &&
+        now - (this.#endTimes.get(address) ?? -Infinity) >= RECONNECT_DELAY_MS;
+    }
+    if (this.#consecutiveFailureCount === 0 || (sessionCount > 0 && !this.#failedAddresses.has(address))) return true;
+    const delayMs = Math.min(URGENT_RETRY_DELAY_MS * 2 ** this.#consecutiveFailureCount, MAX_URGENT_RETRY_DELAY_MS);
+    // The seeders that have failed least often are due first.
+    const ownFailureCount = this.#failures.filter((failure) => failure.address === address).length;
+    return this.#pendingCount === 0 && failureAgeMs >= delayMs + URGENT_RETRY_DELAY_MS * ownFailureCount;
+  }
+
+  recordStart() {
+    ++this.#pendingCount;
+  }
+
+  recordResult(now, address, isSuccess) {
+    --this.#pendingCount;
+    if (isSuccess) {
+      this.#consecutiveFailureCount = 0;
+      this.#failedAddresses.delete(address);
+    } else {
+      // Handshakes that overlap count once.
+      if (this.#pendingCount === 0 || this.#consecutiveFailureCount === 0) ++this.#consecutiveFailureCount;
+      this.#failedAddresses.add(address);
+      this.#failures.push({ address, time: now });
+    }
+  }
+
+  recordEnd(now, address) {
+    this.#endTimes.set(address, now);
+  }
+}
