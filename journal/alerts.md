@@ -42,6 +42,14 @@ fired for such a seeder, and stayed on after the repair, so it now exempts a see
 A new seeder has no viewers either, but gets their probes, so the rule looks for missing Hellos. With a window of a
 minute it missed, for the 70 s of one run, a blocked seeder that had had only 8 of 120 connections. The window is now 30 s.
 
+## Runs that failed
+
+In one run `NothingPublished` fired 6 s after Prometheus started, because it evaluates rules before its first scrape. The
+case without any target now waits 30 s.
+
+One earlier run skipped 28 segments about 30 s after an unreachable seeder was added. The cause was not found.
+Sixteen such streams at once then skipped 0 of 62,880 viewer-segments.
+
 ## Not covered
 
 A seeder that only part of the audience cannot reach, and a drop of less than half of the audience, raise no alert.

@@ -26,11 +26,17 @@ groups:
           group by (stream) (up{job=~"braidcast.*"} or braidcast_healthy
                                   or braidcast_publisher_published_segments_total)
           unless sum by (stream) (rate(braidcast_publisher_published_segments_total[15s])) > 0
-          or absent(up{job=~"braidcast.*"} or braidcast_healthy or braidcast_publisher_published_segments_total)
         for: 5s
         labels: {severity: critical}
         annotations:
           summary: No publisher of this stream is publishing segments
+      # Prometheus evaluates rules for some seconds before its first scrape.
+      - alert: BraidcastNothingPublished
+        expr: absent(up{job=~"braidcast.*"} or braidcast_healthy or braidcast_publisher_published_segments_total)
+        for: 30s
+        labels: {severity: critical, cause: no_targets}
+        annotations:
+          summary: Prometheus has no target in a job whose name starts with braidcast
       - alert: BraidcastSegmentsUnpublished
         expr: increase(braidcast_publisher_unpublished_segments_total[1m]) > 0
         labels: {severity: critical}

@@ -217,3 +217,11 @@ tests:
           - {labels: '{alertname="BraidcastSegmentsUnpublished", instance="a"}', value: 1}
           - {labels: '{alertname="BraidcastProcessUnhealthy", instance="s"}', value: 1}
           - {labels: '{alertname="BraidcastStreamsMixed"}', value: 1}
+
+  - name: Prometheus has just started, and then finds no target
+    promql_expr_test:
+      - <<: *no_alerts
+        eval_time: 25s
+      - <<: *no_alerts
+        eval_time: 30s
+        exp_samples: [{labels: '{alertname="BraidcastNothingPublished"}', value: 1}]
