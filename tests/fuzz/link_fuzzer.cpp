@@ -32,9 +32,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   });
 
   FuzzedDataProvider input(data, size);
-  check_request_origin({input.ConsumeRandomLengthString(), input.ConsumeRandomLengthString(),
-                        input.ConsumeRandomLengthString(), input.ConsumeBool()},
-                       {"localhost"});
+  ignore_user_error([&] { std::ignore = OriginCheck("localhost", {text}); });
+  static const OriginCheck origin_check("localhost", {"https://example.com/live/"});
+  std::ignore = origin_check.check_request({input.ConsumeRandomLengthString(), input.ConsumeRandomLengthString(),
+                                            input.ConsumeRandomLengthString(), input.ConsumeBool()});
   return 0;
 }
 
