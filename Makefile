@@ -1,7 +1,7 @@
 # The entry points for users and CI. Each installs the Debian packages that it needs.
 JOBS ?= $(shell nproc)
 # Most end-to-end tests wait in real time, but each has a dozen processes.
-E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 2 : $(JOBS) / 4 )))
+E2E_JOBS ?= $(shell echo $$(( $(JOBS) < 12 ? 3 : $(JOBS) / 4 )))
 FUZZ_SECONDS ?= 10
 
 # Lets clones in different directories share the compiler cache.
