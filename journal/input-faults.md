@@ -46,6 +46,13 @@ A loss that both paths share can cause one handover before the flag arrives, at 
 would prevent that, but add 0.55 s to every handover. Two paths that both lose packets within 2.5 s still give a damaged
 segment. Merging them needs RTP copies on one port.
 
+## Outage or dropped frames
+
+Taking silence plus a jump of the timestamps for an outage was wrong. From a lossless 12 s feed whose encoder dropped 8
+frames four times, it discarded 30 intact frames and reported 2.48 s as skipped. The evidence that tells the two apart is
+the counters of the other PIDs, which arrive after the first frame. So the input now holds what follows a silence until
+the next PAT, whose counter a short outage cannot wrap. That feed arrives byte-identical.
+
 ## Null packets
 
 They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's

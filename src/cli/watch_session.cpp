@@ -1,5 +1,8 @@
 #include "cli/watch_session.h"
 
+#include <filesystem>
+
+#include "common/error.h"
 #include "runtime/log.h"
 #include "runtime/role_metrics.h"
 
@@ -33,6 +36,9 @@ WatchSession::WatchSession(const WatchConfig& config)
   if (config.cdn_origin) {
     cdn_origin_.emplace(*config.cdn_origin);
     log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
+  }
+  if (std::error_code error; std::filesystem::equivalent(config.output_path, config.role.events_path, error)) {
+    throw UserError("--output and --events are both {}; expected two files", config.output_path);
   }
   // Last, so that no other usage error creates the file.
   if (!config.output_path.empty()) open_file_output(config.output_path);

@@ -30,6 +30,12 @@ def test_restarted_viewer_continues_its_recording_and_its_playlist(deployment, p
     assert [event.get("reason") for event in full_disk.read_events()] == ["write_failed"]
 
 
+def test_events_are_not_written_into_the_recording(deployment):
+    path = deployment.directory / "match.ts"
+    viewer = deployment.start_viewer("--seeders", allocate_address(), "--output", path, "--events", path)
+    assert viewer.wait(10) == 2 and "--output and --events" in viewer.read_log()
+
+
 def test_too_short_live_delay_is_named_with_one_that_works(deployment, publisher):
     link = ("--emulate-link", "rtt_ms=100")
     viewer = deployment.start_viewer("--live-delay-ms", 1100, *link)

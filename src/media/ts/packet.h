@@ -13,6 +13,7 @@ namespace braidcast {
 inline constexpr std::size_t kTsPacketSize = TS_SIZE;
 inline constexpr std::uint8_t kTsSyncByte = 0x47;
 inline constexpr std::size_t kPidCount = 0x2000;
+inline constexpr std::uint16_t kPatPid = 0;
 inline constexpr std::uint16_t kNullPid = 0x1FFF;
 // Lower PIDs carry the PAT and other service information (ETSI EN 300 468, Table 1).
 inline constexpr std::uint16_t kFirstElementaryPid = 0x20;

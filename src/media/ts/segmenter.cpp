@@ -6,7 +6,6 @@
 namespace braidcast {
 namespace {
 
-constexpr std::uint16_t kPatPid = 0;
 // The PAT repeats within 500 ms (ETSI TR 101 290, Section 5.2.1), so only a stall leaves a candidate this old.
 constexpr Duration kCandidateTimeout = 750ms;
 constexpr std::size_t kMaxCandidateSize = 2048 * kTsPacketSize;
@@ -35,7 +34,6 @@ void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity conti
     writer_.report_loss();
   }
   const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
-  follows_silence_ |= is_unusual_silence(silence);
   has_new_sender_ |= continuity == Continuity::kNewSender;
   process_timeouts(now);
   // Only the next frame shows whether these packets belong before or after a gap.
@@ -72,32 +70,18 @@ TimePoint Segmenter::get_hold_deadline() const {
   return hold_time_ + (incomplete_frame_time_ ? kFrameTimeout : kCandidateTimeout);
 }
 
-// One outage in 16 leaves a plausible continuity counter. A stream with null packets or audio is never silent.
-bool Segmenter::is_unusual_silence(Duration silence) const {
-  if (!last_frame_ || last_frame_->duration == 0s || last_frame_->frame.interval > kMaxConcealedLoss) return false;
-  return (has_null_packets_ && silence > kMaxConcealedInterval) || (has_audio_ && silence > kMaxPacketInterval);
-}
-
 void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
   // It precedes the cut at this packet, which would complete the damaged segment.
-  const bool follows_loss = analysis.follows_packet_loss || (analysis.frame && monitor_.follows_missing_frames());
-  if (follows_loss && kind_ != InputKind::kFile) writer_.report_loss();
-  has_null_packets_ |= packet.get_pid() == kNullPid;
-  const auto is_audio = [&](const ElementaryStream& each) {
-    return each.pid == packet.get_pid() && each.kind == StreamKind::kAudio;
-  };
-  if (!has_audio_ && packet.starts_unit())
-    has_audio_ = std::ranges::any_of(parser_.get_tables().get_program().streams, is_audio);
+  if (analysis.follows_packet_loss && kind_ != InputKind::kFile) writer_.report_loss();
   update_candidate(now, packet, analysis.has_boundary_payload);
   if (held_packets_.empty()) hold_time_ = now;
   append_bytes(held_packets_, packet.get_bytes());
 
   if (analysis.has_boundary_payload) {
-    incomplete_frame_time_ = analysis.ends_frame && (analysis.frame || !(has_new_sender_ || follows_silence_))
-                                 ? std::nullopt
-                                 : std::optional(now);
+    incomplete_frame_time_ =
+        analysis.ends_frame && (analysis.frame || !has_new_sender_) ? std::nullopt : std::optional(now);
   } else if (!candidate_ && !has_new_sender_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
     incomplete_frame_time_.reset();
   }
@@ -138,7 +122,7 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
   if (kind_ == InputKind::kPipe && !frame.is_discontinuity && follows_lost_frames(frame))
     writer_.report_gap({.frame = frame, .ingest_time = now}, {});
   has_pending_discontinuity_ |= frame.is_discontinuity;
-  has_new_sender_ = follows_silence_ = false;
+  has_new_sender_ = false;
   const bool can_cut = candidate_ && candidate_->has_frame_start;  // Otherwise a timeout released the frame's start.
   if (can_cut) release_packets();
 
@@ -177,7 +161,7 @@ bool Segmenter::is_stream_broken(const Frame& frame) const {
 }
 
 bool Segmenter::follows_lost_frames(const Frame& frame) const {
-  if (!last_frame_ || !(has_new_sender_ || follows_silence_ || frame.follows_loss)) return false;
+  if (!last_frame_ || !(has_new_sender_ || frame.follows_loss)) return false;
   const Duration previous_interval = last_frame_->frame.interval;
   const Duration limit = monitor_.has_frequent_keyframes() ? kMaxConcealedInterval : kMaxConcealedIntervalInLongGroup;
   return frame.interval > std::max(limit, previous_interval * 3 / 2);

@@ -46,7 +46,6 @@ class Segmenter {
     bool has_frame_start = false;
   };
 
-  [[nodiscard]] bool is_unusual_silence(Duration silence) const;
   void append_packet(TimePoint now, TsPacket packet);
   void update_candidate(TimePoint now, TsPacket packet, bool has_boundary_payload);
   void assign_frame(TimePoint now, Frame frame);
@@ -72,9 +71,6 @@ class Segmenter {
   TimePoint last_ingest_time_ = kDistantPast;
   std::optional<CutCandidate> candidate_;
   std::optional<TimePoint> incomplete_frame_time_;  // Of the latest packet of a frame that may continue.
-  bool has_audio_ = false;
-  bool has_null_packets_ = false;
-  bool follows_silence_ = false;  // Nothing arrived for a while, since the last frame.
   bool is_after_table_ = false;
 
   bool has_pending_discontinuity_ = false;

@@ -89,9 +89,9 @@ void StreamMonitor::observe_frame(const Frame& frame) {
 // Names the losses that leave the 4-bit continuity counter intact.
 void StreamMonitor::observe_frame_interval(const Frame& frame) {
   const Duration excess = frame.interval - std::exchange(frame_interval_, frame.interval);
-  follows_missing_frames_ = excess > frame.interval / 3 && steady_frame_count_ >= kMinSteadyFrameCount;
-  const bool has_jump = follows_missing_frames_ && frame.interval > kMaxConcealedInterval && frame.follows_silence;
-  steady_frame_count_ = abs(excess) <= frame.interval / 3 ? steady_frame_count_ + 1 : 0;
+  const bool has_jump =
+      excess > kMaxConcealedLoss && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
+  steady_frame_count_ = abs(excess) < frame.interval / 2 ? steady_frame_count_ + 1 : 0;
   if (!std::exchange(has_counter_error_, false) && (frame.follows_loss || has_jump)) {
     missing_frames_position_ = frame.position;
     report_problem(

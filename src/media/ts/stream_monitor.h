@@ -17,8 +17,6 @@ class StreamMonitor {
 
   // Why viewers cannot play the stream as it is now, or an empty string.
   [[nodiscard]] std::string get_problem() const { return problems_.empty() ? "" : problems_.begin()->second; }
-  // Whether the latest frame followed a pause in a steady frame rate.
-  [[nodiscard]] bool follows_missing_frames() const { return follows_missing_frames_; }
   [[nodiscard]] bool has_frequent_keyframes() const { return has_frequent_keyframes_; }
   // Whether packets have kept arriving for seconds without a recognizable frame.
   [[nodiscard]] bool lacks_frames() const { return problems_.contains(Problem::kNoFrames); }
@@ -57,7 +55,6 @@ class StreamMonitor {
   Duration time_without_frames_{};  // Excludes stalls.
   Duration frame_interval_{};
   int steady_frame_count_ = 0;  // Consecutive frames with `frame_interval_`.
-  bool follows_missing_frames_ = false;
   Duration missing_frames_position_{};
   bool has_counter_error_ = false;  // Since the last frame.
   std::optional<Duration> window_start_;

@@ -89,29 +89,11 @@ TEST_F(InputFaultTest, LossOfTwoFramesIsAGap) {
 TEST_F(InputFaultTest, ShorterLossIsPassedOnAndAnnouncedBeforeItsSegmentEnds) {
   send_video(0s, 1960ms);
   builder.counters[builder.video_pid] += 5;
-  send_video(2s, 4960ms);
-  send_video(5s, 6200ms);  // The counter matches.
+  send_video(2s, 6200ms);
   send_video(6200ms, 8s, Continuity::kAfterLoss);
   finish_stream();
   EXPECT_TRUE(recorder.gaps.empty());
-  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 4, 6));
-}
-
-TEST_F(InputFaultTest, ShortOutageWithMatchingCountersInAConstantRateStreamIsAGap) {
-  send_packets(0s, builder.build_packets(kNullPid, Bytes(184), false));
-  send_video(0s, 1200ms);
-  send_video(1280ms, 3s);
-  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
-}
-
-TEST_F(InputFaultTest, ShortOutageWithMatchingCountersBeforeAPipeIsAGap) {
-  segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
-  clock_offset = 0s;
-  send_audio(0s, 1ms);
-  send_video(0s, 1200ms);
-  send_video(1600ms, 3s);
-  finish_stream();
-  EXPECT_THAT(recorder.gaps, ElementsAre(400ms));
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 6));
 }
 
 TEST_F(InputFaultTest, LosesNothingToAStallOrANewAddress) {
