@@ -53,6 +53,9 @@ frames four times, it discarded 30 intact frames and reported 2.48 s as skipped.
 the counters of the other PIDs, which arrive after the first frame. So the input now holds what follows a silence until
 the next PAT, whose counter a short outage cannot wrap. That feed arrives byte-identical.
 
+Of 552 outages of 130 to 600 ms, all chosen to leave the video's counter plausible, 551 became gaps with the exact
+duration. The other took two frames and no PAT.
+
 ## Null packets
 
 They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's

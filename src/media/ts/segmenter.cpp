@@ -37,8 +37,10 @@ void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity conti
   has_new_sender_ |= continuity == Continuity::kNewSender;
   process_timeouts(now);
   // Only the next frame shows whether these packets belong before or after a gap.
-  if (silence > kMinOutageDuration && kind_ != InputKind::kFile && last_frame_)
-    incomplete_frame_time_ = silence > kMaxPacketInterval ? now : incomplete_frame_time_.value_or(now);
+  if (silence > kMinOutageDuration && kind_ != InputKind::kFile && last_frame_) {
+    const bool is_outage = silence > kMaxPacketInterval || continuity == Continuity::kAfterLoss;
+    incomplete_frame_time_ = is_outage ? now : incomplete_frame_time_.value_or(now);
+  }
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
   if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
   if (monitor_.lacks_frames()) is_in_gap_ = false;

@@ -86,6 +86,16 @@ TEST_F(InputFaultTest, LossOfTwoFramesIsAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
+TEST_F(InputFaultTest, OutageDoesNotCountAsTheSilenceThatCompletesAFrame) {
+  const Bytes before = send_video(0s, 1200ms);
+  send_packets(1200ms, ByteView(builder.build_frame(1200ms + clock_offset, false)).first(2 * kTsPacketSize));
+  const Bytes null_packet = builder.build_packets(kNullPid, Bytes(184), false);
+  send_packets(1490ms, null_packet, Continuity::kAfterLoss);
+  send_packets(1510ms, null_packet);
+  send_video(1520ms, 2s);
+  EXPECT_TRUE(recorder.join_media() == before);
+}
+
 TEST_F(InputFaultTest, ShorterLossIsPassedOnAndAnnouncedBeforeItsSegmentEnds) {
   send_video(0s, 1960ms);
   builder.counters[builder.video_pid] += 5;
