@@ -29,7 +29,9 @@ class Case:
         self.system = system
         self.variant = variant
         self.measurements: list[Measurement] = []
-        self._arguments = arguments
+        self._arguments = copy.copy(arguments)
+        if not system.startswith("braidcast"):
+            self._arguments.backend = "auto"  # The others change the network.
         start_functions: dict[str, StartFunction] = {
             "braidcast": start_braidcast,
             "braidcast-match": partial(start_braidcast, load_arguments=MATCH_ARGUMENTS),

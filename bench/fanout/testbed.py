@@ -22,7 +22,8 @@ MAX_SETUP_TIME_S = 90
 MAX_READING_DELAY_S = 0.5  # A later reading includes idle time after the viewers have left.
 MAX_TCP_BUFFER_SIZE = 8 << 20
 TCP_BUFFER_SIZE = 2 << 20  # A whole segment fits from the first request on.
-BACKEND_ARGUMENTS = {"copy": [], "zero-copy": ["--zero-copy", "on"], "ring": ["--packet-ring", "vxlan0"]}
+BACKEND_ARGUMENTS = {"auto": [], "copy": ["--zero-copy", "off"], "zero-copy": ["--zero-copy", "on"],
+                     "ring": ["--packet-ring", "vxlan0"]}
 
 
 def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,8 +34,8 @@ def add_testbed_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--duration-s", type=int, default=10, help="length of each measurement")
     parser.add_argument("--network-core-count", type=int, default=2, help="cores for the viewers' network stack")
     parser.add_argument("--no-offload", action="store_true", help="a network card without UDP segmentation offload")
-    parser.add_argument("--backend", choices=BACKEND_ARGUMENTS, default="copy",
-                        help="how seeders send; by default they choose copy on a veth, and zero-copy on a network card")
+    parser.add_argument("--backend", choices=BACKEND_ARGUMENTS, default="auto",
+                        help="how seeders send; auto splices on a veth, and is zero-copy on a network card")
     parser.add_argument("--openssl-directory", type=Path,
                         help="directory of nginx's libssl.so.3; if omitted, micromamba installs conda-forge's")
     parser.add_argument("--join-s", type=int, default=10, help="time over which Braidcast's viewers join")
@@ -84,7 +85,7 @@ class Testbed(Sandbox):
             connect_vxlan(self.server, SERVER_HOST, self.client, CLIENT_HOST)
         poll_client_input(self, self.client, self._output_device, self.network_cores,
                           MAX_SETUP_TIME_S + self.arguments.join_s + 3 * self.arguments.duration_s)
-        if self.arguments.backend != "copy":
+        if self.arguments.backend in ("zero-copy", "ring"):
             retain_received_pages(self, self.client, self._output_device)
         if self.arguments.no_offload:
             add_software_segmentation(self.server)

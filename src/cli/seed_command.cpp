@@ -67,7 +67,7 @@ CommandRunner configure_seed_command(CLI::App& parser) {
   SocketConfig& socket = options->server.role.host.socket;
   CLI::Option* zero_copy = parser
                                .add_option("--zero-copy", options->zero_copy_mode,
-                                           "Send with MSG_ZEROCOPY; auto stops where the kernel copies anyway")
+                                           "Send with MSG_ZEROCOPY; auto splices where the kernel would copy")
                                ->check(CLI::IsMember({"auto", "on", "off"}))
                                ->capture_default_str()
                                ->type_name("MODE");

@@ -3,19 +3,13 @@
 #include <netinet/udp.h>
 
 #include "runtime/clock.h"
+#include "runtime/control_value.h"
 
 namespace braidcast {
 namespace {
 
 // Fits any UDP message. The excess over a power of two spreads short messages over the cache sets.
 constexpr std::size_t kBufferSize = 65'536 + 320;
-
-template <typename Value>
-Value read_control_value(const cmsghdr* control) {
-  Value value;
-  std::memcpy(&value, CMSG_DATA(control), sizeof value);
-  return value;
-}
 
 }  // namespace
 

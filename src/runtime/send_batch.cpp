@@ -6,21 +6,12 @@
 #include <stdexcept>
 
 #include "runtime/clock.h"
+#include "runtime/control_value.h"
 
 namespace braidcast {
 namespace {
 
 constexpr int kMaxBurstDatagramCount = 64;  // UDP_MAX_SEGMENTS.
-
-template <typename Value>
-void append_control_value(msghdr& header, int level, int type, const Value& value) {
-  auto* control = reinterpret_cast<cmsghdr*>(static_cast<std::uint8_t*>(header.msg_control) + header.msg_controllen);
-  control->cmsg_len = CMSG_LEN(sizeof value);
-  control->cmsg_level = level;
-  control->cmsg_type = type;
-  std::memcpy(CMSG_DATA(control), &value, sizeof value);
-  header.msg_controllen += CMSG_SPACE(sizeof value);
-}
 
 const LocalAddressTable::Address* find_source_address(const UdpSocket& socket, const Endpoint& destination) {
   const LocalAddressTable* table = socket.get_local_address_table();
@@ -142,12 +133,10 @@ int SendBatch::send_messages(UdpSocket& socket, int index) {
     while (socket.uses_gso() && index + count < message_count_ &&
            slots_[index + count].is_zero_copy == slot.is_zero_copy)
       ++count;
-    int sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], count, slot.is_zero_copy ? MSG_ZEROCOPY : 0);
-    if (sent_count <= 0 && slot.is_zero_copy) {
-      // EMSGSIZE: the message has too many fragments. ENOBUFS: too many messages are outstanding.
-      if (errno == EMSGSIZE) socket.get_zero_copy_arena()->add_results(1, true);
-      sent_count = sendmmsg(socket.get_descriptor(), &messages_[index], 1, 0);
-    }
+    const std::span messages(&messages_[index], count);
+    int sent_count = slot.is_zero_copy ? socket.get_zero_copy_arena()->send_messages(messages) : 0;
+    if (sent_count == 0)
+      sent_count = sendmmsg(socket.get_descriptor(), messages.data(), slot.is_zero_copy ? 1 : count, 0);
     if (sent_count > 0) return sent_count;
     // EIO: the device has no checksum offload. EINVAL or EMSGSIZE: this route's MTU is below the packet size.
     if (slot.segment_size == 0 || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) return 0;

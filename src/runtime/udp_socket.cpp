@@ -98,11 +98,7 @@ DataSize UdpSocket::read_buffer_size() const {
 }
 
 std::uint64_t UdpSocket::read_receive_drop_count() const {
-  return read_socket_memory_value(get_descriptor(), SK_MEMINFO_DROPS);
-}
-
-std::uint32_t read_socket_memory_value(int descriptor, int index) {
-  return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(descriptor, SO_MEMINFO)[index];
+  return read_option<std::array<std::uint32_t, SK_MEMINFO_VARS>>(get_descriptor(), SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
 void raise_descriptor_limit(std::size_t socket_count) {

@@ -64,9 +64,6 @@ class UdpSocket {
   std::unique_ptr<PacketRing> packet_ring_;
 };
 
-// `index` is one of the SK_MEMINFO constants.
-std::uint32_t read_socket_memory_value(int descriptor, int index);
-
 // Raises the soft limit on open files to the hard limit. Throws UserError if that is too low for `socket_count`.
 void raise_descriptor_limit(std::size_t socket_count);
 

@@ -4,15 +4,17 @@
 
 #include "common/memory_mapping.h"
 #include "protocol/node.h"
+#include "runtime/splice_pipe.h"
 
 namespace braidcast {
 
-// kAuto copies for a while after the kernel has reported that it had to copy anyway, as for loopback or a veth.
+// kOn is MSG_ZEROCOPY. kAuto starts with it, and splices for a while after the kernel has reported that it had to copy,
+// as for loopback or a veth.
 enum class ZeroCopyMode : std::uint8_t { kOff, kAuto, kOn };
 
-// The memory from which one socket sends with MSG_ZEROCOPY. A part is copied into it once, instead of once per viewer.
-// The kernel reads it until a message is complete, so it is only appended to, and when it is full the socket copies
-// until no message is outstanding. It has huge pages, or a full burst would exceed the 17 fragments of a socket buffer.
+// The memory from which one socket sends by reference. A part is copied into it once, instead of once per viewer. It is
+// only appended to, and gets new pages when it is full: the kernel frees the old ones after their last message. They
+// are huge pages, or a full burst would exceed the 17 fragments of a socket buffer.
 class ZeroCopyArena {
  public:
   // `descriptor` has SO_ZEROCOPY, and must stay open.
@@ -24,22 +26,36 @@ class ZeroCopyArena {
   const std::uint8_t* store_part(const Part& part);
   const std::uint8_t* store_bytes(ByteView bytes);
 
-  // Reads the completions, and empties the arena if it can and must. Requires that no stored burst is unsent.
+  // Sends the first of `messages`, whose bytes are in the arena, and returns how many.
+  int send_messages(std::span<mmsghdr> messages);
+  [[nodiscard]] bool is_splicing() const { return pinning_.is_suspended(); }
+
+  // Empties the arena if it is full. Requires that no stored burst is unsent.
   void reclaim_memory();
   void read_completions();
-  // Counts `count` messages toward the decision of kAuto.
-  void add_results(std::int64_t count, bool was_copied);
 
  private:
+  // Suspends a way of sending for a while once most of its messages are copied anyway.
+  class Method {
+   public:
+    void add_results(std::int64_t count, bool was_copied);
+    void resume_if_due();
+    [[nodiscard]] bool is_suspended() const { return resume_time_.has_value(); }
+
+   private:
+    std::int64_t copied_excess_count_ = 0;  // Of recent copied messages over the others.
+    std::optional<TimePoint> resume_time_;
+  };
+
   int descriptor_;
   ZeroCopyMode mode_;
-  std::int64_t copied_excess_count_ = 0;  // Of recent copied messages over the others.
-  std::optional<TimePoint> resume_time_;  // Set while it is suspended.
+  Method pinning_;  // MSG_ZEROCOPY.
+  Method splicing_;
+  SplicePipe pipe_;
   MemoryMapping mapping_;
   std::uint8_t* memory_;  // Aligned to a huge page.
-  int unread_count_ = 0;  // Stores since the completions were last read.
+  int unread_count_ = 0;  // Messages since the completions were last read.
   std::size_t used_size_ = 0;
-  std::uint32_t idle_option_memory_size_ = 0;  // Of the socket, while no message was outstanding.
   // The reference keeps another part from taking the address.
   absl::flat_hash_map<const Part*, std::pair<PartPointer, const std::uint8_t*>> parts_;
 };

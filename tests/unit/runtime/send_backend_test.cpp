@@ -16,7 +16,7 @@ Bytes receive_bytes(const UdpSocket& socket, int count) {
   static ReceiveBatch batch;
   Bytes bytes;
   for (pollfd event{socket.get_descriptor(), POLLIN}; count > 0 && poll(&event, 1, 10'000) == 1;) {
-    for (const Datagram& datagram : batch.receive_datagrams(socket)) {
+    for (const Datagram& datagram : batch.receive_datagrams(socket, 1)) {
       bytes.insert(bytes.end(), datagram.payload.begin(), datagram.payload.end());
       --count;
     }
@@ -25,38 +25,67 @@ Bytes receive_bytes(const UdpSocket& socket, int count) {
   return bytes;
 }
 
-// Sends and checks 250 bursts, each of a part that is then freed. Returns how many were stored in the arena.
-int send_zero_copy_bursts(ZeroCopyMode mode) {
-  UdpSocket sender({.local_endpoint = kLoopback, .zero_copy_mode = mode});
+Bytes concatenate_datagrams(const Burst& burst) {
+  Bytes bytes;
+  for (const auto& [part, packets] : burst.selections) {
+    for (int index = 0; index < kPacketsPerPart; ++index) {
+      const ByteView packet = part->get_packets(index);
+      if (packets >> index & 1) bytes.insert(bytes.end(), packet.begin(), packet.end());
+    }
+  }
+  bytes.insert(bytes.end(), burst.message.begin(), burst.message.end());
+  return bytes;
+}
+
+// As that of a seeder, with timestamps.
+UdpSocket open_sender(ZeroCopyMode mode) {
+  return UdpSocket({.local_endpoint = kLoopback, .uses_timestamps = true, .zero_copy_mode = mode});
+}
+
+// Sends and checks 250 full bursts, each of parts that are then freed. Returns how many were stored in the arena. With
+// `adds_refused_bursts`, each is followed by one that the kernel refuses.
+int send_zero_copy_bursts(UdpSocket& sender, bool adds_refused_bursts = false) {
   const UdpSocket receiver({kLoopback});
   SendBatch batch;
   int stored_count = 0;
+  Bytes unread_bytes;
   for (int round = 0; round < 250 && !testing::Test::HasFailure(); ++round) {
+    const Segment segment = sample::seal_segment(sample::generate_media(2 * kPartMediaSize, round));
     // Every third burst is too scattered, and is copied.
-    const PacketMask packets = round % 3 == 0 ? 0x5555'5555'5555'5555 : make_prefix_mask(32) << round % 32;
-    Bytes expected;
-    {
-      const Segment segment = sample::seal_segment(sample::generate_media(kPartMediaSize, round));
-      const PacketSelection selection{segment.parts[0].get(), packets};
-      for (int index = 0; index < kPacketsPerPart; ++index) {
-        const ByteView packet = selection.part->get_packets(index);
-        if (packets >> index & 1) expected.insert(expected.end(), packet.begin(), packet.end());
-      }
-      expected.push_back(static_cast<std::uint8_t>(round));
-      const Burst burst{receiver.get_local_endpoint(), {&selection, 1}, ByteView(expected).last(1)};
-      stored_count += sender.get_zero_copy_arena()->can_store_burst(burst, 32);
-      batch.add_burst(sender, burst);
-      EXPECT_EQ(batch.send_bursts(sender), 0);
+    const PacketMask packets = round % 3 == 0 ? 0x5555'5555'5555'5555 : ~make_prefix_mask(13 + round % 50);
+    const std::array<PacketSelection, 2> selections{
+        {{segment.parts[0].get(), packets},
+         {segment.parts[1].get(), make_prefix_mask(kMaxBurstPacketCount - std::popcount(packets))}}};
+    const Bytes message = sample::generate_media(1 + round, round);
+    const Burst burst{receiver.get_local_endpoint(), selections, message};
+    stored_count += sender.get_zero_copy_arena()->can_store_burst(burst, kMaxBurstPacketCount);
+    batch.add_burst(sender, burst);
+    if (adds_refused_bursts) batch.add_burst(sender, {kLoopback, selections, message});  // Port 0 is invalid.
+    EXPECT_EQ(batch.send_bursts(sender), adds_refused_bursts ? 1 : 0);
+    // The previous burst has waited in the receiver's buffer while the arena was written.
+    if (round > 0) {
+      EXPECT_TRUE(receive_bytes(receiver, kMaxBurstPacketCount + 1) == unread_bytes) << "round " << round;
     }
-    EXPECT_TRUE(receive_bytes(receiver, 33) == expected) << "round " << round;
+    unread_bytes = concatenate_datagrams(burst);
   }
   return stored_count;
 }
 
-TEST(SendBackendTest, ZeroCopyReusesAnArenaOfAbout50Parts) { EXPECT_GT(send_zero_copy_bursts(ZeroCopyMode::kOn), 150); }
+TEST(SendBackendTest, ZeroCopyReusesAnArenaOfAbout50Parts) {
+  UdpSocket sender = open_sender(ZeroCopyMode::kOn);
+  EXPECT_GT(send_zero_copy_bursts(sender), 150);
+  EXPECT_FALSE(sender.get_zero_copy_arena()->is_splicing());
+}
 
-TEST(SendBackendTest, AutomaticZeroCopyStopsOnLoopback) {
-  EXPECT_THAT(send_zero_copy_bursts(ZeroCopyMode::kAuto), testing::AllOf(testing::Ge(64), testing::Lt(150)));
+TEST(SendBackendTest, AutomaticZeroCopySplicesOnLoopback) {
+  UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
+  EXPECT_GT(send_zero_copy_bursts(sender), 150);
+  EXPECT_TRUE(sender.get_zero_copy_arena()->is_splicing());
+}
+
+TEST(SendBackendTest, RefusedBurstLeavesNoBytesInTheNext) {
+  UdpSocket sender = open_sender(ZeroCopyMode::kAuto);
+  EXPECT_GT(send_zero_copy_bursts(sender, true), 150);
 }
 
 TEST(ServingThreadCountTest, FollowsTheUploadCapUpToTheCoreCount) {
