@@ -21,7 +21,6 @@ constexpr int kStartupProbeCount = 3;  // Until the first overflow, so that a jo
 constexpr int kMinProbeCount = 8;
 constexpr Duration kFastGrowthInterval = 900ms;
 constexpr Duration kSlowGrowthInterval = 5s;
-constexpr Duration kShrinkMemory = 3 * kSlowGrowthInterval;  // A limit grows back to a real overflow within this.
 
 }  // namespace
 
@@ -63,7 +62,7 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
                                kMinBurstSize);
     shrink_evidence_ = 0;
     probe_count_ = 0;
-    has_shrunk_twice_ = now - shrink_time_ < kShrinkMemory;
+    is_presumed_ = false;
     change_time_ = shrink_time_ = now;
     return;
   }

@@ -27,12 +27,13 @@ class BurstSizer {
   void shrink_to_minimum(TimePoint now) {
     max_burst_size_ = kMinBurstSize;
     overflow_size_ = kMinBurstSize + 1;
+    is_presumed_ = true;
     change_time_ = shrink_time_ = now;
   }
   // Discards the evidence of an overflow, once the rate that caused it has been lowered.
   void clear_overflow() { overflow_evidence_ = 0; }
-  // Whether a second overflow has confirmed the limit. Random loss causes one for about one viewer in a hundred.
-  [[nodiscard]] bool is_confirmed() const { return has_shrunk_twice_ || is_overflowing(); }
+  // Whether the ends of bursts have shown the limit. Heavy loss alone may be the senders'.
+  [[nodiscard]] bool is_confirmed() const { return is_limited() && !is_presumed_; }
 
  private:
   // Evidence is a log-likelihood ratio, so random loss reaches the threshold t in about one of e^t trials.
@@ -43,7 +44,7 @@ class BurstSizer {
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   int tail_loss_count_ = 0;              // Bursts in succession.
   TimePoint shrink_time_ = kDistantPast;
-  bool has_shrunk_twice_ = false;  // In close succession, the last time.
+  bool is_presumed_ = false;  // The last fall of the limit was by shrink_to_minimum.
   double shrink_evidence_ = 0;
   double overflow_evidence_ = 0;
   TimePoint change_time_ = kDistantPast;

@@ -47,7 +47,6 @@ constexpr int kMinPacedBurstSize = 8;
 // A sender up to this multiple of the stream's rate splits bursts, which then lose no tail when they overflow the link.
 constexpr double kSplittingCapFactor = 6;
 constexpr double kHeavyLossErrorCount = 4.5;  // In standard errors of independent loss.
-constexpr double kCommonLossPriorCount = 5;   // Lost packets, so that a path with few samples does not seem clean.
 constexpr double kMaxOverflowRunLoss = 0.6;
 constexpr Duration kRecoveryMemory = 5s;  // Segments that are due this soon after a limit has ended began under it.
 
@@ -153,7 +152,7 @@ void LinkModel::clear_limits(TimePoint now) {
 void LinkModel::finish_interval(TimePoint now) {
   const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
   flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
-  const double excess_loss = std::min(detector_.get_interval_excess_loss(), max_common_loss_);
+  const double excess_loss = std::min(detector_.get_interval_excess_loss(), 2 * (max_common_loss_ - get_random_loss()));
   // A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
   if (is_policed()) detector_.clear_baseline();
   const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
@@ -167,9 +166,10 @@ void LinkModel::finish_interval(TimePoint now) {
   const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
   const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
   peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
-  const bool is_overloaded = ((burst_sizer_.is_overflowing() || (has_shallow_queue() && mean_rate < stream_rate_)) &&
-                              was_lossy && is_lossy_) ||
-                             severe_interval_count_ >= kSevereIntervalCount;
+  const bool is_overloaded =
+      ((burst_sizer_.is_overflowing() || (burst_sizer_.is_confirmed() && mean_rate < stream_rate_)) && was_lossy &&
+       is_lossy_) ||
+      severe_interval_count_ >= kSevereIntervalCount;
   if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
   // What a policer delivers under overload is its rate. An overload that survives that limit is other flows' too, even
   // if their queue has been full for so long that it looks like the path's base delay.
@@ -276,7 +276,7 @@ void LinkModel::update_rates(TimePoint now, const Paths& paths, DataRate stream_
     if (now < own_loss_time_) path->get_estimates().limit_loss(get_random_loss());
     uplink_loss.merge_packets(path->get_estimates().get_uplink_loss());
     const LossEstimator& loss = path->get_estimates().get_recent_loss();
-    max_common_loss_ = std::min(max_common_loss_, loss.get_loss(1, kCommonLossPriorCount));
+    if (loss.get_packet_count() > kPacketsPerPart) max_common_loss_ = std::min(max_common_loss_, loss.get_loss());
     if (loss.get_packet_count() > 0) queue_delays.push_back(path->get_estimates().get_queue_delay());
   }
   detector_.set_uplink_loss(uplink_loss);

@@ -102,6 +102,7 @@ void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential
   next_job_id_ = 0;
   canceled_jobs_.clear();
   rate_sequence_ = 0;
+  was_granted_ = false;
   // A sender that welcomes and then resets every connection must not count as answering.
   if (!has_failed_opening_) record_receipt(now);
   request_copy_count_ = 2;
@@ -144,6 +145,7 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   status_ = std::move(*status);
   record_receipt(now);
   committed_rate_ = std::min(status_.committed_rate, upload_cap_);
+  was_granted_ = was_granted_ || committed_rate_ > DataRate{};
   burst_rate_ = std::min(status_.burst_rate, upload_cap_);
   if (status_.request_sequence >= rate_sequence_) {
     is_grant_partial_ = committed_rate_ < requested_rate_ * (1 - kRateTolerance);

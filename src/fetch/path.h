@@ -140,6 +140,8 @@ class Path {
   // Whether the desired rate differs so much from what a full sender was told that it should not wait for the next job.
   [[nodiscard]] bool has_urgent_rate_change() const;
   [[nodiscard]] DataRate get_committed_rate() const { return committed_rate_; }
+  // Whether a Status of the present connection has had a grant.
+  [[nodiscard]] bool was_granted() const { return was_granted_; }
   // Whether the sender committed clearly less than it was asked for.
   [[nodiscard]] bool is_grant_partial() const { return is_grant_partial_; }
   [[nodiscard]] DataRate get_burst_rate() const { return burst_rate_; }
@@ -236,6 +238,7 @@ class Path {
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;
   bool is_grant_partial_ = false;
+  bool was_granted_ = false;
   bool has_announcements_ = false;
   bool needs_poll_ = false;
   int silent_packet_count_ = 0;

@@ -30,8 +30,7 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
 void AdmissionController::detect_shedding(TimePoint now) {
   for (const auto& path : fetcher_.get_paths()) {
     // Only shedding takes a whole grant away, and it does not happen in a connection's first Status.
-    if (!path->is_open() || path->get_committed_rate() > DataRate{} || !path->is_full() ||
-        path->get_estimates().get_long_term_loss().get_packet_count() <= 0) {
+    if (!path->is_open() || path->get_committed_rate() > DataRate{} || !path->is_full() || !path->was_granted()) {
       continue;
     }
     refusal_time_ = now;

@@ -9,6 +9,8 @@ namespace {
 constexpr double kMinUtilizationDifference = 0.1;
 constexpr double kMinLinkHeadroom = 3;
 constexpr double kMaxLossDifference = 0.02;
+// An idle seeder may be a lossy one, which only the comparison with the other senders shows.
+constexpr Duration kMeasurementDuration = 3s;
 
 }  // namespace
 
@@ -16,8 +18,8 @@ Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidat
                                const SenderRanking& ranking, Random& random) {
   const Paths& paths = senders.get_state().paths;
   const auto is_settled = [&](const auto& path) {
-    return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) &&
-           path->get_endpoint() != candidate.get_endpoint();
+    return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) && !path->is_distrusted() &&
+           now - path->get_creation_time() > kMeasurementDuration && path->get_endpoint() != candidate.get_endpoint();
   };
   if (paths.empty() || !std::ranges::all_of(paths, is_settled)) return nullptr;
   const auto get_utilization = [](const auto& path) { return path->get_status().load.utilization; };

@@ -7,12 +7,12 @@ namespace braidcast {
 namespace {
 
 Report simulate_viewers(int duration_s, std::string_view viewer_keys, std::string_view fault = "") {
-  const Report report = run_simulation(World(parse_scenario(fmt::format(R"(duration_s = {}
+  Report report = run_simulation(World(parse_scenario(fmt::format(R"(duration_s = {}
       stream = {{size_variation = 0.15}}
       seeders = [{{name = "edge", count = 6, upload_cap_mbps = 400}}]
       viewers = [{{name = "home", {}}}]
       faults = [{}])",
-                                                                        duration_s, viewer_keys, fault))));
+                                                                  duration_s, viewer_keys, fault))));
   EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.total.skipped_segments, 0);
   return report;

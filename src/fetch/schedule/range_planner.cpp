@@ -63,13 +63,17 @@ Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
 bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
   Path& path = *turn.sender->path;
   const double headroom = compute_link_headroom(state_);
-  const bool is_urgent = state_.compute_round_count(
-                             turn.start_time, find_range_start(pass).segment->download->deadline) <= kScarceRoundCount;
+  // On a narrow link, a long range would also delay the last repairs of an earlier segment.
+  const SegmentForecast& first =
+      headroom < kScarceLinkHeadroom ? pass.segments.front() : *find_range_start(pass).segment;
+  const bool is_urgent = state_.compute_round_count(turn.start_time, first.download->deadline) <= kScarceRoundCount;
   const Duration cycle_duration =
       is_urgent ? kUrgentCycleDuration
                 : scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
+  // Short bursts cost a narrow link more Statuses, and measure it worse.
+  const int min_size = headroom < kScarceLinkHeadroom ? bursts_.get_max_packet_count() : BurstSizer::kMinBurstSize;
   const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
-                                    BurstSizer::kMinBurstSize, turn.sender->max_range_size);
+                                    std::min(min_size, turn.sender->max_range_size), turn.sender->max_range_size);
   const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&
                                  state_.link.get_loss() < kMaxStandingJobLoss && !state_.link.has_shallow_queue();
   int likely_count = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/schedule/repair_policy.h"
 #include "fetch/sender_rates.h"
 
 namespace braidcast {
@@ -55,7 +56,9 @@ bool can_catch_up(const FetchState& state, std::span<const SegmentForecast> fore
   const bool may_overflow = state.link.has_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
   const Duration reserve = std::max(state.rtt + state.round_duration * (may_overflow ? 3 : 2), kMinStartupReserve);
   return std::ranges::all_of(forecasts, [&](const SegmentForecast& forecast) {
-    const int missing_count = forecast.count_missing_packets();
+    int missing_count = forecast.count_missing_packets();
+    for (const PartDownload& part : forecast.download->get_parts())
+      missing_count += may_overflow ? std::popcount(part.pending & ~part.get_stored_mask()) / 4 : 0;
     start_time += kMaxIpPacketSize * missing_count / rate;
     return missing_count == 0 ||
            start_time <= std::max(forecast.end_time + kNegligibleDuration, forecast.download->deadline - reserve);
@@ -96,7 +99,11 @@ class FeasibilityTest {
   [[nodiscard]] Duration compute_duration(int packet_count) const { return kMaxIpPacketSize * packet_count / rate_; }
 
   [[nodiscard]] bool is_backlog(const SegmentForecast& forecast, int missing_count) const {
-    return std::min(forecast.download->first_request_time, now_) > forecast.end_time - kNegligibleDuration &&
+    // In a full pool the rate falls by the moment, and waiting for a better one would never end.
+    const Duration min_delay = std::ranges::any_of(state_.senders, &Path::is_full)
+                                   ? state_.profile.get_segment_duration()
+                                   : -kNegligibleDuration;
+    return std::min(forecast.download->first_request_time, now_) > forecast.end_time + min_delay &&
            compute_duration(missing_count) > kNegligibleDuration;
   }
 
@@ -106,9 +113,10 @@ class FeasibilityTest {
     // left.
     if (download.get_segment() == omitted_segment_ + 1 && !has_ample_spare_capacity(state_))
       return std::max(reserve_ + round_duration_, kFullPoolReserve);
-    // A segment with too few repair rounds is worth an attempt if the next one will have them all.
-    return std::max<Duration>((state_.is_pool_saturated() ? std::max(reserve_, kFullPoolReserve) : reserve_) - gain_,
-                              0ms);
+    // A segment with too few repair rounds is worth an attempt if the next one will have no fewer.
+    Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 6 / 5) : reserve_;
+    if (state_.is_pool_saturated()) reserve = std::max(reserve_, kFullPoolReserve);
+    return std::max<Duration>(reserve - gain_, 0ms);
   }
 
   [[nodiscard]] bool leaves_repair_time(const SegmentForecast& forecast, int missing_count, TimePoint end_time) const {

@@ -44,7 +44,7 @@ Turn SenderRotation::select_turn(const FetchState& state, const RateAllocation& 
   for (const SenderRate& sender : senders) {
     if (state.policy.sender_windows && is_window_full(start_time, state, sender)) continue;
     const Account& account = get_account(*sender.path);
-    TimePoint time = std::max(start_time, account.idle_time - kRateTolerance);
+    TimePoint time = std::max(start_time, account.charge_time + account.unsent_size / sender.max_rate - kRateTolerance);
     if (turn.sender != nullptr && std::pair{time, account.virtual_time} >= std::pair{turn.start_time, virtual_time})
       continue;
     if (sender.path->get_available_count(time) < BurstSizer::kMinBurstSize) time += kRetryInterval;
@@ -62,7 +62,10 @@ void SenderRotation::charge_sender(const SenderRate& sender, TimePoint start_tim
       std::clamp(account.virtual_time, virtual_time_ - kMaxDeficitSeconds, virtual_time_ + kMaxDeficitSeconds);
   virtual_time_ = std::max(virtual_time_, account.virtual_time);
   account.virtual_time += to_seconds(size / sender.share_rate);
-  account.idle_time = std::max(account.idle_time, start_time) + size / sender.max_rate;
+  const Duration elapsed = std::clamp<Duration>(start_time - account.charge_time, 0s, 60s);
+  account.unsent_size =
+      std::clamp(account.unsent_size - sender.max_rate * elapsed, DataSize{}, sender.max_rate * 1s) + size;
+  account.charge_time = std::max(account.charge_time, start_time);
 }
 
 }  // namespace braidcast

@@ -24,8 +24,10 @@ class SenderRotation {
  private:
   struct Account {
     PathId id = 0;
-    double virtual_time = 0;             // Seconds of its share that it has been asked for.
-    TimePoint idle_time = kDistantPast;  // When it has sent all of that at its maximum rate.
+    double virtual_time = 0;  // Seconds of its share that it has been asked for.
+    // What it had yet to send at `charge_time`. A size, because its maximum rate may rise a hundredfold.
+    DataSize unsent_size;
+    TimePoint charge_time = kDistantPast;
   };
 
   Account& get_account(const Path& path);

@@ -65,8 +65,7 @@ TEST(BurstSizerTest, SettlesAtQueueSize) {
   EXPECT_FALSE(has_overflowed);
 }
 
-// One step from small bursts halves the limit, so its size does not show how often it has fallen.
-TEST(BurstSizerTest, OnlyASecondOverflowConfirmsTheLimit) {
+TEST(BurstSizerTest, OnlyLostTailsConfirmTheLimit) {
   BurstSizer sizer;
   const auto lower_limit = [&] {
     const int size = sizer.get_max_burst_size();
@@ -75,9 +74,10 @@ TEST(BurstSizerTest, OnlyASecondOverflowConfirmsTheLimit) {
   };
   lower_limit();
   EXPECT_EQ(sizer.get_max_burst_size(), BurstSizer::kInitialBurstSize / 2);
-  EXPECT_FALSE(sizer.is_confirmed());
-  lower_limit();
   EXPECT_TRUE(sizer.is_confirmed());
+  sizer.shrink_to_minimum({});
+  EXPECT_TRUE(sizer.is_limited());
+  EXPECT_FALSE(sizer.is_confirmed());
 }
 
 TEST(BurstSizerTest, ReportsOverflowOfSmallestBursts) {
