@@ -106,7 +106,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   bool has_version = false;
   bool has_origin = false;
   reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version, heartbeat.is_pool_large, has_origin,
-                    has_age);
+                    has_age, heartbeat.is_relay);
   heartbeat.advertised_endpoint = reader.read_endpoint();
   heartbeat.upload_cap = reader.read_rate();
   heartbeat.rtt = Duration{reader.read_u32()};
@@ -248,7 +248,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   writer.write_u8(kVersionBit | heartbeat.version);
   writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value(),
                              heartbeat.is_pool_large, heartbeat.origin.has_value(),
-                             heartbeat.newest_commit_age.has_value()));
+                             heartbeat.newest_commit_age.has_value(), heartbeat.is_relay));
   writer.write_endpoint(heartbeat.advertised_endpoint);
   writer.write_rate(heartbeat.upload_cap);
   write_interval(writer, heartbeat.rtt);

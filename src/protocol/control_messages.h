@@ -106,6 +106,7 @@ struct Heartbeat {
   bool is_draining = false;
   bool is_leaving = false;
   bool is_pool_large = false;  // Its member table is full, which a new publisher would learn only later.
+  bool is_relay = false;       // It has recently relayed for a seeder that the recipient may not know.
   SegmentNumber epoch = 0;     // The highest known.
   PublisherActivity activity = PublisherActivity::kNone;  // Of the publisher of `epoch`.
   SegmentNumber newest_commit_segment = 0;

@@ -152,6 +152,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
     reply.standby_id = get_offered_standby_id(now);
+    if (reply.is_registered && heartbeat.is_relay) registry_.await_relayed_seeders(now);
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {

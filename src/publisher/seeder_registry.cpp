@@ -101,6 +101,10 @@ bool SeederRegistry::is_stale(TimePoint now, const Endpoint& source, const Heart
          (now - registration.heartbeat_time) - (heartbeat.send_time - registration.heartbeat.send_time) > kMaxReplyAge;
 }
 
+void SeederRegistry::await_relayed_seeders(TimePoint now) {
+  discovery_end_time_ = std::max(discovery_end_time_, now + 2 * kFastHeartbeatInterval + kDiscoveryDelay);
+}
+
 void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
   check_contact(now);
   if (now - contact_start_time_ > kLivenessTimeout) count_before_contact_ = 0;

@@ -24,6 +24,9 @@ class SeederRegistry {
   HeartbeatReply accept_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
   // Whether `heartbeat` has waited for so long that its sender would discard the reply, as after a pause.
   [[nodiscard]] bool is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const;
+  // Raises the quorum until the seeders that reach only the active publisher, through relays, have had time to
+  // register.
+  void await_relayed_seeders(TimePoint now);
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate);
 

@@ -18,6 +18,7 @@ constexpr std::size_t kRelayCandidateCount = 4;
 // Relaying may take about this share of the upload cap, averaged over kRelayBudgetDuration.
 constexpr double kRelayShare = 0.1;
 constexpr Duration kRelayBudgetDuration = 1s;
+constexpr Duration kRelayReportDuration = 2s;  // Outlasts a takeover.
 
 }  // namespace
 
@@ -141,6 +142,7 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
   relay_budget_time_ =
       std::max(relay_budget_time_, now - kRelayBudgetDuration) + size / (state_.upload_cap * kRelayShare);
   if (is_reply) {
+    relayed_reply_time_ = now;
     output_.send_message(relay.seeder, relay.message);
   } else {
     MessageBuffer buffer;
@@ -253,6 +255,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
     heartbeat.epoch_record = position_.epoch_record;
     heartbeat.newest_commit = position_.newest_commit;
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
+    heartbeat.is_relay = now - relayed_reply_time_ < kRelayReportDuration;
     if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);
   }
   MessageBuffer buffer;

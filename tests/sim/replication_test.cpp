@@ -77,6 +77,20 @@ TEST(ReplicationTest, IsolatedSeedersKeepUpThroughPeers) {
   }
 }
 
+// Relays carry heartbeats only to the active publisher, so the standby knows four of the six seeders.
+TEST(ReplicationTest, QuorumCountsIsolatedSeedersAtATakeover) {
+  for (const double failure_s : {6.1, 6.3, 6.6, 6.9}) {
+    SCOPED_TRACE(fmt::format("failure_s={}", failure_s));
+    Scenario scenario = make_pool_scenario(6, 12);
+    scenario.has_standby_publisher = true;
+    scenario.faults = {make_fault(3, FaultAction::kIsolateFromPublisher, "edge", std::nullopt, 2),
+                       make_fault(failure_s, FaultAction::kKill, "publisher", std::nullopt)};
+    const SimulationResult result = simulate_scenario(scenario);
+    EXPECT_TRUE(check_report(result.report));
+    EXPECT_EQ(result.report.total.skipped_segments, 0);
+  }
+}
+
 TEST(ReplicationTest, CorruptPeerSpreadsNothing) {
   Scenario scenario = make_pool_scenario(6, 20);
   scenario.seeders.push_back({.name = "corrupt", .count = 2, .upload_cap_mbps = {100}});

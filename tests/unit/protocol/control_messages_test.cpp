@@ -68,6 +68,7 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             true,
                                             true,
                                             true,
+                                            true,
                                             8,
                                             PublisherActivity::kIngesting,
                                             9,
