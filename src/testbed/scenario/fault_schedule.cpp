@@ -134,7 +134,8 @@ bool FaultSchedule::is_down(NodeIndex node) const {
 }
 
 std::vector<NodeIndex> FaultSchedule::draw_bootstrap_seeders(NodeIndex viewer) const {
-  const NodeRange seeders = world_.get_seeders();
+  const std::string& group = world_.get_scenario().viewers[world_.get_node(viewer).group_index].bootstrap_group;
+  const NodeRange seeders = group.empty() ? world_.get_seeders() : world_.find_group(group);
   Random random(world_.derive_seed(RandomPurpose::kBootstrap, viewer));
   // A Fisher-Yates shuffle that stores only the moved entries, so that the cost does not grow with the pool.
   absl::flat_hash_map<std::size_t, std::size_t> moved_offsets;

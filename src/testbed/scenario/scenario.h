@@ -66,6 +66,7 @@ struct ViewerGroup {
   bool expects_refusals = false;
   ValueRange leave_s;
   ValueRange return_s;
+  std::string bootstrap_group;  // Of seeders. Empty for the whole pool.
 };
 
 enum class FaultAction : std::uint8_t {

@@ -107,6 +107,11 @@ ViewerGroup read_viewer_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("join_s", kTimeLimits, group.join_s);
   reader.read_value("watch_s", {0, 1e12}, group.watch_s);
   read_absence(reader, group);
+  reader.read_value("bootstrap_group", group.bootstrap_group);
+  if (const auto target = targets.find(group.bootstrap_group);
+      !group.bootstrap_group.empty() && (target == targets.end() || target->second != NodeRole::kSeeder)) {
+    reader.reject_value("bootstrap_group", "the name of a seeder group");
+  }
   reader.read_value("downlink_mbps", kRateLimits, group.downlink_mbps);
   reader.read_value("uplink_mbps", kRateLimits, group.uplink_mbps);
   reader.read_value("queue_ms", kDelayLimits, group.queue_ms);

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "common/error.h"
+
 namespace braidcast {
 namespace {
 
@@ -75,6 +77,16 @@ TEST(FaultScheduleTest, BootstrapsFromThreeSeedersThatAreUp) {
   for (NodeIndex viewer = 6; viewer < 26; ++viewer) {
     EXPECT_THAT(schedule.draw_bootstrap_seeders(viewer), UnorderedElementsAre(1, 2, 3));
   }
+}
+
+TEST(FaultScheduleTest, BootstrapsFromTheNamedSeederGroup) {
+  const std::string prefix = R"(
+    duration_s = 10
+    seeders = [{name = "a", count = 5, upload_cap_mbps = 10}, {name = "b", count = 2, upload_cap_mbps = 10}]
+    viewers = [{name = "home", count = 1, bootstrap_group = )";
+  const World world(parse_scenario(prefix + "'b'}]"));
+  EXPECT_THAT(FaultSchedule(world).draw_bootstrap_seeders(8), UnorderedElementsAre(6, 7));
+  EXPECT_THROW(parse_scenario(prefix + "'home'}]"), UserError);
 }
 
 TEST(FaultScheduleTest, SiteFaultsHitAllServersOfTheSiteAndASplitAlsoThoseThatAreDown) {
