@@ -15,7 +15,6 @@ from harness.sandbox import Process, Sandbox, format_options, run_command, sleep
 from harness.stream import start_source
 from harness.usage import CpuMeter
 
-UPLOAD_CAP_MBPS = 100_000  # Far above what a core sends.
 PUBLISHER_ENDPOINT = "127.0.0.1:6999"
 PROGRESS_INTERVAL_S = 5  # Of `braidcast load`.
 
@@ -77,7 +76,7 @@ class Deployment(Sandbox):
         self.seeders = []
         for index, endpoint in enumerate(self._endpoints):
             options = format_options(key=self._key_directory / "seeder.key", publisher=PUBLISHER_ENDPOINT,
-                                     listen=endpoint, upload_cap_mbps=UPLOAD_CAP_MBPS)
+                                     listen=endpoint, upload_cap_mbps=self._arguments.upload_cap_mbps)
             self.seeders.append(self.start_process(self.namespace, [self._executable, "seed", *options],
                                                    cores=[cores[index % len(cores)]]))
 

@@ -21,6 +21,9 @@ struct ReceiveQueueLimits {
 inline constexpr std::array<ReceiveQueueLimits, 3> kReceiveQueues{
     {{{8 << 20}, 512}, {{8 << 20}, 1024}, {{1 << 20}, 16}}};
 
+// A server that lacks CPU time discards an older Request undecoded: the client has repeated it.
+inline constexpr Duration kMaxRequestAge = 1500ms;
+
 // The lowest bit of the byte at this offset is the client's Claims::Role. In a connection ID, the server has set it.
 inline constexpr std::size_t kHelloRoleOffset = 10;
 inline constexpr std::size_t kConnectionRoleOffset = 2;

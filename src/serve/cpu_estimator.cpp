@@ -21,6 +21,9 @@ constexpr double kMaxWaitRatio = 8;
 // Of the rate per core: for each sample in or after a saturation, and for each overload.
 constexpr double kSaturationDecay = 0.997;
 constexpr double kOverloadDecay = 0.7;
+constexpr double kMinGrantUsage = 0.8;
+// Below this, wakeups inflate the cost of a byte.
+constexpr double kMinMeasuredUtilization = 0.5;
 // A thread that other work keeps busy must still admit some viewers, or it could never measure more.
 constexpr DataRate kMinRatePerCore = DataRate::from_mbps(200);
 
@@ -65,7 +68,11 @@ void CpuEstimator::update_capacity() {
 
   const double core_share = mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization);
   if (unsaturated_count_ == kSampleCount) {
-    rate_per_core_ = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
+    const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
+    // While the stream pauses, grants cost nothing, which must not raise the estimate.
+    const bool uses_grants = mean.send_rate >= mean.committed_rate * kMinGrantUsage;
+    has_used_grants_ = has_used_grants_ || (uses_grants && utilization_ > kMinMeasuredUtilization);
+    rate_per_core_ = has_used_grants_ && !uses_grants ? std::min(rate_per_core_, rate) : rate;
   } else {
     // The polls and repeated requests of a saturation end with it, so only a lasting one lowers the rate.
     const bool is_unexplained = is_overloaded() && demand_ <= rate_per_core_ * core_share;

@@ -31,7 +31,10 @@ class CpuEstimator {
   [[nodiscard]] bool has_recent_delay() const;
   // Whether work has waited for kSaturationDuration in the last interval.
   [[nodiscard]] bool is_saturated() const { return saturated_count_ > 0; }
-  [[nodiscard]] bool has_lasting_saturation() const;
+  // Whether it was saturated in the last 2 s.
+  [[nodiscard]] bool has_recent_saturation() const { return unsaturated_count_ < kSampleCount; }
+  // Whether it has sent less than the committed rates in a saturation of 1 s or more.
+  [[nodiscard]] bool has_deficit() const { return has_lasting_saturation() && deficit_ > 0ms; }
   // Whether the thread keeps falling behind the committed rates, so that all viewers would soon skip.
   [[nodiscard]] bool is_overloaded() const;
   // Must follow the removal of an overload's excess.
@@ -50,6 +53,7 @@ class CpuEstimator {
   };
 
   void update_capacity();
+  [[nodiscard]] bool has_lasting_saturation() const;
   [[nodiscard]] Sample compute_mean(int sample_count) const;
 
   TimePoint interval_start_ = kDistantPast;
@@ -63,6 +67,7 @@ class CpuEstimator {
   int unsaturated_count_ = kSampleCount;
   DataRate demand_;  // The committed rate before the saturation, less what has left since.
   DataRate rate_per_core_;
+  bool has_used_grants_ = false;
   Duration deficit_{};  // The committed media time that was not sent during the saturation.
   double utilization_ = 0;
   std::optional<DataRate> capacity_;

@@ -30,6 +30,7 @@ struct CpuLimit {
   std::optional<DataRate> capacity;
   bool admits_new_viewers = true;
   bool has_reserve = true;  // For playing viewers whose sender has failed.
+  bool has_recent_saturation = false;
 };
 
 class GrantLedger {
@@ -46,8 +47,10 @@ class GrantLedger {
   void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
   [[nodiscard]] bool is_accepting() const { return is_accepting_; }
   void set_cpu_limit(const CpuLimit& limit) { cpu_limit_ = limit; }
-  // Whether the CPU is scarcer than the capacity in bytes.
-  [[nodiscard]] bool is_cpu_bound() const { return get_viewer_capacity() < capacity_; }
+  // Whether the CPU is scarcer than the capacity in bytes, which a backlog's many small messages can cause too.
+  [[nodiscard]] bool is_cpu_bound() const {
+    return cpu_limit_.has_recent_saturation || get_viewer_capacity() < capacity_;
+  }
 
   // Moves `grant` toward the desired rate, or lowers it if the committed rates exceed the capacity.
   void update_grant(TimePoint now, const GrantRequest& request, Grant& grant);

@@ -10,6 +10,11 @@ constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
 // While the CPU is scarce, between a viewer's last Status and an announcement.
 constexpr Duration kMinAnnouncementInterval = 500ms;
+// A viewer may have no job until a Status names a segment, so a backlog of bursts delays it by no more than this.
+constexpr Duration kMaxStatusSilence = 1s;
+// A later call finds the pacer's bucket full. While that recurs, the thread limits the rate, and not the cap.
+constexpr Duration kMaxCallDelay = 8ms;
+constexpr Duration kLateCallMemory = 50ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
 constexpr int kMaxBurstCount = 64;
 constexpr int kMaxBackloggedStatusCount = 16;
@@ -80,7 +85,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   connection.job_priority = schedule.priority;
   if (schedule.priority == JobPriority::kLive) {
     const TimePoint notice_time = compute_notice_time(connection);
-    connection.needs_status |= notice_time <= now && is_rate_limited() && cpu_backlog_time_ == kNever;
+    connection.needs_status |= notice_time <= now && sends_backlog_notices(now);
     timer = std::min(timer, notice_time <= now ? now + kBacklogNoticeDelay : notice_time);
   }
   if (schedule.due_deadline != kNever || connection.needs_status) {
@@ -99,9 +104,9 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   ready_.set_time(index, priority);
   waiting_.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
   if (can_send_status == statuses_.has_index(index)) return;
-  // A viewer has at most two urgent Statuses: the one with its first grant, and the one that ends it.
-  const bool is_urgent =
-      connection.role == Claims::Role::kSeeder || connection.status_sequence == 0 || connection.is_shed;
+  // A viewer's urgent Statuses are the one with its first grant, the one that ends it, and one after a long silence.
+  const bool is_urgent = connection.role == Claims::Role::kSeeder || connection.status_sequence == 0 ||
+                         connection.is_shed || now - connection.status_time > kMaxStatusSilence;
   const TimePoint status_priority =
       is_urgent && is_cpu_bound_ ? now - kPriorityClassOffset * (connection.role == Claims::Role::kSeeder ? 2 : 1)
                                  : now;
@@ -212,6 +217,7 @@ TimePoint SendScheduler::get_next_timeout() const {
 }
 
 void SendScheduler::send_bursts(TimePoint now) {
+  if (is_rate_limited() && now - burst_time_ > kMaxCallDelay) late_call_time_ = now;
   const TimePoint backlog_time = std::exchange(cpu_backlog_time_, kNever);
   for (int burst_count = 0; !ready_.is_empty();) {
     if (burst_count == kMaxBurstCount) {
@@ -229,7 +235,10 @@ void SendScheduler::send_bursts(TimePoint now) {
         std::min<double>(output_.get_max_burst_packet_count(), get_allowance(now, connection) / kMaxIpPacketSize));
     const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count);
     burst_time_ = output_.get_burst_time(plan.packet_count);
-    if (burst_time_ > now) return;
+    if (burst_time_ > now) {
+      if (now - late_call_time_ < kLateCallMemory) cpu_backlog_time_ = std::min(backlog_time, now);
+      return;
+    }
     const DataSize size = send_burst(now, connection, plan);
     ++burst_count;
     if (connection.role == Claims::Role::kViewer) {

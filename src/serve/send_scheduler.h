@@ -34,7 +34,7 @@ class SendScheduler {
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
   // For the next send_due_messages: how long the latest request waited in the socket.
   void set_receive_delay(Duration delay) { receive_delay_ = delay; }
-  // For how long the thread has had more bursts to send than one call takes.
+  // For how long the thread has had more bursts to send than its calls take.
   [[nodiscard]] Duration get_cpu_backlog_duration(TimePoint now) const {
     return now - std::min(now, cpu_backlog_time_);
   }
@@ -61,6 +61,11 @@ class SendScheduler {
  private:
   [[nodiscard]] bool is_rate_limited() const { return rate_limit_time_ != kNever; }
   [[nodiscard]] bool is_saturated(TimePoint now) const { return now - rate_limit_time_ > kSaturationDuration; }
+  // Notices to all viewers cost as much CPU time as their media.
+  [[nodiscard]] bool sends_backlog_notices(TimePoint now) const {
+    return is_rate_limited() && cpu_backlog_time_ == kNever && !load_.is_cpu_limited &&
+           !(is_cpu_bound_ && is_saturated(now));
+  }
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
   void request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence);
@@ -101,11 +106,12 @@ class SendScheduler {
   IndexedHeap waiting_;       // Those with a job that waits for content.
   IndexedHeap subscribers_;   // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
-  TimePoint burst_time_ = kNever;                // When send_bursts can next make progress.
-  TimePoint rate_limit_time_ = kNever;           // Since when due bursts have been waiting for the rate limit.
-  TimePoint cpu_backlog_time_ = kNever;          // The same, for the thread.
-  TimePoint control_time_ = kDistantPast;        // Before this, no lone Status is sent.
-  TimePoint urgent_backlog_time_ = kNever;       // The same, for seeders' bursts that precede viewers.
+  TimePoint burst_time_ = kNever;            // When send_bursts can next make progress.
+  TimePoint rate_limit_time_ = kNever;       // Since when due bursts have been waiting for the rate limit.
+  TimePoint cpu_backlog_time_ = kNever;      // The same, for the thread.
+  TimePoint late_call_time_ = kDistantPast;  // When bursts last waited for the thread although the rate allowed them.
+  TimePoint control_time_ = kDistantPast;    // Before this, no lone Status is sent.
+  TimePoint urgent_backlog_time_ = kNever;   // The same, for seeders' bursts that precede viewers.
   TimePoint spare_backlog_time_ = kDistantPast;  // When another burst of a seeder last waited.
 };
 

@@ -1,6 +1,7 @@
 #include "serve/server.h"
 
 #include "common/error.h"
+#include "protocol/receive_queue.h"
 #include "protocol/wire.h"
 
 namespace braidcast {
@@ -145,6 +146,7 @@ ServerStatistics Server::get_statistics() const {
 }
 
 void Server::receive_request(TimePoint now, const Datagram& datagram) {
+  if (now - datagram.arrival_time > kMaxRequestAge && ledger_.is_cpu_bound()) return;
   const auto request = decode_message<Request>(datagram.payload);
   if (!request) return;
   const TimePoint arrival_time = std::min(datagram.arrival_time, now);

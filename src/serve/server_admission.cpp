@@ -18,7 +18,7 @@ constexpr Duration kMinRetryDelay = 500ms;
 constexpr DataSize kWelcomeCost{24'000};
 constexpr DataSize kOpeningCost{64'000};
 
-constexpr double kCpuLimitedUtilization = 0.5;
+constexpr double kCpuLimitedUtilization = 0.7;
 
 // The most that one connection takes from another token.
 constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
@@ -37,8 +37,9 @@ constexpr Duration kViewerBucketDuration = 4s;
 void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
   if (!cpu_.update_estimate(now, times, output_.get_sent_size(), ledger_.get_committed_rate())) return;
   ledger_.set_cpu_limit({.capacity = cpu_.get_capacity(),
-                         .admits_new_viewers = !cpu_.has_lasting_saturation(),
-                         .has_reserve = now - shedding_time_ > kReserveClosureDuration});
+                         .admits_new_viewers = !cpu_.has_deficit(),
+                         .has_reserve = now - shedding_time_ > kReserveClosureDuration,
+                         .has_recent_saturation = cpu_.has_recent_saturation()});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
   if (!cpu_.is_overloaded()) return;
   cpu_.clear_deficit();

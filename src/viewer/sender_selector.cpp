@@ -82,7 +82,12 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   if (is_playing && !lacks_headroom) improve_senders(now, ranking, has_enough_senders);
   if (is_playing && has_enough_senders && !lacks_headroom) balance_load(now, ranking);
   has_new_ticket_ = false;
-  share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
+  // In a stall of the pool, each sender in turn would be asked for the shares of those that were suspected before it.
+  const auto is_late = [&](const auto& path) {
+    return path->is_suspected() && !senders_.get_contact().is_silent(*path);
+  };
+  if (state_.pool_delay == 0ms || std::ranges::none_of(state_.paths, is_late))
+    share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
 
   for (const auto& path : state_.paths) {
     if (path->has_urgent_rate_change()) fetcher_.poll_sender(now, path->get_endpoint());

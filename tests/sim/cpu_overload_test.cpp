@@ -8,13 +8,13 @@ namespace {
 
 // The seeders carry about 1,000 viewers.
 Report simulate_pool(int duration_s, int early_count, int late_count, std::string_view late_join_s,
-                     std::string_view fault) {
+                     std::string_view fault, int upload_cap_mbps = 20'000) {
   return simulate_scenario(fmt::format(R"(duration_s = {}
-      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 20000, cpu_cores = 0.05, receive_buffer_datagrams = 1000}}]
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = {}, cpu_cores = 0.05, receive_buffer_datagrams = 1000}}]
       viewers = [{{name = "early", count = {}, join_s = [0, 2], rtt_ms = [10, 40]}},
                  {{name = "late", count = {}, join_s = {}, rtt_ms = [10, 40], expects_refusals = true}}]
       faults = [{}])",
-                                       duration_s, early_count, late_count, late_join_s, fault))
+                                       duration_s, upload_cap_mbps, early_count, late_count, late_join_s, fault))
       .report;
 }
 
@@ -33,6 +33,21 @@ TEST(CpuOverloadTest, PauseOfAllSeedersCostsNoSkipAndLeavesNoLoad) {
   EXPECT_EQ(report.total.skipped_segments, 0);
   EXPECT_GT(get_mean_figure(report, 7, "utilization"), 0.65);
   EXPECT_LT(get_mean_figure(report, 18, "utilization"), get_mean_figure(report, 7, "utilization") + 0.03);
+}
+
+TEST(CpuOverloadTest, PauseCostsNoSkipWhereTheUploadCapIsAsScarceAsTheCpu) {
+  const Report report = simulate_pool(
+      18, 350, 350, "[2, 3]", R"({at_s = 10, duration_s = 1, action = "pause", target = "edge", count = "all"})", 700);
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
+  const Report report = simulate_pool(
+      22, 420, 420, "[2, 4]", R"({at_s = 10, duration_s = 5, action = "pause", target = "edge", count = "all"})");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_GT(get_mean_figure(report, 7, "utilization"), 0.78);
+  EXPECT_EQ(get_mean_figure(report, 18, "played_segments_per_s"), 840);
 }
 
 TEST(CpuOverloadTest, SurgeFillsTheCapacityWithoutHarmingThoseWhoWatch) {

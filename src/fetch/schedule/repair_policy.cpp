@@ -10,6 +10,7 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxRequestCopyCount = 6;
+constexpr int kCpuBacklogCopyCount = 4;  // Of the last round's repairs.
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
 constexpr double kMaxBatchFraction = 0.6;
 constexpr double kSaturatedBatchFraction = 0.3;
@@ -18,6 +19,9 @@ constexpr Duration kMaxBatchDuration = 80ms;
 constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
+
+// A CPU backlog leaves all viewers few rounds. Their copies would then keep it from draining.
+bool has_cpu_backlog(const FetchState& state) { return state.pool_delay > 0ms && state.is_pool_saturated(); }
 
 TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time,
                            TimePoint final_time) {
@@ -28,7 +32,7 @@ TimePoint compute_due_time(const FetchState& state, const Download& download, Ti
   // After an outage, a poll and a request take a round each.
   const TimePoint reserve_time = download.deadline - kOutageDuration - 2 * state.round_duration;
   const TimePoint ingest_end_time = download.ingest_time + state.profile.get_segment_duration();
-  if (reserve_time < ingest_end_time + 2 * state.rtt) return due_time;
+  if (reserve_time < ingest_end_time + 2 * state.rtt || state.pool_delay > 0ms) return due_time;
   return std::min(due_time, std::max(reserve_time - 3 * state.round_duration, ingest_end_time));
 }
 
@@ -49,7 +53,9 @@ int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
 
 int compute_request_copy_count(const FetchState& state, int round_count) {
   // A copy costs a seeder CPU time, but none of its upload cap.
-  if (!state.policy.request_copies || (state.pool_delay > 0ms && round_count > kScarceRoundCount)) return 1;
+  if (!state.policy.request_copies || has_cpu_backlog(state) ||
+      (state.pool_delay > 0ms && round_count > kScarceRoundCount))
+    return 1;
   const double risk = round_count <= kScarceRoundCount ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
   // The client cannot measure the uplink's loss quickly, and presumes that it equals the downlink's random loss. Copies
   // follow each other, so one run of losses may take them all; that is worth allowing for only in the last round.
@@ -105,6 +111,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
+  if (has_cpu_backlog(state))
+    batch.max_copy_count = std::min(batch.max_copy_count, batch.round_count <= 1 ? kCpuBacklogCopyCount : 1);
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

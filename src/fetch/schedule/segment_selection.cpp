@@ -17,6 +17,7 @@ constexpr double kSufficientRateFactor = 1.5;
 constexpr double kOneRoundLoss = 0.005;
 constexpr double kTwoRoundLoss = 0.05;
 constexpr Duration kFullPoolReserve = 800ms;  // A full pool's rate is too uncertain for less, however clean the link.
+constexpr Duration kCpuShortageReserve = 1600ms;
 // Of the time that a segment has after its ingest, which a short live delay makes less than the reserve.
 constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
@@ -108,6 +109,9 @@ class FeasibilityTest {
   }
 
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
+    // Seeders that lack CPU time take many seconds to work off one second of backlog, so viewers start without one.
+    if (state_.pool_delay > 0ms && (!has_started_ || download.get_segment() == omitted_segment_ + 1))
+      return kCpuShortageReserve;
     if (!has_started_) return std::max(reserve_ - gain_, reserve_ / 2);
     // All viewers of a full pool resume together. If each took the oldest segment that it can, none would have time
     // left.

@@ -55,7 +55,10 @@ SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_read
   SocketBuffer::Entry entry = buffers_[queue_index_].pop_datagram();
   --datagram_count_;
   const auto type = static_cast<MessageType>(entry.get_datagram().payload[0]);
-  cpu_.add_work(now, costs_.receive_us + (type == MessageType::kHello ? costs_.handshake_us : 0));
+  constexpr double kSystemCallShare = 0.4;  // Of `receive_us`.
+  const bool is_discarded = type == MessageType::kRequest && clock_reading - entry.header.arrival_time > kMaxRequestAge;
+  cpu_.add_work(now, costs_.receive_us * (is_discarded ? kSystemCallShare : 1) +
+                         (type == MessageType::kHello ? costs_.handshake_us : 0));
   if (type != MessageType::kMedia) {
     ++counters_.received_count;
     counters_.total_age += clock_reading - entry.header.arrival_time;

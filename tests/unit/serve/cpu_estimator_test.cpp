@@ -45,6 +45,11 @@ TEST_F(CpuEstimatorTest, LateWakeupsOfALightlyLoadedThreadLeaveItCapacity) {
   EXPECT_GT(get_capacity_mbps(), 2000);
 }
 
+TEST_F(CpuEstimatorTest, PauseOfTheStreamDoesNotMultiplyTheCapacity) {
+  run_thread(3s, 0.2, 0.8, 0);
+  EXPECT_LT(get_capacity_mbps(), 1500);
+}
+
 TEST_F(CpuEstimatorTest, StallAndItsBacklogAreNoOverload) {
   add_sample(1s, 0, 0, 0, 1s);
   run_thread(300ms, 1, 0, 200, 1s);
