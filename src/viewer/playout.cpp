@@ -97,6 +97,8 @@ TimePoint Playout::release_entries(TimePoint now) {
     const TimePoint release_time = deadline - release_guard_.get_duration();
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
+      if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_entries()) - kFinalGuard; now < time)
+        return std::min(time, refresh_time);
       skip_first_entry(now, find_skip_reason(entry));
     } else if (entry.is_timed && entry.is_complete()) {
       play_first_entry(now);

@@ -35,6 +35,13 @@ TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
   return std::max(get_next_deadline(), entry.learn_time) + kRecordTimeout;
 }
 
+// An estimate that is too high can be corrected only by the next report, so the last one before a played segment waits.
+TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
+  const TimelineEntry& next = entries[1];
+  if (!has_begun() || entries.front().commit || next.descriptor || next.learn_time == kNever) return kDistantPast;
+  return std::min(compute_report_time(entries.front()), next.local_ingest_time + live_delay_);
+}
+
 void SkipReporter::report_gap(const TimelineEntry& entry) {
   if (!has_begun() || !entry.descriptor) return;
   const Duration gap = measure_gap(entry);
@@ -69,7 +76,7 @@ void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
   if (later_gap) {
     const Duration share = *later_gap / entry_count;
     // What the later numbers cannot account for is from an epoch or a time that the viewer has missed.
-    const Duration excess = *later_gap - duration * (entry_count - 1);
+    const Duration excess = *later_gap - std::max(duration, max_played_duration_) * (entry_count - 1);
     // The first numbers of an epoch that the viewer joins late stand for media that it has played.
     if (event_segment_ < entry.epoch && !entry.descriptor && excess < duration / 2) return;
     duration = next->epoch == entry.epoch ? std::max(share, excess) : std::min(duration, share);

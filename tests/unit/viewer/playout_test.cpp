@@ -180,6 +180,18 @@ TEST_F(SkipReportTest, ReportsAGapOnceWhicheverNumbersItHearsOfLater) {
   EXPECT_EQ(playout.get_played_count(), 2);
 }
 
+TEST_F(SkipReportTest, WaitsForTheExactDurationBeforeASegmentThatItCanStillPlay) {
+  // The numbers before the edge last 1 s, 1 s, and 4 s with a gap.
+  add_edge(5100ms, 1, kOldEpoch + 1);
+  SegmentDescriptor edge = describe_segment(5, kOldEpoch + 4);
+  edge.position = 7s;
+  playout.add_edge(now, edge);
+  advance_time(5200ms);
+  deliver_segment(seal_segment(describe_segment(2, kOldEpoch + 2)));
+  EXPECT_EQ(sum_reports_until(5900ms), 1s);
+  EXPECT_EQ(playout.get_played_count(), 2);
+}
+
 TEST_F(SkipReportTest, ReportsADistantEdgeOnTheWordOfOneSeeder) {
   add_edge(20s, 10, kOldEpoch + 100);
   EXPECT_EQ(list_reports_until(25s).size(), 100);
