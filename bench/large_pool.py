@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures a publisher's control load in a large pool, and how it recovers from a start, a pause and a restart."""
+"""Measures a publisher's control load in a large pool, and how it recovers from a start, a takeover and a pause."""
 
 import argparse
 import json
@@ -15,7 +15,9 @@ from harness.usage import parse_cores
 
 PUBLISHER_HOST = "10.0.0.1"
 SEEDER_HOST = "10.0.0.2"
-INPUT_PORT = 5000
+# Of the publisher and the standby.
+LISTEN_PORTS = (7000, 7001)
+INPUT_PORTS = (5000, 5001)
 PHASE_DURATION_S = 15
 PAUSE_DURATION_S = 5
 SEEDERS_PER_PROCESS = 1000
@@ -29,28 +31,32 @@ class LargePool(Sandbox):
         self._events_path = self.directory / "events.jsonl"
 
     def start_seeders(self) -> None:
-        """Also starts the encoder, and the busy loops that compete for the publisher's core."""
+        """Also starts the encoder, and the busy loops that compete for the publishers' cores."""
         self._namespace = self.create_namespace("publisher")
         seeder_namespace = self.create_namespace("seeders")
         connect_veth(self._namespace, PUBLISHER_HOST, seeder_namespace, SEEDER_HOST)
         run_command(self._executable, "keygen", self.directory / "keys")
-        start_source(self, self._namespace, time.monotonic(), udp_port=INPUT_PORT)
+        start_time_s = time.monotonic()
+        for port in INPUT_PORTS:
+            start_source(self, self._namespace, start_time_s, udp_port=port)
         for first_index in range(0, self._arguments.seeders, SEEDERS_PER_PROCESS):
             self.start_process(seeder_namespace, make_tool_command(
-                "seeder_pool", key=self.directory / "keys" / "seeder.key", publisher=f"{PUBLISHER_HOST}:7000",
+                "seeder_pool", key=self.directory / "keys" / "seeder.key",
+                publisher=f"{PUBLISHER_HOST}:{LISTEN_PORTS[0]}", standby=f"{PUBLISHER_HOST}:{LISTEN_PORTS[1]}",
                 seeders=min(SEEDERS_PER_PROCESS, self._arguments.seeders - first_index)))
-        for _ in range(self._arguments.busy_loops):
-            self.start_process(self._namespace, ["sh", "-c", "while :; do :; done"], cores=self._arguments.core)
+        for core in list(self._arguments.cores) * self._arguments.busy_loops:
+            self.start_process(self._namespace, ["sh", "-c", "while :; do :; done"], cores=[core])
         sleep_for(2)
 
-    def start_publisher(self) -> Process:
-        options = format_options(key=self.directory / "keys" / "publisher.key", listen=f"{PUBLISHER_HOST}:7000",
-                                 input=f"udp://127.0.0.1:{INPUT_PORT}", events=self._events_path)
+    def start_publisher(self, is_standby: bool) -> Process:
+        options = format_options(key=self.directory / "keys" / "publisher.key", standby=is_standby,
+                                 listen=f"{PUBLISHER_HOST}:{LISTEN_PORTS[is_standby]}",
+                                 input=f"udp://127.0.0.1:{INPUT_PORTS[is_standby]}", events=self._events_path)
         return self.start_process(self._namespace, [self._executable, "publish", *options],
-                                  cores=self._arguments.core)
+                                  cores=[self._arguments.cores[is_standby]])
 
     def read_counters(self, publisher: Process) -> list[float]:
-        """Returns the publisher's received and sent messages, and its CPU time in seconds."""
+        """Returns both publishers' received and sent messages, and the CPU time of `publisher` in seconds."""
         lines = Path(f"/proc/{self.processes[0].popen.pid}/net/dev").read_text().splitlines()
         fields = next(line.split() for line in lines if "veth0" in line)
         cpu_times_ns = [int(path.read_text().split()[0])
@@ -80,14 +86,17 @@ def measure_large_pool(arguments: argparse.Namespace) -> None:
     print_progress(f"Measuring a publisher with {arguments.seeders} seeders")
     with LargePool(arguments) as pool:
         pool.start_seeders()
-        publisher = pool.start_publisher()
-        rows = [pool.measure_phase("start", publisher), pool.measure_phase("steady", publisher)]
+        primary, publisher = pool.start_publisher(False), pool.start_publisher(True)
+        rows = [pool.measure_phase("start", primary, 2 * PHASE_DURATION_S), pool.measure_phase("steady", primary),
+                pool.measure_phase("standby", publisher, PAUSE_DURATION_S)]
+        primary.kill()
+        rows.append(pool.measure_phase("takeover", publisher))
         os.kill(publisher.popen.pid, signal.SIGSTOP)
         rows.append(pool.measure_phase("paused", publisher, PAUSE_DURATION_S))
         os.kill(publisher.popen.pid, signal.SIGCONT)
         rows.append(pool.measure_phase("continued", publisher))
         publisher.kill()
-        rows.append(pool.measure_phase("restarted", pool.start_publisher()))
+        rows.append(pool.measure_phase("restarted", pool.start_publisher(False)))
         pool.check_processes()
     write_results(arguments, {"Publisher": rows})
 
@@ -95,8 +104,8 @@ def measure_large_pool(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--seeders", type=int, default=3000, help="size of the pool")
-    parser.add_argument("--core", type=parse_cores, default="1", help="the publisher's core")
-    parser.add_argument("--busy-loops", type=int, default=0, help="processes that take equal shares of that core")
+    parser.add_argument("--cores", type=parse_cores, default="1,2", help="the publisher's core and the standby's")
+    parser.add_argument("--busy-loops", type=int, default=0, help="processes that take equal shares of each core")
     run_benchmark(parser, measure_large_pool)
 
 

@@ -17,34 +17,37 @@ constexpr DataRate kUploadCap = DataRate::from_mbps(400);
 struct Config {
   std::string key_path;
   std::string publisher_address;
+  std::string standby_address;
   int seeder_count = 1;
 };
 
 class PeerHelloFilter : public NodeDecorator {
  public:
-  PeerHelloFilter(NodeOutput& output, const Endpoint& publisher) : NodeDecorator(output), publisher_(publisher) {}
+  PeerHelloFilter(NodeOutput& output, const std::vector<Endpoint>& publishers)
+      : NodeDecorator(output), publishers_(publishers) {}
 
   void send_burst(const Burst& burst) override {
-    if (burst.destination == publisher_ || !decode_message<Hello>(burst.message)) NodeDecorator::send_burst(burst);
+    if (std::ranges::count(publishers_, burst.destination) > 0 || !decode_message<Hello>(burst.message))
+      NodeDecorator::send_burst(burst);
   }
 
  private:
-  Endpoint publisher_;
+  std::vector<Endpoint> publishers_;
 };
 
 void run_seeders(const Config& config) {
   std::string key_text;
   std::ifstream(config.key_path) >> key_text;
-  const Endpoint publisher = resolve_endpoint("--publisher", config.publisher_address);
   SignatureCache signature_cache;
   SeederConfig seeder{.key = parse_seeder_key(key_text),
-                      .publishers = {publisher},
+                      .publishers = {resolve_endpoint("--publisher", config.publisher_address),
+                                     resolve_endpoint("--standby", config.standby_address)},
                       .upload_cap = kUploadCap,
                       .unix_time_offset = read_unix_time_offset(),
                       .signature_cache = &signature_cache};
   const NodeHostConfig host{
       .socket = {.local_endpoint = Endpoint::from_ipv4(0, 0)},
-      .make_decorator = [&](NodeHost& output) { return std::make_unique<PeerHelloFilter>(output, publisher); }};
+      .make_decorator = [&](NodeHost& output) { return std::make_unique<PeerHelloFilter>(output, seeder.publishers); }};
 
   raise_descriptor_limit(config.seeder_count);
   EventLoop loop(kBusyPollInterval);
@@ -63,9 +66,10 @@ using namespace braidcast::bench;
 
 int main(int argc, char** argv) {
   Config config;
-  return run_command(argc, argv, "Runs seeders that register with a publisher, until it is killed.",
+  return run_command(argc, argv, "Runs seeders that register with two publishers, until it is killed.",
                      {{"--key", &config.key_path, "File of the seeder key"},
                       {"--publisher", &config.publisher_address, "HOST:PORT of the publisher"},
+                      {"--standby", &config.standby_address, "HOST:PORT of the standby"},
                       {"--seeders", &config.seeder_count, "Number of seeders"}},
                      [&] { run_seeders(config); });
 }
