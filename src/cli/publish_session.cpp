@@ -48,7 +48,9 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     publisher_.call_node(
         [&](TimePoint now) { publisher_.get_node().append_media(now, chunk->ingest_time, chunk->media); });
   } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
-    publisher_.call_node([&](TimePoint now) { publisher_.get_node().finish_segment(now, end->flags, end->duration); });
+    publisher_.call_node([&](TimePoint now) {
+      publisher_.get_node().finish_segment(now, end->flags, end->duration, end->end_timestamp);
+    });
   } else if (const auto* gap = std::get_if<InputGap>(&event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
   } else if (std::holds_alternative<InputLoss>(event)) {

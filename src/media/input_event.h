@@ -21,6 +21,7 @@ struct MediaChunk {
 struct SegmentEnd {
   SegmentFlags flags;
   Duration duration{};  // By the stream's timestamps. It is 0 for a segment in which no frame starts.
+  MediaTimestamp end_timestamp = 0;
 };
 
 // Media that is missing between a SegmentEnd and the next MediaChunk. A stall that loses nothing is no gap.

@@ -19,6 +19,9 @@ struct SegmentFlags {
 
 inline constexpr Duration kMaxCommitDuration{UINT32_MAX};
 
+// The low 32 bits of a 90 kHz decoding timestamp. 0 stands for none.
+using MediaTimestamp = std::uint32_t;
+
 // States that the ingest of a segment has begun. It may never be published.
 struct IngestRecord {
   SegmentDescriptor descriptor;
@@ -38,6 +41,7 @@ struct Commit {
   MediaDigest previous_digest = 0;  // Of the segment whose bytes it continues, or 0.
   SegmentFlags flags;
   GroupPosition group;
+  MediaTimestamp end_timestamp = 0;  // From which a restarted publisher measures the media that it has missed.
   Signature signature{};
 
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }

@@ -54,6 +54,7 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u64(commit.previous_digest);
   write_u64(commit.group.number);
   write_u32(commit.group.discontinuity_count);
+  write_u32(commit.end_timestamp);
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
                       commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group));
   write_bytes(commit.signature);
@@ -67,7 +68,8 @@ Commit WireReader::read_commit() {
                 .duration = Duration{read_u32()},
                 .digest = read_u64(),
                 .previous_digest = read_u64(),
-                .group = {read_u64(), read_u32()}};
+                .group = {read_u64(), read_u32()},
+                .end_timestamp = read_u32()};
   require_condition(commit.media_size <= kMaxSegmentSize);
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
              commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group);

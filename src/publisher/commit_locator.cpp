@@ -17,6 +17,20 @@ constexpr Duration kMinUniqueDuration = 5ms;
 constexpr Duration kCutTolerance = 10ms;
 // Viewers report a change of encoder, and do not take its first segment for a copy of the predecessor's open one.
 constexpr Duration kMinSwitchGap = 1ms;
+// Two feeds and an encoder's buffer move arrival times by less than this against the timestamps.
+constexpr Duration kMaxArrivalError = 1s;
+
+// Returns the signed position minus that of the input, if the timestamps of `segment` continue those of `predecessor`.
+std::optional<Duration> compute_position_offset(const Predecessor& predecessor, const InputSegment& segment) {
+  const Commit& commit = predecessor.commit;
+  const std::chrono::duration<std::int32_t, std::ratio<1, 90'000>> ticks(
+      static_cast<std::int32_t>(segment.end_timestamp - commit.end_timestamp));
+  const auto step = std::chrono::round<Duration>(ticks);
+  const Duration arrival_step =
+      segment.get_ingest_time() + segment.duration - predecessor.ingest_time.value() - commit.duration;
+  if (segment.end_timestamp == 0 || abs(step - arrival_step) > kMaxArrivalError) return std::nullopt;
+  return commit.get_end_position() + step - (segment.position + segment.duration);
+}
 
 }  // namespace
 
@@ -115,9 +129,19 @@ std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& p
   }
   // With an anchor the feed is the same, and one path has lost data. Without one, only the times relate the feeds.
   const Location* anchor = find_anchor(commit.descriptor.timeline);
-  for (const InputSegment& segment : buffer_.get_segments()) {
-    const Duration gap = anchor != nullptr
-                             ? segment.position + anchor->position_offset - commit.get_end_position()
+  const std::deque<InputSegment>& segments = buffer_.get_segments();
+  std::optional<Duration> position_offset;
+  if (anchor != nullptr) {
+    position_offset = anchor->position_offset;
+  } else if (commit.end_timestamp != 0 && !segments.empty() &&
+             segments.front().get_ingest_time() > predecessor.ingest_time.value()) {
+    // After a restart. An input that overlaps the predecessor without a match is from an encoder with another clock.
+    if (!segments.front().is_finished()) return std::nullopt;
+    position_offset = compute_position_offset(predecessor, segments.front());
+  }
+  for (const InputSegment& segment : segments) {
+    const Duration gap = position_offset
+                             ? segment.position + *position_offset - commit.get_end_position()
                              : segment.get_ingest_time() - predecessor.ingest_time.value() - commit.duration;
     // A predecessor that lacks only some packets ends at the same cut.
     if (anchor != nullptr && segment.gap == 0s && abs(gap) < kMinSwitchGap) {
@@ -128,7 +152,7 @@ std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& p
         !segment.is_finished() || segment.flags.starts_with_keyframe || segment.flags.is_end_of_stream;
     if (gap < -kCutTolerance || !is_useful) continue;
     return ResumePoint{segment.offset,
-                       commit.get_end_position() + std::max(gap, anchor != nullptr ? 0us : kMinSwitchGap)};
+                       commit.get_end_position() + std::max(gap, position_offset ? 0us : kMinSwitchGap)};
   }
   return std::nullopt;
 }

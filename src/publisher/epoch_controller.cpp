@@ -68,24 +68,25 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
   const Duration contact_duration = now - contact_start_time_;
   if (contact_duration < kLearningDelay) return false;
-  const auto names_successor = [&](const Heartbeat& heartbeat) { return heartbeat.standby_id == config_.standby_id; };
-  if (registry_.count_live_seeders(names_successor) >= kMinHolderCount) return true;
+  if (registry_.count_standby_reports(config_.standby_id) >= kMinHolderCount) return true;
+  // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
+  // precede the standby nor displace it while the seeders still report the new epoch as idle.
+  const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;
   if (is_reported(PublisherActivity::kIdle)) {
     // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
-    const TimePoint start_time =
-        input.has_ended ? sole_input_start_time_ : std::min(sole_input_start_time_, input.resume_time);
+    const TimePoint start_time = input.has_ended || has_little_input
+                                     ? sole_input_start_time_
+                                     : std::min(sole_input_start_time_, input.resume_time);
     return sole_input_start_time_ != kNever && (input.has_ended ? now : input.last_arrival_time) - start_time >=
                                                    registry_.get_max_heartbeat_interval() + kMaxFeedOffset;
   }
   if (config_.is_standby && !input.is_flowing(now) && !input.has_ended) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
-  // A supervisor restarts a failed publisher before the seeders notice, and it must not precede the standby.
-  if (now - input.first_arrival_time < kSufficientInputDuration && now - other_active_time_ < kLearningDelay)
-    return false;
+  if (has_little_input && now - other_active_time_ < kLearningDelay) return false;
   // Seeders that have just started or returned may yet report one.
   const int informed_count = registry_.count_seeders_live_since(now - kLearningDelay);
-  return 2 * (informed_count - count_reports(PublisherActivity::kIdle)) > registry_.get_live_count();
+  return 2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) > registry_.get_live_count();
 }
 
 SegmentNumber EpochController::get_newest_commit_segment() const {
@@ -120,12 +121,8 @@ bool EpochController::is_segment_held(TimePoint now, const SegmentDescriptor& de
   return std::ranges::count_if(registry_.get_registrations(), is_holder) >= kMinHolderCount;
 }
 
-int EpochController::count_reports(PublisherActivity activity) const {
-  return registry_.count_live_seeders([&](const Heartbeat& heartbeat) { return heartbeat.activity >= activity; });
-}
-
 bool EpochController::is_reported(PublisherActivity activity) const {
-  return 2 * count_reports(activity) >= registry_.get_live_count();
+  return 2 * registry_.count_activity_reports(activity) >= registry_.get_live_count();
 }
 
 void EpochController::begin_epoch(StreamTime stream_time) {

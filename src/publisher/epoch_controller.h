@@ -56,8 +56,7 @@ class EpochController {
  private:
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void begin_epoch(StreamTime stream_time);
-  // The live seeders that report at least `activity`.
-  [[nodiscard]] int count_reports(PublisherActivity activity) const;
+  // Whether half of the live seeders report at least `activity`.
   [[nodiscard]] bool is_reported(PublisherActivity activity) const;
 
   EpochConfig config_;

@@ -26,7 +26,7 @@ void InputBuffer::append_media(TimePoint ingest_time, ByteView media) {
   segment.arrivals.push_back({segment.get_end_offset(), ingest_time});
 }
 
-void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
+void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp) {
   const Duration split_duration = std::exchange(split_duration_, {});
   if (segments_.empty() || segments_.back().is_finished()) {
     if (!flags.is_end_of_stream) return;
@@ -38,6 +38,7 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
     return segments_.pop_back();
   }
   segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
+  segment.end_timestamp = end_timestamp;
   segment.flags = split_duration > 0s ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream} : flags;
   if (!segment.media.empty())
     segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);
@@ -54,7 +55,8 @@ void InputBuffer::split_segment(InputOffset offset, Duration position) {
                     .position = head->position + head_duration,
                     .finish_time = head->finish_time,
                     .duration = std::max(head->duration - head_duration, kMinSegmentDuration),
-                    .flags = {.is_end_of_stream = head->flags.is_end_of_stream}};
+                    .flags = {.is_end_of_stream = head->flags.is_end_of_stream},
+                    .end_timestamp = std::exchange(head->end_timestamp, 0)};
   if (!head->is_finished()) split_duration_ += head_duration;
   head->media.resize(offset - head->offset);
   head->finish_time = tail.media.empty() ? head->arrivals.back().time : tail.get_ingest_time();

@@ -22,8 +22,9 @@ struct InputSegment {
   Duration gap{};                 // The media that is missing before it.
   Duration position{};            // The media time of this input before it, gaps included.
   TimePoint finish_time = kNever;
-  Duration duration{};  // This and `flags` are final once it is finished.
+  Duration duration{};  // This and the next two are final once it is finished.
   SegmentFlags flags;
+  MediaTimestamp end_timestamp = 0;
 
   [[nodiscard]] bool is_finished() const { return finish_time != kNever; }
   [[nodiscard]] TimePoint get_ingest_time() const { return arrivals.front().time; }
@@ -37,7 +38,7 @@ class InputBuffer {
   explicit InputBuffer(Duration retention_duration) : retention_duration_(retention_duration) {}
 
   void append_media(TimePoint ingest_time, ByteView media);
-  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration);
+  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp);
   void add_gap(Duration duration) { gap_ += duration; }
   // Adds a cut at `offset`, which has media time `position`, unless there is one.
   void split_segment(InputOffset offset, Duration position);

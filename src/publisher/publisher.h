@@ -53,7 +53,7 @@ class Publisher : public Node {
   void append_media(TimePoint now, TimePoint ingest_time, ByteView media);
   // `duration` is in media time. With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit
   // or another publisher continues the stream.
-  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration);
+  void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp = 0);
   // Records that `duration` of media is missing at the input. No segment may be open.
   void add_input_gap(TimePoint now, Duration duration);
   // Records that packets are missing in the open segment, or else at the start of the next.
@@ -73,7 +73,8 @@ class Publisher : public Node {
   [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
   void keep_connections(TimePoint now);
-  void send_notice(TimePoint now, const Notice& notice);
+  void notify_fed_seeders(TimePoint now, const Notice& notice);
+  void send_epoch_notices(TimePoint now);
   void update_epoch(TimePoint now);
   void update_mirror(TimePoint now);
   void update_content(TimePoint now);
@@ -105,6 +106,8 @@ class Publisher : public Node {
 
   TimePoint next_update_time_ = kDistantPast;
   TimePoint next_renewal_time_ = kDistantPast;
+  std::vector<Endpoint> unnotified_seeders_;  // Of the own epoch. None of them is fed.
+  TimePoint next_notice_time_ = kNever;
   InputState input_;
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.
   TimePoint next_key_warning_time_ = kDistantPast;

@@ -13,11 +13,11 @@ void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView medi
   feed_pipeline(now);
 }
 
-void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration) {
+void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp) {
   if (input_.has_ended) return;
   input_.has_ended = flags.is_end_of_stream;
   if (input_.has_ended) handover_.record_input_end(now);
-  sequencer_.get_buffer().finish_segment(now, flags, duration);
+  sequencer_.get_buffer().finish_segment(now, flags, duration, end_timestamp);
   feed_pipeline(now);
   sequencer_.get_buffer().remove_old_segments();
 }

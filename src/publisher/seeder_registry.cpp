@@ -22,6 +22,8 @@ constexpr Duration kMaxRegistrationDelay = 600ms;
 constexpr Duration kListingTimeout = 1250ms;
 // Above the slow interval with its repetitions. It bounds the age of a replayed or queued heartbeat.
 constexpr Duration kCookieLifetime = 3s;
+// A scan takes about 0.4 us for each seeder, so this keeps scans at 2% of a core in any pool.
+constexpr Duration kScanIntervalPerSeeder = 16us;
 // The share of the upload cap that fills the member tables when all seeders register at once.
 constexpr double kDirectoryShare = 0.15;
 
@@ -61,6 +63,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
     remove_session(registration.heartbeat.session_id, source);
   }
   if (registration.session_start_time == now || !registration.is_live) registration.live_start_time = now;
+  set_live(registration, false);  // Withdraws the reports of its previous heartbeat.
   registration.heartbeat = heartbeat;
   registration.heartbeat_time = now;
   registration.is_relayed = is_relayed;
@@ -113,6 +116,8 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
     discovery_end_time_ = kDistantPast;
     unregistered_sources_.clear();
   }
+  if (now < next_scan_time_) return;
+  next_scan_time_ = now + kScanIntervalPerSeeder * std::ssize(registrations_);
   DataRate total_cap;
   for (auto& [source, registration] : registrations_) {
     if (now - registration.heartbeat_time > registration.heartbeat_interval + kLivenessTimeout) {
@@ -143,6 +148,18 @@ bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {
 int SeederRegistry::get_quorum() const {
   if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
   return std::clamp(std::max(live_count_, count_before_contact_) - 1, kMinHolderCount, kMaxQuorum);
+}
+
+int SeederRegistry::count_activity_reports(PublisherActivity activity) const {
+  int report_count = 0;
+  for (const auto& [reported_activity, count] : activity_counts_)
+    report_count += reported_activity >= activity ? count : 0;
+  return report_count;
+}
+
+int SeederRegistry::count_standby_reports(StandbyId standby_id) const {
+  const auto entry = standby_counts_.find(standby_id);
+  return entry == standby_counts_.end() ? 0 : entry->second;
 }
 
 int SeederRegistry::count_seeders_live_since(TimePoint time) const {
@@ -217,8 +234,13 @@ void SeederRegistry::remove_session(std::uint64_t session_id, const Endpoint& so
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {
-  live_count_ += static_cast<int>(is_live) - static_cast<int>(registration.is_live);
-  registration.is_live = is_live;
+  if (std::exchange(registration.is_live, is_live) == is_live) return;
+  const int step = is_live ? 1 : -1;
+  const Heartbeat& heartbeat = registration.heartbeat;
+  live_count_ += step;
+  activity_counts_[heartbeat.activity] += step;
+  standby_counts_[heartbeat.standby_id] += step;
+  if (standby_counts_[heartbeat.standby_id] == 0) standby_counts_.erase(heartbeat.standby_id);
 }
 
 void SeederRegistry::update_record(TimePoint now, Registration& registration) {

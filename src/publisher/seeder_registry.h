@@ -40,6 +40,9 @@ class SeederRegistry {
   // The longest interval that a reply now asks for.
   [[nodiscard]] Duration get_max_heartbeat_interval() const;
 
+  // The live seeders that report at least `activity`, and those that report `standby_id`. Both take constant time.
+  [[nodiscard]] int count_activity_reports(PublisherActivity activity) const;
+  [[nodiscard]] int count_standby_reports(StandbyId standby_id) const;
   [[nodiscard]] int count_seeders_live_since(TimePoint time) const;
   // Counts the live seeders whose latest heartbeat satisfies `predicate`.
   template <typename Predicate>
@@ -69,6 +72,9 @@ class SeederRegistry {
   Registrations registrations_;
   absl::flat_hash_map<std::uint64_t, Endpoint> session_sources_;  // Of the direct registrations.
   int live_count_ = 0;
+  absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // These two count the live seeders' reports.
+  absl::flat_hash_map<StandbyId, int> standby_counts_;
+  TimePoint next_scan_time_ = kDistantPast;
   int fed_count_ = 0;
   int feed_limit_ = 0;
   TimePoint last_heartbeat_time_ = kDistantPast;

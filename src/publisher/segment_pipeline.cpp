@@ -73,6 +73,7 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   open_commit_.media_size = static_cast<std::uint32_t>(input.media.size());
   open_commit_.duration = input.duration;
   open_commit_.flags = input.flags;
+  open_commit_.end_timestamp = input.end_timestamp;
   pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time});
 
   const DataSize size = kMaxIpPacketSize * compute_packet_count(input.media.size());

@@ -5,7 +5,7 @@
 namespace braidcast {
 namespace {
 
-// A new publisher fills the tables of thousands of seeders within this time.
+// From the last page that filled the table. A publisher with 15,000 seeders sends each of them one page a second.
 constexpr Duration kProvisionalLifetime = 3s;
 // After a failure of most of the pool, any of them may be the first to return.
 constexpr std::size_t kMaxUnlistedMemberCount = 64;
@@ -28,6 +28,8 @@ void MemberTable::apply_update(TimePoint now, const DirectoryUpdate& update) {
       bucket.reset();
       if (member) add_unlisted_member(now, *member);
     } else if (member != bucket && verify_record(*member, verifier_)) {
+      if (!bucket && update.changes.size() == kMaxDirectoryChangeCount)
+        provisional_expiry_time_ = now + kProvisionalLifetime;
       bucket = member;
     }
   }

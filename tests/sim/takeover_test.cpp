@@ -64,6 +64,12 @@ TEST(TakeoverTest, FailuresThatEndBeforeTheirDetectionCostNothing) {
   }
 }
 
+TEST(TakeoverTest, RestartedPublisherDoesNotDisplaceAStandbyThatHasJustTakenOver) {
+  for (int seed = 1; seed <= get_seed_count(12); ++seed) {
+    expect_reported_duration(simulate_faults(kStandby, format_fault("kill", "publisher", 8.95, 0.01), seed), 0s, 0s);
+  }
+}
+
 TEST(TakeoverTest, PlannedHandoverNeedsNoDetection) {
   const SimulationResult result = simulate_faults(kStandby, format_fault("stop", "publisher", 8.3));
   EXPECT_EQ(result.find_events<PublishedEvent>(0).back().second.commit.get_end_position(), 9s);

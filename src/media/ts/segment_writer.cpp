@@ -77,8 +77,12 @@ void SegmentWriter::finish_segment_at(Duration end_position) {
   const Duration duration = std::max(end_position - start_position_, Duration{});
   start_position_ += duration;
   // Positions are rounded from where this reader joined the stream; whole ticks are the same for every reader.
-  handle_event_(
-      SegmentEnd{std::exchange(flags_, {}), std::chrono::round<Duration>(std::chrono::round<Ticks>(duration))});
+  SegmentEnd end{std::exchange(flags_, {}), std::chrono::round<Duration>(std::chrono::round<Ticks>(duration))};
+  if (last_frame_) {
+    const Ticks offset = std::chrono::round<Ticks>(end_position - last_frame_->frame.position);
+    end.end_timestamp = static_cast<MediaTimestamp>(last_frame_->frame.timestamp + offset.count());
+  }
+  handle_event_(end);
   segment_.reset();
 }
 

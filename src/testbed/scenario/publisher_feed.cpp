@@ -14,7 +14,8 @@ constexpr Duration kMaxSchedulingDelay = 500ms;
 }  // namespace
 
 void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher) {
-  if (input.segment_end) publisher.finish_segment(node_time, input.segment_end->flags, input.segment_end->duration);
+  if (const auto& end = input.segment_end)
+    publisher.finish_segment(node_time, end->flags, end->duration, end->end_timestamp);
   if (input.gap_duration > 0s) publisher.add_input_gap(node_time, input.gap_duration);
   if (!input.media.empty()) publisher.append_media(node_time, node_time - (now - input.arrival_time), input.media);
 }
@@ -48,7 +49,11 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   const Duration media_end_time = media_end_time_.value_or(time);
   if (segment_ && (has_whole_segment || starts_segment || is_end || time >= segment_->start_time + kSegmentTimeout)) {
     segment_->flags.is_end_of_stream = is_end && has_whole_segment;
-    input.segment_end = {segment_->flags, media_end_time - segment_->start_time};
+    // Each encoder's clock has its own origin.
+    const Duration clock_time = media_end_time - source_.get_feed_delay(settings_.publisher_index) +
+                                1h * (1 + source_.get_encoder(settings_.publisher_index));
+    input.segment_end = {segment_->flags, media_end_time - segment_->start_time,
+                         static_cast<MediaTimestamp>(clock_time * 90 / 1ms)};
     segment_.reset();
   }
   if (starts_segment) {

@@ -12,6 +12,7 @@ struct FeedInput {
   struct SegmentEnd {
     SegmentFlags flags;
     Duration duration{};
+    MediaTimestamp end_timestamp = 0;
   };
 
   Duration arrival_time{};  // At the publisher's machine. Times count from the start of the stream.

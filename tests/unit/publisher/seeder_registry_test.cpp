@@ -32,6 +32,19 @@ TEST_F(SeederRegistryTest, SeederCountsOnceWhileItsAddressChanges) {
   EXPECT_EQ(registry_.get_live_count(), 2);
 }
 
+TEST_F(SeederRegistryTest, CountsOnlyTheLatestReportsOfLiveSeeders) {
+  const Endpoint source = Endpoint::from_ipv4(1, 1);
+  register_seeder(source, {.session_id = 5, .activity = PublisherActivity::kIngesting, .standby_id = 7});
+  register_seeder(source, {.session_id = 5, .activity = PublisherActivity::kIdle, .standby_id = 9});
+  EXPECT_EQ(registry_.count_activity_reports(PublisherActivity::kIngesting), 0);
+  EXPECT_EQ(registry_.count_activity_reports(PublisherActivity::kIdle), 1);
+  EXPECT_EQ(registry_.count_standby_reports(7), 0);
+  EXPECT_EQ(registry_.count_standby_reports(9), 1);
+  registry_.update_registrations(now_ + 2s, DataRate::from_mbps(4));
+  EXPECT_EQ(registry_.count_activity_reports(PublisherActivity::kIdle), 0);
+  EXPECT_EQ(registry_.count_standby_reports(9), 0);
+}
+
 TEST_F(SeederRegistryTest, SeederOnLoopbackDoesNotAlsoRegisterThroughARelay) {
   const Endpoint advertised_endpoint = Endpoint::from_ipv4(9, 1);
   EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(0x7F000001, 1),

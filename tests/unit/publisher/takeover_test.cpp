@@ -84,6 +84,36 @@ TEST_F(FiniteInputTest, InputThatQueuedDuringAPauseIsNotPublishedAsLive) {
   EXPECT_EQ(commit.previous_digest, 0);
 }
 
+// The predecessor's last segment ends at position 101 s. This input begins inside a frame, 5 s later by arrival time.
+class RestartTest : public FiniteInputTest {
+ protected:
+  // Returns the position of the first keyframe, whose timestamp is `tick_count` after the end of that segment.
+  Duration resume_at_timestamp(MediaTimestamp tick_count) {
+    Commit commit = sample::seal_segment(media_, {sample::kEpoch, sample::kEpoch, 0, {}, kTimeline, 100s}).commit;
+    commit.duration = 1s;
+    commit.end_timestamp = UINT32_MAX;
+    sign_record(commit, derive_signer(sample::kPublisherKey));
+    add_seeders(3);
+    for (Heartbeat& heartbeat : seeders_) {
+      heartbeat.newest_commit = commit;
+      heartbeat.newest_commit_age = 6s - 50ms;
+    }
+    for (int step = 0; step < 20 && get_epoch() == 0; ++step) advance_time(50ms);
+    publisher_.append_media(now_, now_, Bytes(1));
+    advance_time(400ms);
+    publisher_.finish_segment(now_, {}, 280ms, commit.end_timestamp + tick_count);
+    ingest_source_segment(0);
+    publish_all();
+    return get_published().at(0).commit.descriptor.position;
+  }
+};
+
+TEST_F(RestartTest, MeasuresTheGapByTimestampsThatContinue) { EXPECT_EQ(resume_at_timestamp(5700 * 90), 106'700ms); }
+
+TEST_F(RestartTest, MeasuresTheGapByArrivalTimesIfTheEncoderHasRestartedToo) {
+  EXPECT_EQ(resume_at_timestamp(1400 * 90), 106'400ms);
+}
+
 // Another publisher is active, on a timeline that is 100 s older than this input.
 class TakeoverTest : public FiniteInputTest {
  protected:

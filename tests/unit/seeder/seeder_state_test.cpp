@@ -133,6 +133,20 @@ TEST_F(MemberTableTest, KeepsMembersWhileANewPublisherLearnsThePool) {
   EXPECT_THAT(*table_.get_members(), ElementsAre(make_member(2)));
 }
 
+TEST_F(MemberTableTest, StaysFullWhileANewPublisherSendsOnePageASecond) {
+  TimePoint now{};
+  for (const std::uint64_t directory_id : {1, 2}) {
+    for (std::uint8_t index = 0; index < kDirectoryBucketCount; now += 1s) {
+      DirectoryUpdate update{.version = {directory_id, index}};
+      for (; update.changes.size() < kMaxDirectoryChangeCount; ++index)
+        update.changes.push_back({index, make_member(index + 1)});
+      table_.apply_update(now, update);
+      table_.expire_provisional_members(now);
+      EXPECT_THAT(*table_.get_members(), SizeIs(directory_id == 1 ? index : kDirectoryBucketCount));
+    }
+  }
+}
+
 class ReplicaStoreTest : public testing::Test {
  protected:
   // Its ingest ended at stream time 1 s.
