@@ -9,14 +9,17 @@ namespace {
 constexpr Duration kEpochSpreadDuration = 200ms;
 // The senders have answered a poll by then. Later ones replace those of the other side, and do not change the choice.
 constexpr Duration kDecisionDuration = 800ms;
+// Of two senders, one has its turn within this time. A takeover takes longer.
+constexpr Duration kMaxTurnInterval = 550ms;
 
 }  // namespace
 
-bool EpochGate::admit_epoch(TimePoint now, SegmentNumber epoch, bool is_commit_overdue) {
+bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue) {
+  const SegmentNumber epoch = descriptor.epoch;
   if (state_.is_replica || epoch <= state_.newest_epoch) return true;
   const bool is_first_record = rival_time_ == kNever;
   rival_time_ = std::min(rival_time_, now);
-  const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now);
+  const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now, descriptor);
   for (const auto& path : state_.paths) {
     if (state_.newest_epoch == 0 || !path->is_open()) continue;
     const bool is_behind = path->get_status().clock.epoch < epoch;
@@ -41,15 +44,20 @@ bool EpochGate::is_other_side(SegmentNumber epoch) const {
   return epoch > state_.newest_epoch ? remaining_senders_.any() : epoch != 0 && epoch < state_.newest_epoch;
 }
 
-bool EpochGate::should_keep_epoch(TimePoint now) const {
+bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival) const {
   int remaining_count = 0;
   int advanced_count = 0;
+  bool is_old_side_heard = false;
   for (const auto& path : state_.paths) {
     const SegmentNumber epoch = path->get_status().clock.epoch;
     if (epoch > state_.newest_epoch && remaining_senders_[path->get_id()]) return false;  // The split has healed.
-    remaining_count += epoch == state_.newest_epoch;
+    remaining_count += epoch == state_.newest_epoch && !path->is_suspected();
     advanced_count += epoch > state_.newest_epoch;
+    is_old_side_heard |= epoch == state_.newest_epoch && path->get_silence(now) < kMaxTurnInterval;
   }
+  if (!is_old_side_heard && remaining_senders_.none()) return false;  // Its seeders have failed with their publisher.
+  // A commit that the rival does not know shows a split and not a failure, and a move would discard fetched packets.
+  if (advanced_count > 0 && state_.newest_segment > rival.previous_epoch_last_segment) --advanced_count;
   return remaining_count > (now - rival_time_ < kDecisionDuration ? advanced_count : 0);
 }
 

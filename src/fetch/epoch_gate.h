@@ -12,15 +12,15 @@ class EpochGate {
  public:
   explicit EpochGate(FetchState& state) : state_(state) {}
 
-  // Returns whether the viewer acts on a verified record of `epoch`. It may poll senders and mark them as lagging.
-  bool admit_epoch(TimePoint now, SegmentNumber epoch, bool is_commit_overdue);
+  // Returns whether the viewer acts on a verified `descriptor`. It may poll senders and mark them as lagging.
+  bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue);
   // For each Status, after its records. Marks a sender on the other side as lagging.
   void classify_sender(TimePoint now, Path& path);
   // Whether a seeder of `epoch` will not get the segments that the viewer fetches.
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
 
  private:
-  [[nodiscard]] bool should_keep_epoch(TimePoint now) const;
+  [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& rival) const;
 
   FetchState& state_;
   TimePoint rival_time_ = kNever;       // When it first saw a higher epoch.

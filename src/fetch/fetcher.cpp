@@ -203,7 +203,7 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
 bool Fetcher::receive_edge(TimePoint now, const Status& status) {
   if (state_.is_replica || status.edge.segment == 0) return true;
   const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, verifier_);
-  if (descriptor && epoch_gate_.admit_epoch(now, descriptor->epoch, now > get_commit_due_time()))
+  if (descriptor && epoch_gate_.admit_epoch(now, *descriptor, now > get_commit_due_time()))
     observer_.handle_edge(now, *descriptor);
   return descriptor.has_value();
 }
@@ -248,7 +248,7 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
     observer_.handle_edge(now, commit.descriptor);
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
-  if (!epoch_gate_.admit_epoch(now, commit.descriptor.epoch, now > get_commit_due_time())) return;
+  if (!epoch_gate_.admit_epoch(now, commit.descriptor, now > get_commit_due_time())) return;
   if (is_newest) {
     if (recent_commits_.size() == kRecentCommitCount) recent_commits_.erase(recent_commits_.begin());
     recent_commits_.push_back(commit);

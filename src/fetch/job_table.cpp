@@ -25,6 +25,12 @@ constexpr Duration kShortageMemory = 1s;
 // The nofeedback timer of RFC 5348, Section 4.4, at no less than the interval between requests.
 Duration compute_nofeedback_timeout(const Path& path) { return std::max<Duration>(4 * path.get_rtt(), 1s); }
 
+// A takeover or a split cancels a second of jobs that wait for their parts, just before the viewer must catch up.
+void refund_void_job(const FetchState& state, Path& path, const PendingJob& job) {
+  if (!state.is_replica && find_download(state.downloads, job.segment)->get_known_time(job.part_index) == kNever)
+    path.refund_job(job);
+}
+
 }  // namespace
 
 void JobTable::add_job(TimePoint now, Path& path, const PendingJob& job, int request_copy_count) {
@@ -58,13 +64,17 @@ void JobTable::set_abandonment(SegmentNumber segment, std::optional<SkipReason> 
 
 void JobTable::release_jobs(Path& path) {
   has_ended_jobs_ = has_ended_jobs_ || !path.get_jobs().empty();
+  for (const PendingJob& job : path.get_jobs()) refund_void_job(state_, path, job);
   path.cancel_jobs([](const PendingJob&) { return true; });
 }
 
 void JobTable::cancel_parts(SegmentNumber segment, int first_part_index) {
   for (const auto& path : state_.paths) {
     path->cancel_jobs([&](const PendingJob& job) {
-      return job.segment == segment && job.part_index >= first_part_index && job.part_index != kCommitPartIndex;
+      if (job.segment != segment || job.part_index < first_part_index || job.part_index == kCommitPartIndex)
+        return false;
+      refund_void_job(state_, *path, job);
+      return true;
     });
   }
   has_ended_jobs_ = true;
@@ -75,6 +85,7 @@ bool JobTable::drop_jobs(TimePoint now, SegmentNumber segment) {
   for (const auto& path : state_.paths) {
     std::erase_if(path->get_jobs(), [&](const PendingJob& job) {
       if (job.segment != segment) return false;
+      refund_void_job(state_, *path, job);
       // What a seeder leaves in a queue selects no packets, so a cancellation would only add to the load.
       if (job.send_time + (state_.is_replica ? 0ms : path->get_backlog()) > now) {
         path->cancel_job(job);

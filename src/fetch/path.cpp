@@ -31,6 +31,7 @@ Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, c
       last_receive_time_(now),
       creation_time_(now),
       budget_(budget),
+      rate_budget_(budget),
       poll_intervals_(poll_intervals) {}
 
 std::uint64_t Path::get_announced_parts(SegmentNumber segment) const {
@@ -64,14 +65,18 @@ int Path::get_available_count(TimePoint send_time, double share) const {
                        (jobs_.size() >= kMaxPendingJobCount ||
                         std::ranges::count(jobs_, false, &PendingJob::is_acknowledged) >= kMaxRequestJobCount);
   if (!connection_ || is_full) return 0;
-  return budget_.get_available_count(send_time, get_request_limit() * share);
+  return std::min(budget_.get_available_count(send_time, upload_cap_),
+                  rate_budget_.get_available_count(send_time, get_request_limit() * share));
 }
 
 void Path::add_job(PendingJob job, int request_copy_count) {
   job.id = next_job_id_++;
   job.request_sequence = connection_->get_next_sequence();
   // The sender paces background jobs, many of which are canceled unsent.
-  if (!is_background(job.priority)) budget_.add_packets(job.send_time, std::popcount(job.packets));
+  if (!is_background(job.priority)) {
+    for (RequestBudget* budget : {&budget_, &rate_budget_})
+      budget->add_packets(job.send_time, std::popcount(job.packets));
+  }
   for (PendingJob& other : jobs_) {
     if (other.segment == job.segment && other.part_index == job.part_index &&
         (other.packets & ~other.received & job.packets) != 0)
@@ -82,6 +87,11 @@ void Path::add_job(PendingJob job, int request_copy_count) {
     jobs_.back().awaits_next_part = is_one_range(jobs_.back().packets, job.packets);
   jobs_.push_back(job);
   request_copy_count_ = std::max(request_copy_count_, request_copy_count);
+}
+
+void Path::refund_job(const PendingJob& job) {
+  rate_budget_.remove_packets(job.send_time, std::popcount(job.packets));
+  refunded_count_ += std::popcount(job.packets);
 }
 
 void Path::cancel_job(const PendingJob& job) {

@@ -156,6 +156,10 @@ class Path {
   [[nodiscard]] int get_available_count(TimePoint send_time, double share = 1) const;
   // Queues a job for the next request, which is then sent at least `request_copy_count` times.
   void add_job(PendingJob job, int request_copy_count);
+  // For a job whose packets do not exist. They still count against the upload cap.
+  void refund_job(const PendingJob& job);
+  // Returns the packets that were refunded since the last call.
+  int take_refunded_count() { return std::exchange(refunded_count_, 0); }
   // Tells the sender to discard a job that the caller removes from get_jobs().
   void cancel_job(const PendingJob& job);
   // Removes the jobs for which `predicate` holds, and tells the sender at once.
@@ -244,6 +248,7 @@ class Path {
   int silent_packet_count_ = 0;
   std::uint32_t lost_request_sequence_ = 0;
   int overdue_count_ = 0;
+  int refunded_count_ = 0;
   int request_copy_count_ = 0;
   float failed_job_ratio_ = 0;
   TimePoint last_receive_time_;
@@ -269,7 +274,8 @@ class Path {
   DataRate allowed_rate_;
   PathEstimates estimates_;
   TfrcFlow flow_;
-  RequestBudget budget_;
+  RequestBudget budget_;       // All requested packets, which must be within the upload cap.
+  RequestBudget rate_budget_;  // Those that may be sent, which must be within the request limit.
   PollIntervals poll_intervals_;
   Status status_;
   std::optional<ClientConnection> connection_;

@@ -28,4 +28,9 @@ void RequestBudget::add_packets(TimePoint send_time, int packet_count) {
   counts_[send_bin & (kBinCount - 1)] += packet_count;
 }
 
+void RequestBudget::remove_packets(TimePoint send_time, int packet_count) {
+  const std::int64_t send_bin = send_time.time_since_epoch().count() >> kBinWidthLog2;
+  counts_[send_bin & (kBinCount - 1)] -= std::min(packet_count, get_count(send_bin));
+}
+
 }  // namespace braidcast

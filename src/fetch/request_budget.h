@@ -15,6 +15,7 @@ class RequestBudget {
   // How many more packets may be sent at `send_time` without any 1 s carrying more than `limit`.
   [[nodiscard]] int get_available_count(TimePoint send_time, DataRate limit) const;
   void add_packets(TimePoint send_time, int packet_count);
+  void remove_packets(TimePoint send_time, int packet_count);
 
   // The steady rate that `limit` admits is `limit` times this, because whole bins overestimate a 1 s window.
   static constexpr double kEfficiency = 0.89;

@@ -7,8 +7,10 @@ namespace braidcast {
 namespace {
 
 // Jobs with more time left than this are served in the order in which they became due. Under strict deadline order, the
-// viewers that fetch earliest, who have the worst links, would do all the waiting.
-constexpr Duration kUrgencyHorizon = 1s;
+// viewers that fetch earliest, who have the worst links, would do all the waiting. A distant viewer needs this long for
+// a segment and its repairs, so after a takeover or a stall its oldest segment precedes the newer ones of other
+// viewers.
+constexpr Duration kUrgencyHorizon = 2s;
 // A job of at most this size that is due on arrival is a repair. It goes ahead of the queue, so that a backlog delays a
 // segment once instead of in every repair round.
 constexpr int kMaxRepairPacketCount = 8;

@@ -43,6 +43,10 @@ TimePoint compute_notice_time(const Connection& connection) {
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
 
+bool starts_epoch(SegmentNumber segment, SegmentNumber previous_segment) {
+  return previous_segment != 0 && segment > previous_segment + kMaxImpliedSegmentCount;
+}
+
 }  // namespace
 
 void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
@@ -56,7 +60,10 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
     const bool has_news = edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
                           get_segment(newest_commit_) != get_segment(previous_commit);
     const Duration interval = is_cpu_bound_ ? kMinAnnouncementInterval : Duration{};
-    request_statuses(now, subscribers_, has_news ? interval : Duration::max());
+    // After a takeover, all jobs wait for numbers that will not come, so no burst would tell the viewers.
+    const bool is_takeover = starts_epoch(edge_.segment, previous_edge.segment) ||
+                             starts_epoch(get_segment(newest_commit_), get_segment(previous_commit));
+    request_statuses(now, is_takeover ? timers_ : subscribers_, has_news ? interval : Duration::max());
     scratch_entries_.assign(waiting_.get_entries().begin(), waiting_.get_entries().end());
     prefetch_connections(scratch_entries_);
     for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);

@@ -43,6 +43,22 @@ TEST_F(PathDelayTest, CopiesThatAreSentOutOfOrderDoNotLowerTheBaseDelay) {
   EXPECT_EQ(path.get_jobs().at(2).queue_delay, 0ms);
 }
 
+TEST(PathBudgetTest, RefundedJobsCountOnlyAgainstTheUploadCap) {
+  Path path({}, 1, {}, false, {});
+  path.open_connection(
+      {}, {.upload_cap = kMaxIpPacketSize * 150 / Duration{1s}, .available_rate = kMaxIpPacketSize * 80 / Duration{1s}},
+      {});
+  path.set_allowed_rate(DataRate::from_mbps(100));
+  const PendingJob job{.segment = 1, .packets = ~PacketMask{0}};
+  path.add_job(job, 1);
+  EXPECT_EQ(path.get_available_count({}), 80 - 64);
+  path.refund_job(job);
+  EXPECT_EQ(path.get_available_count({}), 80);
+  path.add_job(job, 1);
+  path.refund_job(job);
+  EXPECT_EQ(path.get_available_count({}), 150 - 2 * 64);
+}
+
 TEST(BaseDelayTest, FallsFarOnlyAfterASecondSample) {
   PathEstimates estimates;
   TimePoint now{};

@@ -219,6 +219,20 @@ TEST_F(ServerJobsTest, AnnouncesChangesToSubscribersAndHoldingsToSeedersOnly) {
   EXPECT_THAT(get_messages<Status>(seeder)[1].holdings.value().partial, ElementsAre(FieldsAre(kSegment, 0b11)));
 }
 
+TEST_F(ServerJobsTest, AnnouncesOnlyTheFirstCommitOfANewEpochToEveryViewer) {
+  add_all_parts();
+  add_commit();
+  const TestClient viewer = connect_client();
+  constexpr SegmentNumber kNewEpoch = kSegment + 200'000;
+  for (const SegmentNumber segment_number : {kNewEpoch, kNewEpoch + 1}) {
+    content.window.add_commit({.descriptor = {segment_number, kNewEpoch}});
+    publish_content();
+    advance_time(10ms);
+  }
+  ASSERT_THAT(get_messages<Status>(viewer), SizeIs(1));
+  EXPECT_EQ(get_messages<Status>(viewer)[0].commit.value().descriptor.segment, kNewEpoch);
+}
+
 TEST_F(ServerJobsTest, SignalsDrainingAndKeepsServing) {
   add_all_parts();
   TestClient client = connect_client();
@@ -251,12 +265,24 @@ TEST_F(ServerJobsTest, ServesJobsThatAreNotUrgentInTheOrderOfTheirSendTimes) {
   add_all_parts();
   TestClient first = connect_client();
   TestClient second = connect_client();
-  send_request(second, {.jobs = {second.make_job(0, 1, 2ms, 2s)}});
+  send_request(second, {.jobs = {second.make_job(0, 1, 2ms, 2100ms)}});
   send_request(first, {.jobs = {first.make_job(0, 1, 1ms, 3s)}});
   now += 5ms;
   advance_time();
   ASSERT_THAT(sent, SizeIs(2));
   EXPECT_EQ(sent[0].destination, first.endpoint);
+}
+
+TEST_F(ServerJobsTest, ServesAJobWithUnderTwoSecondsLeftAheadOfEarlierOnes) {
+  add_all_parts();
+  TestClient first = connect_client();
+  TestClient second = connect_client();
+  send_request(second, {.jobs = {second.make_job(0, 1, 2ms, 1900ms)}});
+  send_request(first, {.jobs = {first.make_job(0, 1, 1ms, 3s)}});
+  now += 5ms;
+  advance_time();
+  ASSERT_THAT(sent, SizeIs(2));
+  EXPECT_EQ(sent[0].destination, second.endpoint);
 }
 
 TEST_F(ServerJobsTest, ServesARepairAheadOfQueuedJobsAndWithoutThem) {
