@@ -38,6 +38,11 @@ void EpochGate::classify_sender(TimePoint now, Path& path) {
   const SegmentNumber epoch = path.get_status().clock.epoch;
   if (epoch == state_.newest_epoch && now - rival_time_ > kEpochSpreadDuration) remaining_senders_.set(path.get_id());
   if (is_other_side(epoch)) path.set_lagging(true);
+  if (remaining_senders_.none()) return;
+  // Their jobs wait for numbers that they will not get, so no further Status comes from them.
+  for (const auto& other : state_.paths) {
+    if (other->get_status().clock.epoch > state_.newest_epoch) other->set_lagging(true);
+  }
 }
 
 bool EpochGate::is_other_side(SegmentNumber epoch) const {
@@ -52,7 +57,8 @@ bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival)
     const SegmentNumber epoch = path->get_status().clock.epoch;
     if (epoch > state_.newest_epoch && remaining_senders_[path->get_id()]) return false;  // The split has healed.
     remaining_count += epoch == state_.newest_epoch && !path->is_suspected();
-    advanced_count += epoch > state_.newest_epoch;
+    // A replacement may be on the other side too, if its Welcome preceded the split.
+    advanced_count += epoch > state_.newest_epoch && path->get_creation_time() < rival_time_;
     is_old_side_heard |= epoch == state_.newest_epoch && path->get_silence(now) < kMaxTurnInterval;
   }
   if (!is_old_side_heard && remaining_senders_.none()) return false;  // Its seeders have failed with their publisher.

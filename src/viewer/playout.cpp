@@ -67,7 +67,7 @@ std::optional<Segment> Playout::find_preview_segment() {
 void Playout::update_downloads(TimePoint now) {
   for (TimelineEntry& entry : timeline_.get_entries()) {
     const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
-    if (entry.is_replaced) fetcher_.remove_segment(now, entry.segment);
+    if (entry.is_replaced && !keeps_download(entry)) fetcher_.remove_segment(now, entry.segment);
     if (entry.is_replaced || deadline <= now || reporter_.has_passed(entry)) continue;
     // A standing request for the next segment would compete with one that has yet to start.
     if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;
@@ -85,7 +85,7 @@ TimePoint Playout::release_entries(TimePoint now) {
   // Predictions and the clock estimate change without an event.
   const TimePoint refresh_time = now + 300ms;
   while (!is_finished() && timeline_.get_entries().front().learn_time != kNever) {
-    if (is_first_entry_duplicate()) {
+    if (is_first_entry_duplicate(now)) {
       timeline_.remove_first_entry(now);
       continue;
     }
@@ -109,7 +109,14 @@ TimePoint Playout::release_entries(TimePoint now) {
   return is_finished() ? kNever : refresh_time;
 }
 
-bool Playout::is_first_entry_duplicate() {
+// A viewer that has followed the lower epoch for three commits of a split has senders on that side. When the split
+// heals, they still hold its segments, and the new copy of a part would start from its first packet.
+bool Playout::keeps_download(const TimelineEntry& entry) const {
+  return entry.commit && entry.segment > timeline_.get_newest().previous_epoch_last_segment + 2 &&
+         entry.epoch != timeline_.get_newest().epoch && fetcher_.has_segment(entry.segment);
+}
+
+bool Playout::is_first_entry_duplicate(TimePoint now) {
   const std::span<const TimelineEntry> entries = timeline_.get_entries();
   const TimelineEntry& first = entries.front();
   if (reporter_.has_passed(first)) return true;
@@ -120,7 +127,18 @@ bool Playout::is_first_entry_duplicate() {
     return other.commit && other.commit->descriptor.position == commit.descriptor.position &&
            other.commit->media_size > commit.media_size;
   };
-  return !first.is_timed || !first.is_complete() || std::ranges::any_of(entries, extends_first);
+  // Entries leave in the order of their numbers, so the first would block one that is due before it.
+  const auto precedes_first = [&](const TimelineEntry& other) {
+    return other.descriptor && other.descriptor->timeline == first.descriptor.value().timeline &&
+           other.descriptor->position < first.descriptor.value().position && !reporter_.has_passed(other);
+  };
+  const auto is_complete_copy = [&](const TimelineEntry& other) {
+    return other.is_complete() && other.commit.value().descriptor.position == first.commit.value().descriptor.position;
+  };
+  const bool may_complete = keeps_download(first) && std::ranges::none_of(entries, is_complete_copy) &&
+                            now < first.local_ingest_time + live_delay_ - kFinalGuard;
+  return !first.is_timed || !(first.is_complete() || may_complete) || std::ranges::any_of(entries, extends_first) ||
+         std::ranges::any_of(entries, precedes_first);
 }
 
 SkipReason Playout::find_skip_reason(const TimelineEntry& entry) const {

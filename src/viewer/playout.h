@@ -36,8 +36,10 @@ class Playout {
   void update_downloads(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
+  // Whether it completes the download of a replaced entry.
+  [[nodiscard]] bool keeps_download(const TimelineEntry& entry) const;
   // Whether another number stands for the media of the first entry.
-  [[nodiscard]] bool is_first_entry_duplicate();
+  [[nodiscard]] bool is_first_entry_duplicate(TimePoint now);
   [[nodiscard]] SkipReason find_skip_reason(const TimelineEntry& entry) const;
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);

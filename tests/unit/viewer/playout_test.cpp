@@ -223,6 +223,27 @@ TEST_F(SkipReportTest, PlaysMediaThatTwoPublishersCommittedOnceAndReportsNothing
   EXPECT_EQ(playout.get_played_count(), 3);
 }
 
+TEST_F(SkipReportTest, PlaysTheNewCopyOfASegmentBeforeTheOldCopyOfTheNext) {
+  announce_segment(1, kOldEpoch + 1);
+  deliver_segment(seal_segment(describe_segment(2, kOldEpoch + 2)));
+  for (const int index : {1, 2})
+    deliver_segment(seal_segment(describe_segment(index, kNewEpoch + index - 1, kOldEpoch)));
+  EXPECT_THAT(list_reports_until(10s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 3);
+}
+
+TEST_F(SkipReportTest, CompletesTheOldCopyWhenASplitHeals) {
+  for (const int index : {1, 2}) deliver_segment(seal_segment(describe_segment(index, kOldEpoch + index)));
+  const Segment segment = seal_segment(describe_segment(3, kOldEpoch + 3));
+  announce_commit(segment.commit);
+  announce_segment(3, kNewEpoch + 2, kOldEpoch);
+  advance_time(6500ms);
+  EXPECT_TRUE(fetcher.has_segment(kOldEpoch + 3));
+  deliver_segment(segment);
+  EXPECT_THAT(list_reports_until(10s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 4);
+}
+
 TEST_F(SkipReportTest, FinishesWhenTheLastCommitArrivesAfterItsDeadline) {
   add_edge(2s, 1, kOldEpoch + 1);
   EXPECT_THAT(list_reports_until(10s), ElementsAre(kOldEpoch + 1));
