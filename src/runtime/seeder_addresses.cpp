@@ -61,8 +61,7 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
                                            const SeederAddressNames& names)
     : host_(host),
       seeder_(seeder),
-      inputs_{host.get_socket()->get_local_endpoint(), config.advertised_endpoint, config.publishers,
-              list_interface_addresses()},
+      inputs_{host.get_socket()->get_local_endpoint(), config.advertised_endpoint, config.publishers},
       timer_(host.get_loop(), [this] { poll_interfaces(); }),
       // Periodic, so that a standby that has moved is known before it is needed.
       publisher_resolver_(host.get_loop(), {.addresses = names.publishers,
@@ -74,6 +73,10 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
                             .is_isolated = [] { return false; },
                             .handle_endpoints = [this](const auto& list) { set_configured_endpoint(list); },
                             .is_periodic = true}) {
+  // The list waits for the kernel's RTNL lock, at times for many seconds, so only a seeder that needs it waits.
+  if (is_wildcard_address(inputs_.local_endpoint) && std::ranges::any_of(inputs_.publishers, is_loopback_address)) {
+    inputs_.interface_addresses = list_interface_addresses();
+  }
   update_advertisement();
   poll_interfaces();
 }
