@@ -3,6 +3,7 @@
 
 #include <cerrno>  // nlohmann omits it.
 #include <nlohmann/json.hpp>
+#include <random>
 
 #include "common/error.h"
 #include "media/outputs/browser_feed.h"
@@ -39,8 +40,12 @@ Endpoint parse_endpoint(const std::string& text) {
 ViewerConfig make_viewer_config(const Json& options) {
   ViewerConfig config{.token = parse_viewer_token(options.at("token").get<std::string>()),
                       .entropy = generate_secret(),
-                      .live_delay = from_milliseconds(options.at("live_delay_ms"))};
+                      .live_delay = from_milliseconds(options.at("live_delay_ms")),
+                      .has_sessions = true};
   for (const Json& seeder : options.at("seeders")) config.bootstrap_seeders.push_back(parse_endpoint(seeder));
+  // The first probes go to the end of the list, and each costs a handshake.
+  std::ranges::shuffle(config.bootstrap_seeders,
+                       std::minstd_rand(derive_random_seed(config.entropy, "bootstrap order")));
   return config;
 }
 

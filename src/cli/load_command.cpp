@@ -160,7 +160,8 @@ int run_load_command(const LoadOptions& options) {
     throw UserError("--join-rate is {} per second; expected {} viewers to join within --duration-s {}",
                     options.join_rate, options.viewer_count, options.duration_s);
   }
-  const ViewerConfig viewer = make_viewer_config(options.viewer);
+  ViewerConfig viewer = make_viewer_config(options.viewer);
+  viewer.has_sessions = options.host.make_tunnel != nullptr;
   // Fails now rather than after the run.
   if (!std::ofstream(options.report_path, std::ios::app)) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());

@@ -13,12 +13,14 @@ constexpr std::size_t kSmallCandidateCount = 24;
 constexpr int kRefreshMemberCount = 2;
 // The share of samples that replace an idle candidate in a full pool, so that new seeders become known.
 constexpr double kReplacementProbability = 0.1;
+// Routine probes reach each of this many within the lifetime of a ticket and the idle timeout of a session.
+constexpr int kSpareSessionCount = 6;
 
 }  // namespace
 
 CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier,
-                             std::uint64_t random_seed)
-    : verifier_(verifier), random_(random_seed) {
+                             std::uint64_t random_seed, bool has_sessions)
+    : verifier_(verifier), random_(random_seed), has_sessions_(has_sessions) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
 }
@@ -87,9 +89,19 @@ void CandidatePool::send_probes(TimePoint now, const Fetcher& fetcher, int count
   };
   const bool can_skip_senders = candidates_.size() >= kSmallCandidateCount ||
                                 (count == 1 && std::ranges::any_of(candidates_, is_live_alternative));
+  // A few bootstrap seeders must not keep a session with the whole audience.
+  const bool has_few_bootstrap_seeders =
+      2 * std::ranges::count_if(candidates_, &Candidate::is_bootstrap) < std::ssize(candidates_);
+  const auto is_spare = [&](const Candidate& candidate) {
+    return is_live_alternative(candidate) && candidate.ticket.available_rate > DataRate{} &&
+           candidate.is_eligible(now, shortage) && !(candidate.is_bootstrap && has_few_bootstrap_seeders);
+  };
+  const bool probes_only_spares = has_sessions_ && count == 1 && shortage == Shortage::kNone &&
+                                  std::ranges::count_if(candidates_, is_spare) >= kSpareSessionCount;
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
+                               (probes_only_spares && !is_spare(candidate)) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
       // The newest of those that were never probed may be a seeder that has just started.
       return is_excluded ? kNever : candidate.probe_time;

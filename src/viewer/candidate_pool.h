@@ -34,7 +34,9 @@ struct Candidate {
 // the first that it learns for as long as they answer, so that each viewer has its own stable subset.
 class CandidatePool {
  public:
-  CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier, std::uint64_t random_seed);
+  // With `has_sessions`, routine probes return to the same few candidates; see ViewerConfig.
+  CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier, std::uint64_t random_seed,
+                bool has_sessions = false);
 
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
@@ -53,6 +55,7 @@ class CandidatePool {
 
   Verifier verifier_;
   Random random_;
+  bool has_sessions_;
   std::vector<Candidate> candidates_;
 };
 

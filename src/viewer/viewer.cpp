@@ -28,7 +28,7 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
       refusals_(config.token.credential.claims),
       fetcher_({make_credential(config), make_verifier(config), config.entropy, config.policy}, output, *this),
       selector_(CandidatePool(config.bootstrap_seeders, make_verifier(config),
-                              derive_random_seed(config.entropy, "candidates")),
+                              derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
       playout_(config.live_delay, fetcher_, output),
       bootstrap_seeders_(config.bootstrap_seeders) {}

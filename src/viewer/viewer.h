@@ -18,6 +18,8 @@ struct ViewerConfig {
   SignatureCache* signature_cache = nullptr;
   // The HOST:PORT texts of `bootstrap_seeders`, for a driver that resolves them again.
   std::vector<std::string> bootstrap_addresses;
+  // As with WebTransport, a probe of a seeder that was not used recently costs that seeder a TLS handshake.
+  bool has_sessions = false;
 };
 
 struct SenderStatistics {
