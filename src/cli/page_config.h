@@ -9,7 +9,6 @@ struct PageConfig {
   std::vector<Endpoint> seeders;
   std::string hls_url;  // Empty for no fallback.
   int live_delay_ms = 4000;
-  int valid_days = 730;
 };
 
 // Returns the browser page's braidcast.json, which holds no secret.

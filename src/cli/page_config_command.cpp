@@ -12,6 +12,9 @@
 namespace braidcast {
 namespace {
 
+// The hashes take 37 kB. A shorter list would need a renewal that nothing reminds the operator of.
+constexpr std::chrono::years kValidity{10};
+
 struct PageOptions {
   std::string key_path;
   std::vector<std::string> seeders;
@@ -24,7 +27,7 @@ std::string format_page_config(const PageConfig& config, const SeederKey& key) {
   const Duration now = read_unix_time();
   // The page offers the hashes of the neighboring periods too.
   const std::int64_t first_index = now / kCertificatePeriod - 1;
-  const std::int64_t last_index = (now + std::chrono::days{config.valid_days}) / kCertificatePeriod + 1;
+  const std::int64_t last_index = (now + kValidity) / kCertificatePeriod + 1;
   std::vector<std::string> hashes;
   for (std::int64_t index = first_index; index <= last_index; ++index) {
     hashes.push_back(format_hex(compute_sha256(derive_certificate(key.pool_secret, index).certificate)));
@@ -45,8 +48,6 @@ CommandRunner configure_page_config_command(CLI::App& parser) {
       ->type_name("URL");
   add_number_option(parser, "--live-delay-ms", options->config.live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
                     "Delay behind the live edge");
-  add_number_option(parser, "--valid-days", options->config.valid_days, 1, 3650,
-                    "Days for which to list the seeders' certificates");
   parser.footer(
       "Example:\n  braidcast page-config --key keys/seeder.key --seeders seeder1:7100,seeder2:7100 > braidcast.json");
   return [options] {

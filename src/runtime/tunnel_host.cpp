@@ -52,7 +52,7 @@ void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataR
   const WebTransportConfig config{
       .pool_secret = key.pool_secret,
       .server_name = format_endpoint(host.get_socket()->get_local_endpoint()) + " " + machine.nodename,
-      .unix_time_offset = read_unix_time_offset(),
+      .read_unix_time = read_unix_time,
       .max_session_count =
           std::clamp(static_cast<std::size_t>(upload_cap / kCapPerSession), kMinSessionCount, kMaxSessionCount)};
   host.attach_tunnel(

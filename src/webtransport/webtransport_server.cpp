@@ -42,7 +42,7 @@ class WebTransportServer::Session : private QuicObserver {
         index_(index),
         peer_(peer),
         expiry_time_(now + kAuthenticationTimeout),
-        connection_(now, server.get_tls_context(now), server.reset_secret_, peer, &initial, *this) {
+        connection_(now, server.get_tls_context(), server.reset_secret_, peer, &initial, *this) {
     Session::handle_connection_id(initial_id, true);
     ++server_.unauthenticated_count_;
   }
@@ -191,8 +191,8 @@ void WebTransportServer::send_stateless_reply(TimePoint now, const Endpoint& des
   output_.send_segments(destination, packet, packet.size());
 }
 
-const TlsContext& WebTransportServer::get_tls_context(TimePoint now) {
-  const std::int64_t period_index = (now.time_since_epoch() + config_.unix_time_offset) / kCertificatePeriod;
+const TlsContext& WebTransportServer::get_tls_context() {
+  const std::int64_t period_index = config_.read_unix_time() / kCertificatePeriod;
   if (std::exchange(certificate_period_index_, period_index) != period_index) {
     tls_.emplace(derive_certificate(config_.pool_secret, period_index));
   }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
+
 #include "common/indexed_heap.h"
 #include "protocol/transport_budget.h"
 #include "webtransport/quic_packets.h"
@@ -14,7 +16,8 @@ struct WebTransportConfig {
   Secret pool_secret{};
   // Differs between seeders and survives a restart, after which a stateless reset ends each old session at once.
   std::string server_name;
-  Duration unix_time_offset{};  // From the node's clock.
+  // Selects the certificate. It is read for each handshake, because a machine's date may be corrected after the start.
+  std::function<Duration()> read_unix_time;
   std::size_t max_session_count = 1024;
 };
 
@@ -41,7 +44,7 @@ class WebTransportServer : public Tunnel {
   // Returns null unless `packet` starts a connection.
   Session* accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
   void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet);
-  const TlsContext& get_tls_context(TimePoint now);
+  const TlsContext& get_tls_context();
 
   WebTransportConfig config_;
   TunnelOutput& output_;

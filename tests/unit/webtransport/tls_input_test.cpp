@@ -61,7 +61,7 @@ class TlsInputTest : public testing::Test, public TunnelOutput, public Transport
   }
 
   TimePoint now{};
-  WebTransportServer server{{.pool_secret = {1}, .unix_time_offset = 1'800'000'000s}, *this, *this};
+  WebTransportServer server{{.pool_secret = {1}, .read_unix_time = [] { return 1'800'000'000s; }}, *this, *this};
   TlsContext tls;
   std::shared_ptr<gnutls_session_int> session = tls.make_session();
   QuicPath path;

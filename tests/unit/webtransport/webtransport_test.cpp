@@ -111,7 +111,8 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   bool is_under_cap = true;
   DataSize charged_size;
   std::deque<Packet> packets;
-  WebTransportConfig config{.pool_secret = {1}, .server_name = "seeder", .unix_time_offset = 1'800'000'000s};
+  WebTransportConfig config{
+      .pool_secret = {1}, .server_name = "seeder", .read_unix_time = [] { return 1'800'000'000s; }};
   Host server_host{*this, kServerEndpoint};
   std::optional<WebTransportServer> server;
   std::deque<Client> clients;
