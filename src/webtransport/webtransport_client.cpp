@@ -7,6 +7,8 @@ namespace {
 
 // The session is on the first bidirectional stream.
 constexpr ByteArray<1> kDatagramPrefix{0};
+// As measured for Firefox, and for Chromium on a lossy link. Acknowledgements are a large part of a seeder's cost.
+constexpr int kPacketsPerAcknowledgement = 4;
 
 }  // namespace
 
@@ -19,6 +21,7 @@ class WebTransportClient::Session : private QuicObserver {
 
   void receive_packet(TimePoint now, const Datagram& packet) {
     connection_.receive_packet(now, packet.source, packet.payload);
+    if (++packet_count_ % kPacketsPerAcknowledgement == 0) connection_.process_timeouts(now);
     if (is_ready_ && !held_message_.empty()) send_burst(now, {peer_, {}, std::exchange(held_message_, {})});
   }
 
@@ -64,6 +67,7 @@ class WebTransportClient::Session : private QuicObserver {
   Endpoint peer_;
   Bytes held_message_;
   Bytes response_;
+  std::uint64_t packet_count_ = 0;
   bool has_sent_request_ = false;
   bool is_ready_ = false;
   QuicConnection connection_;
