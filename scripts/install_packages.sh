@@ -6,9 +6,10 @@ set -euo pipefail
 # One package can provide another, as some nodejs packages provide npm.
 installed=$(dpkg-query --show --showformat='${db:Status-Status} ${Package} ${Provides} \n' | grep '^installed' | tr , ' ')
 missing=()
-while read -r package tag; do
+while read -r package tag architecture; do
   [[ -z $package || $package == \#* ]] && continue
   [[ $# -eq 0 || " $* " == *" $tag "* ]] || continue
+  [[ -z $architecture || $architecture == $(dpkg --print-architecture) ]] || continue
   [[ $installed == *" $package "* ]] || missing+=("$package")
 done < "$(dirname "$0")/packages.txt"
 [[ ${#missing[@]} -eq 0 ]] && exit 0
