@@ -13,6 +13,7 @@ const RECONNECT_DELAY_MS = 5000;
 // While it has too few. It doubles with each consecutive failure, and the maximum keeps them at about 10.
 const URGENT_RETRY_DELAY_MS = 500;
 const MAX_URGENT_RETRY_DELAY_MS = 25_000;
+const LINK_CHECK_INTERVAL_MS = 1000;
 
 export class HandshakeLimiter {
   #pendingCount = 0;
@@ -20,9 +21,28 @@ export class HandshakeLimiter {
   #consecutiveFailureCount = 0;
   #endTimes = new Map(); // By address, of the last session or failed handshake.
   #failedAddresses = new Set(); // Whose last handshake failed.
+  #linkCheckTime = -Infinity;
+  #linkAnswerTime = -Infinity;
+  #lastEndTime = -Infinity;
 
   // `sessionCount` is the number of sessions whose seeders answer.
   canStartHandshake(now, address, sessionCount) {
+    if (!this.#isHandshakeDue(now, address, sessionCount)) return false;
+    // The web server may be down too, so its silence only delays a handshake.
+    return sessionCount > 0 || now - this.#lastEndTime >= MAX_URGENT_RETRY_DELAY_MS || this.#checkHomeLink(now);
+  }
+
+  // Returns whether the page's web server has just answered. Unlike a handshake, asking it can fail at no cost.
+  #checkHomeLink(now) {
+    if (now - this.#linkAnswerTime < 2 * LINK_CHECK_INTERVAL_MS) return true;
+    if (now - this.#linkCheckTime < LINK_CHECK_INTERVAL_MS) return false;
+    this.#linkCheckTime = now;
+    fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(3 * LINK_CHECK_INTERVAL_MS) })
+      .then(() => (this.#linkAnswerTime = performance.now()), () => (this.#consecutiveFailureCount = 0));
+    return false;
+  }
+
+  #isHandshakeDue(now, address, sessionCount) {
     if (this.#pendingCount >= MAX_PENDING_COUNT) return false;
     this.#failures = this.#failures.filter(({ time }) => now - time < FAILURE_MEMORY_MS);
     const failureAgeMs = now - (this.#failures.at(-1)?.time ?? -Infinity);
@@ -56,5 +76,6 @@ export class HandshakeLimiter {
 
   recordEnd(now, address) {
     this.#endTimes.set(address, now);
+    this.#lastEndTime = now;
   }
 }

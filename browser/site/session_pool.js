@@ -13,6 +13,8 @@ const ANSWER_TIMEOUT_MS = 1000;
 // While no seeder answers, datagrams are this fraction of the silence apart. More would fill the browser's congestion
 // windows, and a session with a full window sends nothing until its next probe timeout, which doubles without limit.
 const SILENT_INTERVAL_RATIO = 0.08;
+// Smaller datagrams are exempt. They are polls, which the viewer times to save a segment after a short outage.
+const MIN_SPACED_DATAGRAM_SIZE = 128;
 // Above a sender's packets in the longest stall of this worker that playback survives.
 const MAX_BUFFERED_DATAGRAM_COUNT = 1024;
 
@@ -31,7 +33,7 @@ export class SessionPool {
   #handlers;
   #sessions = new Map();
   #limiter = new HandshakeLimiter();
-  #sendTime = -Infinity;
+  #spacedSendTime = -Infinity;
   #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
 
   // `handlers` has handleDatagram(address, bytes) and handleSessionStart(address).
@@ -47,8 +49,12 @@ export class SessionPool {
     const session = this.#sessions.get(address);
     if (!session) return this.#openSession(now, address);
     const silenceMs = now - this.#unansweredTime;
-    if (!session.writer || (silenceMs > ANSWER_TIMEOUT_MS && now - this.#sendTime < SILENT_INTERVAL_RATIO * silenceMs)) return;
-    this.#sendTime = session.sendTime = now;
+    if (!session.writer) return;
+    if (payload.length >= MIN_SPACED_DATAGRAM_SIZE && silenceMs > ANSWER_TIMEOUT_MS) {
+      if (now - this.#spacedSendTime < SILENT_INTERVAL_RATIO * silenceMs) return;
+      this.#spacedSendTime = now;
+    }
+    session.sendTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
     session.unansweredTime = Math.min(session.unansweredTime, now);
     session.writer.write(payload).catch(() => {}); // #runSession sees the failure too.

@@ -3,6 +3,7 @@ import functools
 import http.server
 import json
 import os
+import signal
 import sys
 import threading
 import time
@@ -29,6 +30,10 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
         time.sleep(self.server.response_delay_s)
         super().do_GET()
 
+    def do_HEAD(self):
+        if self.server.is_reachable:
+            super().do_HEAD()
+
     def do_POST(self):
         with open(self.server.browsers[self.path[1:]].events_path, "ab") as events_file:
             events_file.write(self.rfile.read(int(self.headers["Content-Length"])) + b"\n")
@@ -42,6 +47,7 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
 class Site(http.server.ThreadingHTTPServer):
     request_queue_size = 64
     response_delay_s = 0
+    is_reachable = True  # For the player. The recorder's events always arrive.
 
     def __init__(self, deployment):
         self.deployment = deployment
@@ -59,6 +65,14 @@ class Site(http.server.ThreadingHTTPServer):
         result = run_braidcast("page-config", "--key", self.deployment.seeder_key_path, "--seeders", seeder_addresses,
                                *arguments, check=True)
         (self.directory / "braidcast.json").write_text(result.stdout)
+
+    def interrupt_link(self, duration_s):
+        """Requires start_seeders_behind_link."""
+        self.is_reachable = False
+        self.deployment.link.send_signal(signal.SIGUSR1)
+        time.sleep(duration_s)
+        self.deployment.link.send_signal(signal.SIGUSR2)
+        self.is_reachable = True
 
     def start_browser(self, kind, token=None, page="browser_recorder.html", **options):
         """Returns a process whose events are those that `page` posts."""

@@ -1,7 +1,4 @@
 """The WebAssembly viewer, in real browsers."""
-import signal
-import time
-
 import pytest
 
 from browser_site import BROWSERS, Site, start_relayed_seeder, start_seeders_behind_link
@@ -20,12 +17,6 @@ def site(deployment):
 def wait_for_status(browser, label):
     return wait_until(lambda: [event for event in browser.read_events("status")[-1:] if event["label"] == label],
                       f"the status {label!r}", 60)[0]
-
-
-def interrupt_link(deployment, duration_s):
-    deployment.link.send_signal(signal.SIGUSR1)
-    time.sleep(duration_s)
-    deployment.link.send_signal(signal.SIGUSR2)
 
 
 def assert_reports_match_publication(browser, publishers):
@@ -95,11 +86,11 @@ def test_sessions_recover_from_outages_and_from_restarts_of_all_seeders(deployme
         seeder.wait()
         start_relayed_seeder(deployment, seeder.address, seeder.public_address)
         browser.wait_for_events("played", 2, timeout_s=10)
-    interrupt_link(deployment, 2)
+    site.interrupt_link(2)
     browser.wait_for_events("played", 4, timeout_s=10)
     assert browser.read_events("skipped") == []
 
-    interrupt_link(deployment, 18)
+    site.interrupt_link(18)
     played = browser.wait_for_events("played", 2, timeout_s=10)
     published = {event["segment"]: event for event in publisher.read_events("published")}
     assert all(event["sha256"] == published[event["segment"]]["sha256"] for event in played)
