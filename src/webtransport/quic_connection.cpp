@@ -13,8 +13,9 @@ namespace {
 
 // A media packet with the longest QUIC header.
 constexpr std::size_t kMaxPacketSize = 1280;
-// The limits of one UDP_SEGMENT message.
-constexpr std::size_t kMaxBatchSize = 65'000;
+// The limits of one UDP_SEGMENT message. With its headers it must stay below 64 kB, or the kernel segments it in
+// software. The longest burst fits if the peer's connection ID is empty, as Chromium's is.
+constexpr std::size_t kMaxBatchSize = 65'468;
 constexpr std::size_t kMaxBatchPacketCount = 64;
 // Never raised, so they bound what a peer can make this side buffer. Media travels in datagrams.
 constexpr std::uint64_t kMaxStreamDataSize = 16'384;
@@ -70,10 +71,10 @@ class QuicConnection::Implementation {
     ngtcp2_settings settings = make_settings(now);
     ngtcp2_transport_params parameters = make_parameters();
     ngtcp2_cid id{};
-    issue_connection_id(id, parameters.stateless_reset_token);
     QuicPath path(peer);
     int status = 0;
     if (initial != nullptr) {
+      issue_connection_id(id, parameters.stateless_reset_token);
       const bool is_retry = !initial->original_destination_id.empty();
       parameters.stateless_reset_token_present = parameters.original_dcid_present = 1;
       parameters.original_dcid = to_ngtcp2_id(is_retry ? initial->original_destination_id : initial->destination_id);

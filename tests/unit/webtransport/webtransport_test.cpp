@@ -93,7 +93,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
 
   // Returns the datagrams that the client should receive.
   std::vector<Bytes> send_media(const Endpoint& destination) {
-    const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(40)};
+    const PacketSelection selection{segment.parts[0].get(), make_prefix_mask(kMaxBurstPacketCount)};
     const Burst burst{destination, {&selection, 1}, kStatus};
     server->send_burst(now, burst);
     std::vector<Bytes> datagrams;
