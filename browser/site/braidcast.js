@@ -28,8 +28,8 @@ function describeError(message) {
   if (/limit/.test(message)) {
     return { label: 'No access', message: 'This link is playing on too many devices. Reload the page to watch here.' };
   }
-  if (/token/.test(message)) {
-    return { label: 'No access', message: `This link is not valid. Check that you opened all of it (${message}).` };
+  if (/(the|viewer|wrong) token/.test(message)) {
+    return { label: 'No access', message: 'This link is not valid. Check that you opened all of it.' };
   }
   return { label: 'Disconnected', message: `The player has stopped: ${message}.` };
 }
@@ -45,11 +45,13 @@ export class BraidcastPlayer extends EventTarget {
   #lastSegment = 0;
   #hasEnded = false;
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
-  #statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
+  #statusTimer;
 
   // `config` is the output of `braidcast page-config`. `lastFrame` is an optional canvas that covers `video`.
   constructor(video, { token, config, lastFrame = document.createElement('canvas') }) {
     super();
+    if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
+    this.#statusTimer = setInterval(() => this.#reportStatus(), STATUS_INTERVAL_MS);
     this.#video = video;
     this.#options = { ...config, token, codecs: listSupportedCodecs() };
     if (window.WebTransport && this.#options.codecs.length > 0) {

@@ -1,9 +1,14 @@
-function renderStatus({ label, message, notice }) {
+const video = document.querySelector('video');
+const unmuteButton = document.getElementById('unmute');
+
+function renderStatus({ state, label, message, notice }) {
   for (const [id, text] of Object.entries({ state: label, message, notice })) {
     const element = document.getElementById(id);
     if (element.textContent !== text) element.textContent = text; // Screen readers announce each assignment.
   }
   document.getElementById('state').dataset.state = label;
+  video.controls = video.readyState >= HTMLMediaElement.HAVE_METADATA || state === 'hls';
+  unmuteButton.hidden = label !== 'Live' || notice.startsWith('No sound');
 }
 
 async function fetchConfig() {
@@ -15,8 +20,8 @@ async function fetchConfig() {
 async function startPlayer() {
   const [config, { BraidcastPlayer }] = await Promise.all([fetchConfig(), import('./braidcast.js')]);
   // Browsers send the fragment to no server, not even in a Referer header.
-  const player = new BraidcastPlayer(document.querySelector('video'), {
-    token: decodeURIComponent(location.hash.slice(1)),
+  const player = new BraidcastPlayer(video, {
+    token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
     config,
     lastFrame: document.getElementById('last-frame'),
   });
@@ -24,6 +29,8 @@ async function startPlayer() {
 }
 
 document.getElementById('load-failure').remove();
+unmuteButton.addEventListener('click', () => (video.muted = false));
+video.addEventListener('volumechange', () => video.muted || unmuteButton.remove());
 addEventListener('hashchange', () => location.reload());
 startPlayer().catch((error) => (
   renderStatus({ label: 'Disconnected', message: `This page is not set up: ${error.message}.`, notice: '' })));

@@ -113,7 +113,9 @@ def test_browsers_without_webtransport_or_udp_say_so_or_play_hls(deployment, sit
     start_nginx(deployment, f"server {{ listen {cdn_address}; location / {{ proxy_pass http://{origin_address}; "
                 f"proxy_set_header X-Origin-Secret {32 * 'a'}; }} }}", f"http://{cdn_address}/")
     site.write_config(allocate_address(), "--hls-url", f"http://{cdn_address}/stream.m3u8")
-    for browser in [site.start_browser("chromium"), site.start_browser("firefox", without_webtransport=True)]:
+    browsers = [site.start_browser("chromium"), site.start_browser("firefox", without_webtransport=True),
+                site.start_browser("chromium", without_certificates=True)]
+    for browser in browsers:
         assert wait_for_status(browser, "Live")["state"] == "hls"
         wait_until(lambda: browser.read_events("status")[-1]["frame_count"] > 25, "a second of pictures")
 
@@ -121,12 +123,14 @@ def test_browsers_without_webtransport_or_udp_say_so_or_play_hls(deployment, sit
 def test_page_plays_a_link_and_sends_its_token_to_no_server(deployment, site, publisher, browser):
     site.write_config(deployment.get_seeder_addresses())
     token = deployment.token_path.read_text().strip()
-    browser.get(f"{site.url}#{token[:-5]}")
+    browser.get(f"{site.url}#{token[:-5]}%E0")
     browser.wait_for_state("No access")
     assert "This link is not valid" in browser.read_texts("#message")[0]
     browser.get(f"{site.url}#{token}")
     browser.wait_for_state("Live")
     assert browser.read_video_property("videoWidth") == 128
+    browser.find_element("id", "unmute").click()
+    assert not browser.read_video_property("muted") and not browser.read_video_property("paused")
     requests = "".join(site.request_log)
     assert "viewer.wasm" in requests and token[20:40] not in requests
 
