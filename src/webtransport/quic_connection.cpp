@@ -23,10 +23,6 @@ constexpr std::uint64_t kMaxStreamCount = 8;
 // For each encryption level. QUIC has no flow control for it. A ClientHello with a post-quantum key has 2 kB.
 constexpr std::uint64_t kMaxCryptoDataSize = 16'384;
 
-// A browser acknowledges a burst with up to a dozen packets, which then cause one attempt to reply. It is within the
-// default max_ack_delay of 25 ms.
-constexpr Duration kFlushDelay = 15ms;
-
 // Shared by the connections of a thread, so that it stays in the cache.
 std::uint8_t* get_batch_buffer() {
   thread_local Bytes buffer(kMaxBatchSize + kMaxPacketSize);
@@ -117,7 +113,7 @@ class QuicConnection::Implementation {
 
   // Sends stream data, acknowledgements and the handshake.
   void send_frames(TimePoint now) {
-    flush_time_ = kNever;
+    needs_flush_ = false;
     while (!is_closed_) {
       const StreamData* data = unsent_index_ < streams_.size() ? &streams_[unsent_index_] : nullptr;
       const ByteView unsent = data != nullptr ? ByteView(data->bytes).subspan(unsent_offset_) : ByteView{};
@@ -171,7 +167,7 @@ class QuicConnection::Implementation {
   std::size_t unsent_index_ = 0;
   std::size_t unsent_offset_ = 0;
   std::vector<Bytes> received_datagrams_;  // Delivered after ngtcp2 returns, because their handler sends.
-  TimePoint flush_time_ = kDistantPast;
+  bool needs_flush_ = true;
   bool is_closed_ = false;
 };
 
@@ -230,7 +226,7 @@ void QuicConnection::receive_packet(TimePoint now, const Endpoint& source, ByteV
   const int status =
       ngtcp2_conn_read_pkt(self.connection_, path.get_path(), nullptr, packet.data(), packet.size(), to_timestamp(now));
   if (status != 0) return self.handle_error(now, status);
-  self.flush_time_ = std::min(self.flush_time_, has_long_header(packet) ? now : now + kFlushDelay);
+  self.needs_flush_ = true;
   for (const Bytes& payload : self.received_datagrams_) self.observer_.handle_datagram(payload);
   self.received_datagrams_.clear();
 }
@@ -243,8 +239,7 @@ void QuicConnection::process_timeouts(TimePoint now) {
 }
 
 TimePoint QuicConnection::get_next_timeout() const {
-  if (implementation_->is_closed_) return kDistantPast;
-  if (implementation_->flush_time_ != kNever) return implementation_->flush_time_;
+  if (implementation_->is_closed_ || implementation_->needs_flush_) return kDistantPast;
   const ngtcp2_tstamp expiry = ngtcp2_conn_get_expiry(implementation_->connection_);
   return TimePoint(Duration(expiry / NGTCP2_MICROSECONDS + 1));
 }
@@ -258,7 +253,7 @@ std::optional<std::int64_t> QuicConnection::open_stream(bool is_bidirectional) {
 
 void QuicConnection::write_stream(StreamData data) {
   implementation_->streams_.push_back(std::move(data));
-  implementation_->flush_time_ = kDistantPast;
+  implementation_->needs_flush_ = true;
 }
 
 void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads) {
