@@ -15,6 +15,12 @@ PublisherConfig complete_config(PublisherConfig config, InputKind input_kind) {
   return config;
 }
 
+// The publisher dates commits by the arrival of heartbeats, which may wait in the socket through a pause.
+NodeHostConfig enable_timestamps(NodeHostConfig config) {
+  config.socket.uses_timestamps = true;
+  return config;
+}
+
 }  // namespace
 
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
@@ -23,7 +29,8 @@ PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& co
              [this](InputEvent event) {
                process_.get_loop().post_task([this, event = std::move(event)] { handle_input_event(event); });
              }),
-      publisher_(process_.get_loop(), process_.make_host_config(), complete_config(config, input_.get_kind())),
+      publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
+                 complete_config(config, input_.get_kind())),
       readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
   log_server_socket(*publisher_.get_socket());
 }

@@ -102,12 +102,14 @@ TimePoint Publisher::get_next_timeout() const {
 
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
   MessageBuffer buffer;
-  if (const auto heartbeat = decode_control_message<Heartbeat>(datagram.payload)) {
+  if (auto heartbeat = decode_control_message<Heartbeat>(datagram.payload)) {
     if (heartbeat->version != kProtocolVersion || !verify_mac(datagram.payload, control_key_)) {
       return refuse_heartbeat(now, datagram.source, *heartbeat);
     }
     keep_connections(now);
     if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
+    // After a pause of this process, the commit is older than the heartbeat says.
+    if (auto& age = heartbeat->newest_commit_age) *age += now - std::min(datagram.arrival_time, now);
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
