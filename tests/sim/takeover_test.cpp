@@ -101,12 +101,6 @@ TEST(GapReportTest, OutageWithoutAStandbyIsReportedWithItsDuration) {
   }
 }
 
-TEST(GapReportTest, PauseJustAfterARestartDoesNotShortenTheReport) {
-  const std::string faults =
-      format_fault("kill", "publisher", 9.32, 0.21) + format_fault("pause", "publisher", 9.86, 2.17);
-  expect_reported_duration(simulate_faults("", faults), 5s, 5s);
-}
-
 TEST(GapReportTest, ViewerThatIsCutOffAcrossTwoTakeoversReportsAllThatItMissed) {
   const std::string faults = format_fault("kill", "publisher", 6.5, 2) + format_fault("kill", "standby", 14.5) +
                              R"({action = "partition", target = "home", count = "all", at_s = 6, duration_s = 12})";

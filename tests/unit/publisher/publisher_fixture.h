@@ -34,7 +34,7 @@ class PublisherTest : public testing::Test {
   template <typename Message>
   void deliver_message(const Endpoint& source, const Message& message) {
     MessageBuffer buffer;
-    publisher_.receive_datagram(now_, {source, encode_message(message, key_, buffer)});
+    publisher_.receive_datagram(now_, {source, encode_message(message, key_, buffer), nullptr, now_ - socket_delay_});
   }
 
   HeartbeatReply send_heartbeat(std::size_t index) {
@@ -92,6 +92,7 @@ class PublisherTest : public testing::Test {
   const Bytes media_ = sample::generate_media(1000);
   MacKey key_ = derive_control_key(derive_seeder_key(sample::kPublisherKey));
   TimePoint now_{};
+  Duration socket_delay_{};  // Of each datagram.
   ControlOutput output_;
   Publisher publisher_;
   std::vector<Heartbeat> seeders_;

@@ -96,7 +96,7 @@ class RestartTest : public FiniteInputTest {
     add_seeders(3);
     for (Heartbeat& heartbeat : seeders_) {
       heartbeat.newest_commit = commit;
-      heartbeat.newest_commit_age = 6s - 50ms;
+      heartbeat.newest_commit_age = 6s - 50ms - socket_delay_;
     }
     for (int step = 0; step < 20 && get_epoch() == 0; ++step) advance_time(50ms);
     publisher_.append_media(now_, now_, Bytes(1));
@@ -109,6 +109,11 @@ class RestartTest : public FiniteInputTest {
 };
 
 TEST_F(RestartTest, MeasuresTheGapByTimestampsThatContinue) { EXPECT_EQ(resume_at_timestamp(5700 * 90), 106'700ms); }
+
+TEST_F(RestartTest, HeartbeatsThatWaitedThroughAPauseDoNotShortenTheGap) {
+  socket_delay_ = 2s;
+  EXPECT_EQ(resume_at_timestamp(5700 * 90), 106'700ms);
+}
 
 TEST_F(RestartTest, MeasuresTheGapByArrivalTimesIfTheEncoderHasRestartedToo) {
   EXPECT_EQ(resume_at_timestamp(1400 * 90), 106'400ms);
