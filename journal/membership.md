@@ -90,3 +90,15 @@ In the simulator, with `LargePoolTest` changed to 3,000 seeders and a queue of 1
 The last row is the limit: the queue drains only with the capacity that the steady state leaves. Longer intervals under
 overload would lower it, but would delay failure detection and takeover, and were not built. A standby of 300 seeders
 took over after 0.74 to 0.93 s in 24 seeds, against 0.66 to 1.54 s before, for at most 2 segments in both.
+
+## 15,000 seeders
+
+I expected the heartbeats to saturate the publisher. They did not: with `bench/large_pool.py --seeders 15000`, on real
+processes, it published every segment with 0.42 cores. Three things grew with the pool.
+
+| finding | change |
+| --- | --- |
+| Scans of the registry every 50 ms took about 30% of the publisher's time, and 43% of the standby's. | Reports are counted as they change, and scans are 16 us apart for each seeder. |
+| A new publisher sends each seeder one page a second, 16 in all, but seeders dropped their old table after 3 s. All would then have known the same quarter of the pool. Found by reading. | The old table stays until 3 s after the last page. |
+| A new epoch's 15,000 notices, and the heartbeats that they cause, would queue ahead of the fed seeders' handshakes. Found by reading. | The fed seeders get theirs first, and the others 128 every 5 ms. |
+

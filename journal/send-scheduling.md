@@ -32,6 +32,8 @@ of 20 Mbit/s with twice the viewers that they can carry.
 The new order shortens the tail and lengthens the typical wait of a full seeder. A repair with under 1 s left still
 passes fresh data. With both changes, the real-process percentile is 11 to 18 ms.
 
+The horizon is now 2 s, which ended the skips [after a takeover](takeover.md#catching-up).
+
 ## Heaps, not a timer wheel
 
 Connections are in indexed 4-ary heaps, so a burst costs O(log n). They take 1.4% of a busy seeder's core, and an idle

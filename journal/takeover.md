@@ -33,7 +33,31 @@ Simulated with `bench/search_scenarios.py --ranges takeover`: 150 viewers on `ma
 | the same | from 1000 | 1 | 6 | 2 | 0 |
 
 The last step takes over a lost feed after 0.6 s instead of 1.1 s, and keeps the senders that have yet to answer the poll.
-[performance.md](../docs/performance.md#publisher-takeovers) has its result. The gain of part reuse was not measured by itself.
+With it, 47fdd26 skipped 7 of 404,619 viewer-segments in 100 scenarios from seed 50000. The gain of part reuse was not
+measured by itself.
+
+## Catching up
+
+Traces showed that those viewers lost their time after the standby had committed. To see more skips, all viewers were
+given 220 to 280 ms and 2 to 10% loss, in runs of 16 s. The steps are cumulative, on the same seeds. Scheduler changes
+landed between the third row and the fourth.
+
+| step | skips in 20 lost sites, 48,000 viewer-segments | in 140 other failures, startup included |
+| --- | --- | --- |
+| none | 14 in the first 8 | 6 in the first 56 |
+| Jobs for parts that never existed no longer count against the request limit. They had kept viewers idle for 600 ms. | 40; 12 in the first 8 | 11 |
+| Seeders announce a new epoch unasked, which saves a poll. Suspected senders have no vote, and a tie stays with the newer commit. | 17 | 7 |
+| The sender rotation gets the refund too, and senders that are silent for 550 ms have no vote. | 12 | not run |
+| Seeders order jobs by deadline from 1.4 s before it, instead of 1 s. | 2 | not run |
+| From 2 s before it. | 0 | not run |
+
+The refund was my first guess, and gained almost nothing alone: viewers that ask earlier only lengthen a common queue of
+400 to 600 ms. In that queue, near viewers' newest segments were served in turn with distant viewers' oldest.
+
+When a split healed, viewers discarded old-epoch segments that lacked one packet. They now complete them. A first version
+did so from the split's second commit, and skipped 6 in 60 splits: viewers that changed sides then asked the new side
+for the old numbers. They changed sides because a replacement sender, chosen by a Welcome from before the split, voted too.
+From the third commit, and without that vote, 160 splits from seed 51000 skipped 0 of 649,505.
 
 ## What failed
 
@@ -46,6 +70,10 @@ The last step takes over a lost feed after 0.6 s instead of 1.1 s, and keeps the
 | A copy of the feed from a second sender no longer continued at the next byte. | real processes | That silence was first recorded as a packet loss. | It counts only together with a jump of the timestamps. |
 | A restart after 0.5 s cost everybody 2 s, beside a healthy standby. | simulator | The new process won the epoch, without the bytes. | With under 2 s of input, it waits 300 ms longer. |
 | A split of the standby's site moved all viewers to a third of the pool. | simulator | Viewers took the highest epoch. | They follow most of their senders. |
+| After a partition, 2,000 ms were reported as 2,157. | real processes | Overdue numbers were reported at once with estimates, 40 ms before the exact position arrived. | The last report before a playable segment waits up to 700 ms for its record. |
+| After a restart, 5,000 ms were reported as 4,734. | real processes | Arrival times stood for media time, and err by the feeds' offset and by the wait for the first PMT. | Commits carry their end timestamp, for 4 bytes. Arrival times only confirm, to 1 s, that the clock is the same. |
+| After a restart and a pause, 4,000 ms were reported as 2,007. | simulator | Queued heartbeats dated the last commit by the time of their reading. | They use the kernel's arrival time. |
+| A restart within 10 ms cost everybody 2 s in 8 of 12 seeds. | simulator | Seeders report a new epoch as idle for a round trip, and the restarted publisher took that for a lost feed. | With under 2 s of input, it first sees that report last. |
 | A narrow-link scenario had 69 `recovery` violations in 64 seeds, against 18 before. | simulator | An announcement made the viewer request the segment after it too early. | That waits for a manifest or commit: 21. |
 
 Starting a waiting viewer at the first announcement, instead of the first commit, is what lets it play the first segment
