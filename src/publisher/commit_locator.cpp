@@ -20,18 +20,6 @@ constexpr Duration kMinSwitchGap = 1ms;
 // Two feeds and an encoder's buffer move arrival times by less than this against the timestamps.
 constexpr Duration kMaxArrivalError = 1s;
 
-// Returns the signed position minus that of the input, if the timestamps of `segment` continue those of `predecessor`.
-std::optional<Duration> compute_position_offset(const Predecessor& predecessor, const InputSegment& segment) {
-  const Commit& commit = predecessor.commit;
-  const std::chrono::duration<std::int32_t, std::ratio<1, 90'000>> ticks(
-      static_cast<std::int32_t>(segment.end_timestamp - commit.end_timestamp));
-  const auto step = std::chrono::round<Duration>(ticks);
-  const Duration arrival_step =
-      segment.get_ingest_time() + segment.duration - predecessor.ingest_time.value() - commit.duration;
-  if (segment.end_timestamp == 0 || abs(step - arrival_step) > kMaxArrivalError) return std::nullopt;
-  return commit.get_end_position() + step - (segment.position + segment.duration);
-}
-
 }  // namespace
 
 void CommitLocator::add_commit(const Commit& commit) {
@@ -119,6 +107,31 @@ bool CommitLocator::can_continue(const Predecessor& predecessor) const {
          (predecessor.ingest_time && !predecessor.commit.flags.is_end_of_stream);
 }
 
+bool CommitLocator::awaits_timestamp(const Commit& commit) const {
+  const std::deque<InputSegment>& segments = buffer_.get_segments();
+  const auto ends_wait = [](const InputSegment& each) {
+    return each.end_timestamp != 0 || each.flags.is_end_of_stream;
+  };
+  // The first segment may have no frame.
+  return commit.end_timestamp != 0 && segments.size() <= 2 && std::ranges::none_of(segments, ends_wait);
+}
+
+std::optional<Duration> CommitLocator::compute_position_offset(const Predecessor& predecessor) const {
+  const Commit& commit = predecessor.commit;
+  const TimePoint ingest_time = predecessor.ingest_time.value();
+  const std::deque<InputSegment>& segments = buffer_.get_segments();
+  const auto segment = std::ranges::find_if(segments, [](const InputSegment& each) { return each.end_timestamp != 0; });
+  // An input that overlaps the predecessor without a match is from an encoder with another clock.
+  if (commit.end_timestamp == 0 || segment == segments.end() || segments.front().get_ingest_time() <= ingest_time)
+    return std::nullopt;
+  const std::chrono::duration<std::int32_t, std::ratio<1, 90'000>> ticks(
+      static_cast<std::int32_t>(segment->end_timestamp - commit.end_timestamp));
+  const auto step = std::chrono::round<Duration>(ticks);
+  const Duration arrival_step = segment->get_ingest_time() + segment->duration - ingest_time - commit.duration;
+  if (abs(step - arrival_step) > kMaxArrivalError) return std::nullopt;
+  return commit.get_end_position() + step - (segment->position + segment->duration);
+}
+
 std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& predecessor) const {
   const Commit& commit = predecessor.commit;
   if (const Location* location = find_location(commit.descriptor.segment)) {
@@ -129,17 +142,10 @@ std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& p
   }
   // With an anchor the feed is the same, and one path has lost data. Without one, only the times relate the feeds.
   const Location* anchor = find_anchor(commit.descriptor.timeline);
-  const std::deque<InputSegment>& segments = buffer_.get_segments();
-  std::optional<Duration> position_offset;
-  if (anchor != nullptr) {
-    position_offset = anchor->position_offset;
-  } else if (commit.end_timestamp != 0 && !segments.empty() &&
-             segments.front().get_ingest_time() > predecessor.ingest_time.value()) {
-    // After a restart. An input that overlaps the predecessor without a match is from an encoder with another clock.
-    if (!segments.front().is_finished()) return std::nullopt;
-    position_offset = compute_position_offset(predecessor, segments.front());
-  }
-  for (const InputSegment& segment : segments) {
+  if (anchor == nullptr && awaits_timestamp(commit)) return std::nullopt;
+  const std::optional<Duration> position_offset =
+      anchor != nullptr ? anchor->position_offset : compute_position_offset(predecessor);
+  for (const InputSegment& segment : buffer_.get_segments()) {
     const Duration gap = position_offset
                              ? segment.position + *position_offset - commit.get_end_position()
                              : segment.get_ingest_time() - predecessor.ingest_time.value() - commit.duration;

@@ -44,6 +44,10 @@ class CommitLocator {
   }
   // Whether a located commit or a time relates the input to the timeline of `predecessor`.
   [[nodiscard]] bool can_continue(const Predecessor& predecessor) const;
+  // Whether the input has just begun, and will soon have a timestamp to compare with that of `commit`.
+  [[nodiscard]] bool awaits_timestamp(const Commit& commit) const;
+  // The signed position minus that of the input, if that began after `predecessor` and its timestamps continue those.
+  [[nodiscard]] std::optional<Duration> compute_position_offset(const Predecessor& predecessor) const;
   // Requires can_continue. Returns std::nullopt until the input has passed the end of `predecessor`.
   [[nodiscard]] std::optional<ResumePoint> find_resume_point(const Predecessor& predecessor) const;
 

@@ -88,6 +88,13 @@ void InputSequencer::withdraw_stale_segments(TimePoint now) {
 bool InputSequencer::resume_stream() {
   locator_.locate_commits();
   const std::deque<InputSegment>& segments = buffer_.get_segments();
+  if (predecessor_ && !predecessor_->commit.flags.is_end_of_stream && !locator_.can_continue(*predecessor_)) {
+    // Restarted seeders cannot date a commit. The wall clock can, if the timestamps confirm it.
+    if (locator_.awaits_timestamp(predecessor_->commit)) return false;
+    const Duration unix_time = predecessor_->commit.descriptor.ingest_time.time_since_epoch();
+    const Predecessor dated{predecessor_->commit, TimePoint{unix_time - pipeline_.get_clock_offset()}};
+    if (locator_.compute_position_offset(dated)) predecessor_ = dated;
+  }
   const Commit* commit = predecessor_ && locator_.can_continue(*predecessor_) ? &predecessor_->commit : nullptr;
   std::optional<ResumePoint> point;
   if (commit != nullptr) {

@@ -38,6 +38,7 @@ class SegmentPipeline {
 
   [[nodiscard]] SegmentNumber get_first_pending_segment() const;
   [[nodiscard]] TimePoint get_epoch_start_time() const { return epoch_start_time_; }
+  [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
   [[nodiscard]] SegmentNumber get_next_segment() const { return next_segment_; }
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }
   // Counts IP bytes.

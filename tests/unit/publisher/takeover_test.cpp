@@ -88,17 +88,20 @@ TEST_F(FiniteInputTest, InputThatQueuedDuringAPauseIsNotPublishedAsLive) {
 class RestartTest : public FiniteInputTest {
  protected:
   // Returns the position of the first keyframe, whose timestamp is `tick_count` after the end of that segment.
-  Duration resume_at_timestamp(MediaTimestamp tick_count) {
+  Duration resume_at_timestamp(MediaTimestamp tick_count, bool has_age = true) {
     Commit commit = sample::seal_segment(media_, {sample::kEpoch, sample::kEpoch, 0, {}, kTimeline, 100s}).commit;
     commit.duration = 1s;
     commit.end_timestamp = UINT32_MAX;
+    commit.descriptor.ingest_time = StreamTime{Duration{sample::kEpoch} - 5600ms};
     sign_record(commit, derive_signer(sample::kPublisherKey));
     add_seeders(3);
     for (Heartbeat& heartbeat : seeders_) {
       heartbeat.newest_commit = commit;
-      heartbeat.newest_commit_age = 6s - 50ms - socket_delay_;
+      if (has_age) heartbeat.newest_commit_age = 6s - 50ms - socket_delay_;
     }
     for (int step = 0; step < 20 && get_epoch() == 0; ++step) advance_time(50ms);
+    publisher_.append_media(now_, now_, Bytes(1));
+    publisher_.finish_segment(now_, {}, 0s);  // It has no frame.
     publisher_.append_media(now_, now_, Bytes(1));
     advance_time(400ms);
     publisher_.finish_segment(now_, {}, 280ms, commit.end_timestamp + tick_count);
@@ -113,6 +116,14 @@ TEST_F(RestartTest, MeasuresTheGapByTimestampsThatContinue) { EXPECT_EQ(resume_a
 TEST_F(RestartTest, HeartbeatsThatWaitedThroughAPauseDoNotShortenTheGap) {
   socket_delay_ = 2s;
   EXPECT_EQ(resume_at_timestamp(5700 * 90), 106'700ms);
+}
+
+TEST_F(RestartTest, ContinuesTheTimelineIfOnlyTheWallClockDatesTheCommit) {
+  EXPECT_EQ(resume_at_timestamp(5700 * 90, false), 106'700ms);
+}
+
+TEST_F(RestartTest, BeginsATimelineIfTheTimestampsContradictTheWallClock) {
+  EXPECT_EQ(resume_at_timestamp(1400 * 90, false), 0s);
 }
 
 TEST_F(RestartTest, MeasuresTheGapByArrivalTimesIfTheEncoderHasRestartedToo) {
