@@ -17,6 +17,8 @@ class BurstSizer {
   [[nodiscard]] int get_max_burst_size() const { return max_burst_size_; }
   // Whether the limit is where bursts have overflowed, and not merely still growing.
   [[nodiscard]] bool is_limited() const { return overflow_size_ < kMaxBurstPacketCount / 2; }
+  // Whether the latest bursts lost their ends more often than random loss usually causes.
+  [[nodiscard]] bool has_lost_tails() const { return shrink_evidence_ > 1 || overflow_size_ < kPacketsPerPart; }
   // Whether the limit has fallen since `time`, and can fall further.
   [[nodiscard]] bool is_shrinking(TimePoint time) const {
     return shrink_time_ > time && max_burst_size_ > kMinBurstSize;

@@ -12,6 +12,7 @@ using enum FetchPolicy::RateControl;
 constexpr double kContendedShareCount = 1.4;
 // In a short queue the viewer's trains lose less than TCP's bursts, for which the equation stands.
 constexpr double kShortQueueShareCount = 0.7;
+constexpr double kPolicedShareCount = 0.4;
 constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
@@ -23,7 +24,7 @@ constexpr double kShallowUtilization = 0.5;  // More must be shown to pass a sha
 // Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
 constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr double kMinDisplacedRateFactor = 0.8;
-constexpr int kPolicedIntervalCount = 8;
+constexpr int kPolicedIntervalCount = 5;
 constexpr double kMinOverflowLoss = 0.1;
 // Loss this high for this many intervals is an overload whatever its pattern, because no repair could make up for it.
 constexpr double kSevereLoss = 0.35;
@@ -37,7 +38,7 @@ constexpr Duration kMaxRecoveryDuration = 120s;
 constexpr Duration kIdleDuration = 1s;
 
 // Multiples of the stream's rate, for a backlog.
-constexpr double kMaxPacingFactor = 6;
+constexpr double kMaxPacingFactor = 8;
 constexpr double kShallowPacingFactor = 3;
 // The pacing rate falls so that the viewer's own queue drains in this time, before CoDel or the detector reacts to it.
 constexpr Duration kDrainDuration = 400ms;
@@ -184,7 +185,9 @@ void LinkModel::finish_interval(TimePoint now) {
   // Bursts that collide in a queue of a few packets overflow it too. If the whole stream still arrives, a rate that the
   // link has carried since the last overflow is the better estimate.
   const bool has_carried_stream = mean_rate > stream_rate_ * kLinkUtilization;
-  overflow_rate_ = (has_carried_stream ? peak_delivery_rate_ : mean_rate) * kLinkUtilization;
+  // A viewer that requested less than its limit has not measured the link, so the limit falls only as the loss demands.
+  const DataRate min_rate = std::min(pacing_rate_, stream_rate_) * (1 - 1.5 * excess_loss);
+  overflow_rate_ = (has_carried_stream ? peak_delivery_rate_ : std::max(mean_rate, min_rate)) * kLinkUtilization;
   peak_delivery_rate_ = {};
   overflow_time_ = now;
   burst_sizer_.clear_overflow();
@@ -252,6 +255,7 @@ DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) cons
   if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
   const bool has_short_queue = burst_sizer_.is_limited() && detector_.get_queue_delay() < kShortQueueDelay;
   double share_count = has_short_queue ? kShortQueueShareCount : kContendedShareCount;
+  if (is_policed()) share_count = kPolicedShareCount;
   if (algorithm_ == kFlowCount) share_count = flow_count_;
   if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
   // A new path shares the link with the others, so it starts at their rate instead of in slow start.

@@ -50,6 +50,8 @@ class LinkModel {
     return has_shallow_queue() && capacity_.get_median_rate() > kUnlimitedRate / 2;
   }
   [[nodiscard]] bool has_shallow_queue() const { return burst_sizer_.is_limited(); }
+  // Whether that is so, or the latest bursts suggest it.
+  [[nodiscard]] bool may_have_shallow_queue() const { return has_shallow_queue() || burst_sizer_.has_lost_tails(); }
 
  private:
   static constexpr double kLinkLossMemory = 1000;

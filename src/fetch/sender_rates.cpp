@@ -11,7 +11,7 @@ constexpr DataRate kMinRate = DataRate::from_kbps(8);  // Keeps durations finite
 // uncommitted capacity; when many do, the sender's backlog returns them to that share.
 constexpr double kFullSenderFactor = 1.25;
 constexpr double kSpareCapacityGain = 3;
-constexpr double kMaxFactor = 4;
+constexpr double kMaxFactor = 8;
 constexpr double kMaxFairFactor = 2;
 constexpr double kMaxPartialGrantFactor = 2.2;
 // Between these backlogs, the rate falls to that share.
@@ -47,7 +47,8 @@ DataRate compute_sustainable_rate(const Path& path) {
   // While segments are small, a sender is fully committed and yet not saturated. That makes up for a partial grant.
   const DataRate needed_rate = std::min(path.get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
   const DataRate idle_rate = std::max(committed_rate * factor, path.is_saturated() ? DataRate{} : needed_rate);
-  const DataRate fair_rate = committed_rate * std::min(kMaxGrantedUtilization / utilization, kMaxFairFactor);
+  const DataRate fair_rate = committed_rate * (path.is_saturated() ? 1 : kFullSenderFactor) *
+                             std::min(kMaxGrantedUtilization / utilization, kMaxFairFactor);
   return idle_rate + (fair_rate - idle_rate) * std::clamp(backlog_fraction, 0.0, 1.0);
 }
 

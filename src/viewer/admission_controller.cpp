@@ -1,6 +1,7 @@
 #include "viewer/admission_controller.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace braidcast {
 namespace {
@@ -10,6 +11,12 @@ namespace {
 constexpr Duration kMinYieldDelay = 300ms;
 constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
+
+bool is_mostly_fetched(const Download& download) {
+  int stored_count = 0;
+  for (const PartDownload& part : download.get_parts()) stored_count += std::popcount(part.get_stored_mask());
+  return download.has_all_parts() || (!download.is_abandoned && stored_count > download.get_packet_count() / 2);
+}
 
 }  // namespace
 
@@ -70,8 +77,8 @@ bool AdmissionController::check_new_viewer(TimePoint now) {
     return false;
   }
   shortage_time_ = std::min(shortage_time_, now);
-  // A viewer that holds a whole segment is about to play it, and would skip the next ones without its grants.
-  if (!is_pool_overloaded() || std::ranges::any_of(state.downloads, &Download::has_all_parts)) return true;
+  // A viewer that holds most of a segment is about to play it, and would skip the next ones without its grants.
+  if (!is_pool_overloaded() || std::ranges::any_of(state.downloads, is_mostly_fetched)) return true;
   const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
   start_waiting(now);

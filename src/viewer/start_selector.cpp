@@ -48,16 +48,17 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
 
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, published_.epoch);
   if (!offset) return std::nullopt;
-  // A segment that is fetched in a hurry would delay the next, which counts as a skip if it fails.
   const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
-  if (state.compute_round_count(now + transfer_duration, deadline) >= 3) {
+  const int round_count = state.compute_round_count(now + transfer_duration, deadline);
+  if (round_count > 0 && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
     // The oldest segment that is still ahead of its deadline. The fetcher leaves out those that it cannot complete.
     const Duration spare_time = std::clamp<Duration>(deadline - now - state.rtt, 0s, kMaxStartupAge);
-    if (std::ranges::any_of(state.senders, &Path::is_near_capacity)) return published_.segment;
     selection_time_ = now;
     return published_.segment -
            std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
   }
+  // Without spare capacity, a late segment would delay the next, which counts as a skip if it fails.
+  if (round_count >= 3) return published_.segment;
   if (state.compute_round_count(now + transfer_duration, deadline + segment_duration) >= 3 ||
       published_.segment > deferred_segment_) {
     return published_.segment + 1;

@@ -18,6 +18,7 @@ constexpr double kSaturatedBatchFraction = 0.3;
 constexpr Duration kMaxBatchDuration = 80ms;
 constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
+constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair waits for a free period.
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
 
 // A CPU backlog leaves all viewers few rounds. Their copies would then keep it from draining.
@@ -70,7 +71,7 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
 int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce) {
   const int copy_count =
       compute_request_copy_count(state, is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count);
-  return round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
+  return round_count < kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
 }
 
 PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {
@@ -79,10 +80,11 @@ PacketMask filter_repairs(const FetchState& state, const PartDownload& part, Pac
 }
 
 RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download& download) {
-  const TimePoint final_time = download.deadline - state.rtt - kTimerMargin;
+  const TimePoint deadline = download.deadline - (state.link.has_shallow_queue() ? kLinkWaitDuration : 0ms);
+  const TimePoint final_time = deadline - state.rtt - kTimerMargin;
   if (download.loss_time == kNever && now < final_time) return {.due_time = final_time};
   const bool is_saturated = state.is_pool_saturated();
-  RepairBatch batch{.round_count = state.compute_round_count(now, download.deadline),
+  RepairBatch batch{.round_count = state.compute_round_count(now, deadline),
                     .due_time = now < final_time ? final_time : kNever};
   // A job that is still pending at the last moment for a request cannot be repaired if it fails, so it counts as
   // failed.

@@ -54,7 +54,7 @@ bool can_catch_up(const FetchState& state, std::span<const SegmentForecast> fore
                   DataRate rate) {
   const DataRate stream_rate = state.profile.get_rate();
   rate = std::min({rate, stream_rate + (rate - stream_rate) * kCertainSurplusFraction, compute_join_rate(state)});
-  const bool may_overflow = state.link.has_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
+  const bool may_overflow = state.link.may_have_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
   const Duration reserve = std::max(state.rtt + state.round_duration * (may_overflow ? 3 : 2), kMinStartupReserve);
   return std::ranges::all_of(forecasts, [&](const SegmentForecast& forecast) {
     int missing_count = forecast.count_missing_packets();
@@ -99,23 +99,29 @@ class FeasibilityTest {
  private:
   [[nodiscard]] Duration compute_duration(int packet_count) const { return kMaxIpPacketSize * packet_count / rate_; }
 
+  [[nodiscard]] bool is_negligible(const SegmentForecast& forecast, int missing_count) const {
+    return compute_duration(missing_count) <= kNegligibleDuration &&
+           missing_count <= forecast.likely_count * (has_started_ ? 0.8 : 0.5);
+  }
+
   [[nodiscard]] bool is_backlog(const SegmentForecast& forecast, int missing_count) const {
     // In a full pool the rate falls by the moment, and waiting for a better one would never end.
     const Duration min_delay = std::ranges::any_of(state_.senders, &Path::is_full)
                                    ? state_.profile.get_segment_duration()
                                    : -kNegligibleDuration;
     return std::min(forecast.download->first_request_time, now_) > forecast.end_time + min_delay &&
-           compute_duration(missing_count) > kNegligibleDuration;
+           !is_negligible(forecast, missing_count);
   }
 
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
-    // Seeders that lack CPU time take many seconds to work off one second of backlog, so viewers start without one.
+    // Seeders that lack CPU time take many seconds to drain one second of backlog, so viewers start without one.
     if (state_.pool_delay > 0ms && (!has_started_ || download.get_segment() == omitted_segment_ + 1))
       return kCpuShortageReserve;
-    if (!has_started_) return std::max(reserve_ - gain_, reserve_ / 2);
+    if (!has_started_ && std::ranges::none_of(state_.senders, &Path::is_full))
+      return std::max(reserve_ - gain_, state_.rtt * 5 / 4);
     // All viewers of a full pool resume together. If each took the oldest segment that it can, none would have time
     // left.
-    if (download.get_segment() == omitted_segment_ + 1 && !has_ample_spare_capacity(state_))
+    if ((!has_started_ || download.get_segment() == omitted_segment_ + 1) && !has_ample_spare_capacity(state_))
       return std::max(reserve_ + round_duration_, kFullPoolReserve);
     // A segment with too few repair rounds is worth an attempt if the next one will have no fewer.
     Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 6 / 5) : reserve_;
@@ -126,8 +132,7 @@ class FeasibilityTest {
   [[nodiscard]] bool leaves_repair_time(const SegmentForecast& forecast, int missing_count, TimePoint end_time) const {
     // An attempt that delays no other segment costs nothing.
     const Duration tolerance = kNegligibleDuration * (has_started_ && gain_ > 0ms ? 2 : 1);
-    if (compute_duration(missing_count) <= kNegligibleDuration || end_time <= forecast.end_time + tolerance)
-      return true;
+    if (is_negligible(forecast, missing_count) || end_time <= forecast.end_time + tolerance) return true;
     // The reserve falls as the segment progresses, so that an error in the rate does not waste what has arrived.
     const double missing_fraction = static_cast<double>(missing_count) / forecast.likely_count;
     const Duration reserve =

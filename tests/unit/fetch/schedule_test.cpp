@@ -88,5 +88,23 @@ TEST_F(ScheduleTest, SendersTakeTurnsInProportionToTheirGrants) {
   EXPECT_THAT(turn_counts, ElementsAre(40, 20, 10, 10));
 }
 
+TEST_F(ScheduleTest, PacketsChargedAtALowRateDoNotDelayASenderOnceItsRateHasRisen) {
+  add_sender(4, 0.2F);
+  const RateAllocation senders = allocate_rates(state);
+  SenderRate limited_sender = senders.front();
+  limited_sender.max_rate = DataRate::from_kbps(8);
+  SenderRotation rotation;
+  rotation.charge_sender(limited_sender, kNow, 12);
+  EXPECT_EQ(rotation.select_turn(state, senders, kNow).start_time, kNow);
+}
+
+TEST_F(ScheduleTest, NewViewerPlaysOnlyIfTheNextSegmentsKeepTheirRepairRounds) {
+  for (int index = 0; index < 4; ++index) add_sender(1.05, 0.2F);
+  select_backlog({700ms, 1700ms, 2700ms});
+  EXPECT_FALSE(can_start_playing(kNow, state));
+  select_backlog({1200ms, 2200ms, 3200ms});
+  EXPECT_TRUE(can_start_playing(kNow, state));
+}
+
 }  // namespace
 }  // namespace braidcast
