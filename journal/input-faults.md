@@ -46,6 +46,15 @@ A loss that both paths share can cause one handover before the flag arrives, at 
 would prevent that, but add 0.55 s to every handover. Two paths that both lose packets within 2.5 s still give a damaged
 segment. Merging them needs RTP copies on one port.
 
+Random loss for 60 s, each case with feeds 0 and 250 ms apart. Viewers at 10% loss and 300 ms skipped 0 of 13,980.
+
+| datagram loss | handovers | lost on the first path | missing at viewers |
+| --- | --- | --- | --- |
+| 1% on one path | 1 to 3 | 251 | 0 |
+| 0.06% on each | 10 | 15 | 9 |
+| 0.5% on each | 5 | 147 | 116 |
+| 0.08% before the paths divide | 10 | 19 | 19 |
+
 ## Outage or dropped frames
 
 Taking silence plus a jump of the timestamps for an outage was wrong. From a lossless 12 s feed whose encoder dropped 8
