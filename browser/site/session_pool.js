@@ -2,6 +2,8 @@
 
 import { HandshakeLimiter } from './handshake_limiter.js';
 
+// See QuicConnection::limit_coalescing in src/webtransport.
+const SESSION_PATH = navigator.userAgent.includes('Firefox/') ? '/braidcast?limit-coalescing' : '/braidcast';
 // Includes the time for which Chromium delays the start of a handshake.
 const CONNECT_TIMEOUT_MS = 10_000;
 // Eight senders, and spare sessions for a failover without a handshake. Both sides close idle ones after 30 s.
@@ -70,7 +72,7 @@ export class SessionPool {
       oldest.transport.close();
     }
     const serverCertificateHashes = selectCertificateHashes(this.#certificates);
-    const transport = new WebTransport(`https://${address}/braidcast`, { serverCertificateHashes });
+    const transport = new WebTransport(`https://${address}${SESSION_PATH}`, { serverCertificateHashes });
     const session = { transport, sendTime: now, unansweredTime: Infinity };
     this.#sessions.set(address, session);
     this.#runSession(address, session).finally(() => {

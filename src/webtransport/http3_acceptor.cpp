@@ -68,9 +68,10 @@ void Http3Acceptor::read_request_stream(Stream& stream, ByteView& input) {
       close_reason_ = Http3Error::kDecompressionFailed;
       return;
     }
+    limits_coalescing_ = (*fields)[":path"] == kLimitedCoalescingPath;
     // Any origin may connect: a session has no ambient authority, because each message carries the token's MAC.
     stream.requests_session = (*fields)[":method"] == "CONNECT" && (*fields)[":protocol"] == "webtransport" &&
-                              (*fields)[":path"] == kWebTransportPath;
+                              ((*fields)[":path"] == kWebTransportPath || limits_coalescing_);
     stream.state = Stream::State::kHasRequest;
     return;
   }

@@ -5,6 +5,8 @@
 namespace braidcast {
 
 inline constexpr const char* kWebTransportPath = "/braidcast";
+// For a client that needs QuicConnection::limit_coalescing.
+inline constexpr const char* kLimitedCoalescingPath = "/braidcast?limit-coalescing";
 
 // RFC 9114, Section 8.1, and RFC 9204, Section 6.
 enum class Http3Error : std::uint16_t {
@@ -33,6 +35,7 @@ class Http3Acceptor {
 
   // The stream of the accepted CONNECT request.
   [[nodiscard]] std::optional<std::int64_t> get_session_id() const { return session_id_; }
+  [[nodiscard]] bool limits_coalescing() const { return limits_coalescing_; }
   // Set once the connection must be closed, with kNoError if the client has ended the session.
   [[nodiscard]] std::optional<Http3Error> get_close_reason() const { return close_reason_; }
 
@@ -54,6 +57,7 @@ class Http3Acceptor {
   bool has_control_stream_ = false;
   bool has_settings_ = false;
   bool allows_datagrams_ = false;
+  bool limits_coalescing_ = false;
   std::optional<std::int64_t> session_id_;
   std::optional<Http3Error> close_reason_;
 };

@@ -5,8 +5,6 @@
 
 // Above what a viewer requests during the longest outage that its connection survives.
 enum { kWindowBytes = 16 << 20 };
-// Tells apart more packets than a session can get before its idle timeout.
-enum { kPacketNumberSize = 3 };
 
 // ngtcp2 also calls this after a change of the peer's address.
 static void reset_window(ngtcp2_cc* controller, ngtcp2_conn_stat* statistics, ngtcp2_tstamp now) {
@@ -21,7 +19,7 @@ void install_fixed_window(ngtcp2_conn* connection) {
 }
 
 size_t write_untracked_datagram(ngtcp2_conn* connection, ngtcp2_path* path, uint8_t* output, size_t output_size,
-                                const ngtcp2_vec* parts, size_t part_count) {
+                                size_t packet_number_size, const ngtcp2_vec* parts, size_t part_count) {
   const ngtcp2_transport_params* peer = connection->remote.transport_params;
   ngtcp2_dcid* destination = &connection->dcid.current;
   if (connection->state != NGTCP2_CS_POST_HANDSHAKE || (destination->flags & NGTCP2_DCID_FLAG_PATH_VALIDATED) == 0 ||
@@ -39,7 +37,7 @@ size_t write_untracked_datagram(ngtcp2_conn* connection, ngtcp2_path* path, uint
   const uint8_t flags = (keys.ckm->flags & NGTCP2_CRYPTO_KM_FLAG_KEY_PHASE_ONE) != 0 ? NGTCP2_PKT_FLAG_KEY_PHASE : 0;
   ngtcp2_pkt_hd header;
   ngtcp2_pkt_hd_init(&header, flags, NGTCP2_PKT_1RTT, &destination->cid, NULL, space->tx.last_pkt_num + 1,
-                     kPacketNumberSize, connection->negotiated_version);
+                     packet_number_size, connection->negotiated_version);
   ngtcp2_frame frame = {.datagram = {.type = NGTCP2_FRAME_DATAGRAM, .datacnt = part_count, .data = (ngtcp2_vec*)parts}};
   ngtcp2_ppe encoder;
   ngtcp2_ppe_init(&encoder, output, output_size, 0, &keys);

@@ -15,7 +15,7 @@ void install_fixed_window(ngtcp2_conn* connection);
 // Writes a packet with one DATAGRAM frame for the current path, and keeps no record of it: the viewer repairs its own
 // losses. Returns its size, or 0 if ngtcp2_conn_writev_datagram must decide, as before the path is validated.
 size_t write_untracked_datagram(ngtcp2_conn* connection, ngtcp2_path* path, uint8_t* output, size_t output_size,
-                                const ngtcp2_vec* parts, size_t part_count);
+                                size_t packet_number_size, const ngtcp2_vec* parts, size_t part_count);
 
 #ifdef __cplusplus
 }

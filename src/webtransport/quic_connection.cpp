@@ -17,6 +17,9 @@ constexpr std::size_t kMaxPacketSize = 1280;
 // software. The longest burst fits if the peer's connection ID is empty, as Chromium's is.
 constexpr std::size_t kMaxBatchSize = 65'468;
 constexpr std::size_t kMaxBatchPacketCount = 64;
+constexpr int kMaxCoalescedCount = 10;
+// Tells apart more packets than a session can get before its idle timeout.
+constexpr std::size_t kPacketNumberSize = 3;
 // Never raised, so they bound what a peer can make this side buffer. Media travels in datagrams.
 constexpr std::uint64_t kMaxStreamDataSize = 16'384;
 constexpr std::uint64_t kMaxStreamCount = 8;
@@ -167,6 +170,7 @@ class QuicConnection::Implementation {
   std::size_t unsent_index_ = 0;
   std::size_t unsent_offset_ = 0;
   std::vector<Bytes> received_datagrams_;  // Delivered after ngtcp2 returns, because their handler sends.
+  bool limits_coalescing_ = false;
   bool needs_flush_ = true;
   bool is_closed_ = false;
 };
@@ -263,7 +267,9 @@ void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<co
   std::size_t segment_size = 0;
   Endpoint destination;
   QuicPath path;
-  while (!payloads.empty() && !self.is_closed_) {
+  for (int count = 1; !payloads.empty() && !self.is_closed_; ++count) {
+    const std::size_t number_size =
+        kPacketNumberSize + (self.limits_coalescing_ && count % kMaxCoalescedCount != 0 ? 1 : 0);
     const std::array<ngtcp2_vec, 2> parts{{{const_cast<std::uint8_t*>(prefix.data()), prefix.size()},
                                            {const_cast<std::uint8_t*>(payloads[0].data()), payloads[0].size()}}};
     int is_accepted = 1;
@@ -271,7 +277,7 @@ void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<co
     ngtcp2_ssize result = payloads.size() == 1
                               ? 0
                               : write_untracked_datagram(self.connection_, path.get_path(), buffer + batch_size,
-                                                         kMaxPacketSize, parts.data(), parts.size());
+                                                         kMaxPacketSize, number_size, parts.data(), parts.size());
     if (result == 0) {
       result =
           ngtcp2_conn_writev_datagram(self.connection_, path.get_path(), nullptr, buffer + batch_size, kMaxPacketSize,
@@ -294,6 +300,8 @@ void QuicConnection::send_datagrams(TimePoint now, ByteView prefix, std::span<co
   }
   if (batch_size > 0) self.observer_.send_packets(now, destination, {buffer, batch_size}, segment_size, true);
 }
+
+void QuicConnection::limit_coalescing() { implementation_->limits_coalescing_ = true; }
 
 void QuicConnection::close_connection(TimePoint now, Http3Error reason) {
   ngtcp2_ccerr error{};

@@ -41,6 +41,9 @@ class QuicConnection {
   void write_stream(StreamData data);
   // Sends `prefix` and one of `payloads` in each packet, at once. What cannot be sent is lost, as on a network.
   void send_datagrams(TimePoint now, ByteView prefix, std::span<const ByteView> payloads);
+  // Firefox keeps only 10 datagrams of one read, and UDP_GRO makes a whole burst one read on a fast link. From now on
+  // every tenth packet is a byte shorter, which ends the coalescing, at the price of a message per ten packets.
+  void limit_coalescing();
 
   void close_connection(TimePoint now, Http3Error reason);
   [[nodiscard]] bool is_closed() const;

@@ -102,6 +102,7 @@ class WebTransportServer::Session : private QuicObserver {
     }
     if (!http3_.get_session_id() || !datagram_prefix_.empty()) return;
     append_quic_integer(datagram_prefix_, get_quarter_stream_id());
+    if (http3_.limits_coalescing()) connection_.limit_coalescing();
     server_.sessions_by_peer_[peer_] = this;
   }
 

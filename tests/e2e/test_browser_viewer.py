@@ -99,6 +99,15 @@ def test_sessions_recover_from_outages_and_from_restarts_of_all_seeders(deployme
         1000 * missing_count, abs=100)
 
 
+@pytest.mark.parametrize("kind", BROWSERS)
+def test_bursts_that_arrive_at_once_lose_no_packet(deployment, site, publisher, kind):
+    site.write_config(deployment.get_seeder_addresses())
+    browser = site.start_browser(kind)
+    browser.wait_for_events("played", 6, timeout_s=60)
+    assert {event["event"] for event in assert_reports_match_publication(browser, [publisher])} == {"played"}
+    assert max(sender["loss"] for sender in wait_for_status(browser, "Live")["senders"]) < 0.05
+
+
 def test_browsers_without_webtransport_or_udp_say_so_or_play_hls(deployment, site, publisher):
     site.write_config(deployment.get_seeder_addresses())
     for kind in BROWSERS:
