@@ -28,6 +28,18 @@ TEST(SourceCountTest, OutageOfTheOnlyPublisherCountsAllThatTheEncoderProduced) {
   }
 }
 
+// The viewers start in the lower epoch, and then learn of the higher one, whose first segment precedes their first.
+TEST(SourceCountTest, MediaBeforeTheFirstPlayedSegmentNeedsNoReport) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 14
+      publisher = {standby = true, site = "east", standby_site = "west"}
+      seeders = [{name = "e", site = "east", count = 6, upload_cap_mbps = 100},
+                 {name = "w", site = "west", count = 4, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 12, join_s = [6.4, 7], rtt_ms = 200}]
+      faults = [{action = "split", target = "west", at_s = 4.12, duration_s = 3.72}])");
+  EXPECT_TRUE(check_report(result.report));
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+}
+
 TEST(SourceCountTest, LimitAppliesToAllMediaThatReachedAPublisher) {
   Scenario scenario = make_small_scenario(20);
   scenario.has_standby_publisher = true;

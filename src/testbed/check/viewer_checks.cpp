@@ -141,6 +141,8 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, con
   const SegmentKnowledge knowledge(timeline, viewer);
   int unknown_count = 0;
   for (const StreamSegment* segment : list_unplayed_segments(timeline, viewer)) {
+    // In a split network, a higher number may stand for media from before the viewer's first segment.
+    if (segment->media.end_time <= media.get_extent().start_time) continue;
     // The viewer may have played its media, or all but an unmeasurable part, under other numbers.
     const MediaRange gap = media.find_first_gap(segment->media);
     if (gap.is_empty() || gap.get_duration() < std::min(2 * kGapTolerance, segment->media.get_duration())) continue;
