@@ -89,7 +89,11 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   }
   // A burst among trains is a probe, which is expected to overflow.
   if (sample.send_time < evidence_time_ || (!sample.is_train && needs_trains())) return;
-  pacing_search_.add_burst(now, sample, get_demand(), get_random_loss());
+  // A split burst rarely has a delay sample, and the round trip shows the same queue.
+  BurstSample timed_sample = sample;
+  if (!sample.queue_delay && sample.is_split && !sample.is_train)
+    timed_sample.queue_delay = path.get_rtt() - path.get_estimates().get_base_rtt();
+  pacing_search_.add_burst(now, timed_sample, get_demand(), get_random_loss());
   link_loss_.add_packets(packet_count, lost_count);
   const PacketMask lost = sample.requested & ~sample.received;
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));

@@ -7,6 +7,8 @@ namespace {
 
 constexpr double kLossMargin = 1.2;
 constexpr double kMaxReservedLoss = 0.2;
+// Until a viewer plays, its loss is uncertain and partly its own, and reserving for it would keep other viewers out.
+constexpr double kMaxInitialReservedLoss = 0.05;
 // Of a cap: what is free at the highest utilization to which `recovery` applies. A large sender always has headroom.
 constexpr double kMinHeadroomFraction = 0.1;
 
@@ -26,7 +28,7 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 
 DataRate compute_demand(const FetchState& state) {
   const DataRate stream_rate = state.profile.get_rate();
-  const double loss = state.link.get_loss();
+  const double loss = std::min(state.link.get_loss(), state.has_played ? 1 : kMaxInitialReservedLoss);
   // In a full pool, a margin would take the grants that other viewers lack.
   const double factor =
       2 * std::ranges::count_if(state.paths, &Path::is_full) > std::ssize(state.paths) || state.is_pool_saturated()

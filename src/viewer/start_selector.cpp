@@ -50,7 +50,7 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   if (!offset) return std::nullopt;
   const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
   const int round_count = state.compute_round_count(now + transfer_duration, deadline);
-  if (round_count > 0 && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
+  if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
     // The oldest segment that is still ahead of its deadline. The fetcher leaves out those that it cannot complete.
     const Duration spare_time = std::clamp<Duration>(deadline - now - state.rtt, 0s, kMaxStartupAge);
     selection_time_ = now;
@@ -58,7 +58,7 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
            std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
   }
   // Without spare capacity, a late segment would delay the next, which counts as a skip if it fails.
-  if (round_count >= 3) return published_.segment;
+  if (round_count >= (has_small_senders(state) ? 4 : 3)) return published_.segment;
   if (state.compute_round_count(now + transfer_duration, deadline + segment_duration) >= 3 ||
       published_.segment > deferred_segment_) {
     return published_.segment + 1;
