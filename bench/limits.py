@@ -99,12 +99,13 @@ def probe_seeder(arguments: argparse.Namespace, upload_cap_mbps: float, join_rat
         sleep_until(deployment.window_start_s + arguments.duration_s)
         seeder_usage, client_usage = (meter.get_usage() for meter in meters)
         elapsed_s, _, *message_counts = map(operator.sub, testbed.read_link_counters(), start_counters)
-        late_count, packet_count = map(operator.sub, read_packet_counts(testbed), start_counts)
+        late_count, packet_count, error_count = map(operator.sub, read_packet_counts(testbed), start_counts)
         row: dict[str, object] = {"viewers": arguments.viewers, "cap Mbit/s": round(upload_cap_mbps)}
         for probe in probes:
             probe.wait_for_exit(arguments.duration_s + 10)
             row.update(probe.read_records()[0])
         row["% of packets over 20 ms late"] = round(100 * late_count / packet_count, 3)
+        row["failed sends"] = round(error_count)
         row["seeder CPU"] = round(seeder_usage.core_load, 2)
         row["client cores"] = round(client_usage.process_load, 1)
         row["sent and received per viewer-s"] = [round(count / elapsed_s / arguments.viewers, 1)

@@ -36,6 +36,18 @@ def set_device_attribute(namespace: Namespace, pattern: str, value: object) -> N
     namespace.run_command("sh", "-c", f"tee /sys/class/net/{pattern}", input_text=str(value))
 
 
+def attach_tc_program(sandbox: Sandbox, namespace: Namespace, name: str, device: str, direction: str,
+                      **macros: int) -> None:
+    """Compiles `name`.bpf.c of this directory, and attaches it."""
+    program_path = sandbox.directory / f"{name}.o"
+    run_command("clang", "-O2", "-target", "bpf", "-I", f"/usr/include/{run_command('gcc', '-dumpmachine').strip()}",
+                *(f"-D{macro}={value}" for macro, value in macros.items()),
+                "-c", Path(__file__).with_name(f"{name}.bpf.c"), "-o", program_path)
+    namespace.run_command("tc", "qdisc", "replace", "dev", device, "clsact")
+    namespace.run_command("tc", "filter", "add", "dev", device, direction, "bpf", "da", "obj", program_path, "sec",
+                          "tc")
+
+
 def poll_server_input(server: Namespace, client: Namespace, server_cores: Sequence[int]) -> None:
     """Each server core polls one receive queue on a timer, as with interrupt moderation."""
     # A veth queues to its peer's NAPI ring only if it has no TSO and the peer has GRO.
@@ -69,13 +81,9 @@ def poll_client_input(sandbox: Sandbox, client: Namespace, device: str, network_
     mask = sum(1 << core for core in network_cores)
     words = (f"{mask >> shift & 0xFFFFFFFF:x}" for shift in reversed(range(0, mask.bit_length(), 32)))
     set_device_attribute(client, f"{device}/queues/rx-*/rps_cpus", ",".join(words))
-    program_path = sandbox.directory / "poll_backlog.o"
-    run_command("clang", "-O2", "-target", "bpf", "-I", f"/usr/include/{run_command('gcc', '-dumpmachine').strip()}",
-                "-c", Path(__file__).with_name("poll_backlog.bpf.c"), "-o", program_path)
     client.configure_network("link add poll0 up type veth peer name poll1", "link set poll1 up")
-    client.run_command("tc", "qdisc", "add", "dev", "poll1", "clsact")
     sandbox.callback(client.configure_network, "link delete poll0")  # The namespace itself is destroyed later.
-    client.run_command("tc", "filter", "add", "dev", "poll1", "ingress", "bpf", "da", "obj", program_path, "sec", "tc")
+    attach_tc_program(sandbox, client, "poll_backlog", "poll1", "ingress")
     for core in network_cores:
         send_frame(client, "poll0", core, time.monotonic_ns() + round(timeout_s * 1e9))
 

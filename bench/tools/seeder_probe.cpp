@@ -119,7 +119,7 @@ class Probe {
 
   void handle_status(Client& client, const Status& status) {
     if (status.sequence == 1 && status.committed_rate > DataRate{}) ++joined_count_;
-    client.edge_segment = status.edge.segment;
+    if (!status.omits_edge) client.edge_segment = status.edge.segment;
     for (const JobId id : status.sent_jobs) {
       if (const auto job = client.due_times_s.extract(id)) lateness_s_.push_back(get_time_s() - job.mapped());
     }
