@@ -66,14 +66,20 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
   references_parts_ |= packet_count > 0;
 
   ZeroCopyArena* arena = socket.get_zero_copy_arena();
-  if (arena != nullptr && !arena->can_store_burst(burst, packet_count)) arena = nullptr;
+  if (arena != nullptr && !arena->can_store_burst(burst)) arena = nullptr;
   const std::size_t first_buffer_index = buffers_.size();
+  const auto append_buffer = [&](const std::uint8_t* data, std::size_t size) {
+    if (buffers_.size() == first_buffer_index ||
+        static_cast<std::uint8_t*>(buffers_.back().iov_base) + buffers_.back().iov_len != data)
+      buffers_.push_back({const_cast<std::uint8_t*>(data), 0});
+    buffers_.back().iov_len += size;
+  };
   for (const PacketSelection& selection : burst.selections) {
     const std::uint8_t* part = arena ? arena->store_part(*selection.part) : selection.part->get_packets(0).data();
     for (PacketMask packets = selection.packets; packets != 0;) {
       const int first_index = std::countr_zero(packets);
       const int run_length = std::countr_one(packets >> first_index);
-      buffers_.push_back({const_cast<std::uint8_t*>(part + first_index * kPacketSize), run_length * kPacketSize});
+      append_buffer(part + first_index * kPacketSize, run_length * kPacketSize);
       packets &= ~make_prefix_mask(first_index + run_length);
     }
   }
@@ -81,7 +87,7 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
     const std::uint8_t* copy = arena
                                    ? arena->store_bytes(message)
                                    : &*copied_messages_.insert(copied_messages_.end(), message.begin(), message.end());
-    buffers_.push_back({const_cast<std::uint8_t*>(copy), message.size()});
+    append_buffer(copy, message.size());
   }
   add_message(socket, burst.destination, first_buffer_index, datagram_count > 1 ? kPacketSize : 0, arena != nullptr);
 }

@@ -10,8 +10,9 @@ namespace {
 
 constexpr std::size_t kPipeSize = 1 << 20;  // The default of fs.pipe-max-size.
 constexpr std::size_t kPageSize = 4096;     // A larger one only takes fewer fragments.
-// Each is one of a socket buffer's 17 fragments, even within a huge page. The copied bytes take up to two.
-constexpr std::size_t kMaxSplicedPageCount = 15;
+// MAX_SKB_FRAGS. Each spliced page is one fragment, even within a huge page.
+constexpr std::size_t kMaxFragmentCount = 17;
+constexpr std::size_t kMaxCopiedFragmentCount = 2;
 
 using Buffers = absl::InlinedVector<iovec, 128>;
 
@@ -21,10 +22,9 @@ std::size_t compute_message_size(const msghdr& header) {
   return size;
 }
 
-// Of the message's last pages. The bytes before them are copied.
-std::size_t compute_spliced_size(const msghdr& header) {
+// Of the message's last `free_count` pages.
+std::size_t compute_suffix_size(const msghdr& header, std::size_t free_count) {
   std::size_t size = 0;
-  std::size_t free_count = kMaxSplicedPageCount;
   for (std::size_t index = header.msg_iovlen; index > 0 && free_count > 0; --index) {
     const iovec& buffer = header.msg_iov[index - 1];
     const std::size_t end = reinterpret_cast<std::uintptr_t>(buffer.iov_base) % kPageSize + buffer.iov_len;
@@ -34,6 +34,14 @@ std::size_t compute_spliced_size(const msghdr& header) {
     free_count -= page_count;
   }
   return size;
+}
+
+// The start of a message with too many pages is copied.
+std::size_t compute_spliced_size(const msghdr& header) {
+  const std::size_t size = compute_suffix_size(header, kMaxFragmentCount);
+  return size == compute_message_size(header)
+             ? size
+             : compute_suffix_size(header, kMaxFragmentCount - kMaxCopiedFragmentCount);
 }
 
 // Appends the buffers of `size` bytes of the message, from `offset` on.
@@ -50,7 +58,9 @@ void append_range(const msghdr& header, std::size_t offset, std::size_t size, Bu
 }  // namespace
 
 int SplicePipe::send_messages(int socket_descriptor, std::span<const mmsghdr> messages) {
-  messages = messages.first(std::min(messages.size(), kPipeSize / getpagesize() / kMaxSplicedPageCount));
+  // After a failure, the next message is likely to fail too.
+  const std::size_t max_count = read_end_.is_open() ? kPipeSize / getpagesize() / kMaxFragmentCount : 1;
+  messages = messages.first(std::clamp<std::size_t>(max_count, 1, messages.size()));
   int sent_count = 0;
   if ((read_end_.is_open() || open_pipe()) && fill_pipe(messages)) {
     while (splice_message(socket_descriptor, messages[sent_count].msg_hdr)) {
@@ -58,9 +68,11 @@ int SplicePipe::send_messages(int socket_descriptor, std::span<const mmsghdr> me
     }
   }
   // Neither the pipe nor the socket may keep bytes that would become part of the next message.
+  const int error = errno;
   read_end_ = FileDescriptor();
   write_end_ = FileDescriptor();
   send(socket_descriptor, nullptr, 0, 0);
+  errno = error;
   return sent_count;
 }
 

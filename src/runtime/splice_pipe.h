@@ -13,7 +13,7 @@ namespace braidcast {
 class SplicePipe {
  public:
   // Sends the first of `messages` on the unconnected `socket_descriptor`, and returns how many. The kernel reports no
-  // completion, so their bytes must never be overwritten. Requires a message.
+  // completion, so their bytes must never be overwritten. Requires a message. If it returns 0, errno is set.
   int send_messages(int socket_descriptor, std::span<const mmsghdr> messages);
 
  private:

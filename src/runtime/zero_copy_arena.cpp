@@ -3,9 +3,6 @@
 #include <linux/errqueue.h>
 #include <sys/socket.h>
 
-#include <bit>
-
-#include "common/prefetch.h"
 #include "runtime/clock.h"
 #include "runtime/control_value.h"
 
@@ -14,15 +11,10 @@ namespace {
 
 // A completion costs as much as copying this many packets.
 constexpr int kMinPacketCount = 8;
-// So does pinning a run. This also keeps a burst within the fragments of a socket buffer.
-constexpr int kMinMeanRunLength = 4;
-constexpr std::size_t kAlignment = 64;
+// So does pinning a run.
+constexpr int kMinMeanRunLength = 3;
+constexpr int kMaxPinnedRunCount = 15;  // A socket buffer has 17 fragments.
 constexpr std::size_t kMaxPartSize = kPacketsPerPart * kPacketSize;
-constexpr std::size_t kHugePageSize = 2 << 20;
-// The parts and Statuses of about half a second, at the limit of a core.
-constexpr std::size_t kArenaSize = 2 * kHugePageSize;
-constexpr std::size_t kMaxSelectionCount = 4;
-constexpr std::size_t kMaxUsedSize = kArenaSize - (kMaxSelectionCount + 1) * kMaxPartSize;
 constexpr int kCompletionBatchSize = 32;
 constexpr int kMaxCopiedExcessCount = 64;
 constexpr std::int64_t kMaxCreditCount = 1000;
@@ -37,43 +29,32 @@ std::optional<sock_extended_err> find_completion(msghdr& header) {
 
 }  // namespace
 
-ZeroCopyArena::ZeroCopyArena(int descriptor, ZeroCopyMode mode)
-    : descriptor_(descriptor),
-      mode_(mode),
-      mapping_(map_memory(kArenaSize + kHugePageSize)),
-      memory_(mapping_.get() + kHugePageSize - reinterpret_cast<std::uintptr_t>(mapping_.get()) % kHugePageSize) {
-  madvise(memory_, kArenaSize, MADV_HUGEPAGE);
-}
-
-bool ZeroCopyArena::can_store_burst(const Burst& burst, int packet_count) const {
-  if (splicing_.is_suspended() || burst.selections.size() > kMaxSelectionCount || used_size_ > kMaxUsedSize)
-    return false;
+bool ZeroCopyArena::can_store_burst(const Burst& burst) const {
+  int packet_count = 0;
   int run_count = 0;
-  for (const auto& [part, packets] : burst.selections) run_count += std::popcount(packets & ~(packets << 1));
-  return packet_count >= std::max(kMinPacketCount, kMinMeanRunLength * run_count);
+  for (const auto& [part, packets] : burst.selections) {
+    packet_count += std::popcount(packets);
+    run_count += std::popcount(packets & ~(packets << 1));
+  }
+  return packet_count >= std::max(kMinPacketCount, kMinMeanRunLength * run_count) && run_count <= kMaxPinnedRunCount &&
+         !splicing_.is_suspended() && part_buffer_.get_free_size() >= burst.selections.size() * kMaxPartSize &&
+         message_buffer_.get_free_size() >= burst.message.size();
 }
 
 const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
   auto& [reference, copy] = parts_[&part];
   if (!reference) {
     reference = part.shared_from_this();
-    copy = store_bytes(part.get_packets(0, part.get_packet_count()));
+    copy = part_buffer_.append_bytes(part.get_packets(0, part.get_packet_count()));
   }
-  return copy;
-}
-
-const std::uint8_t* ZeroCopyArena::store_bytes(ByteView bytes) {
-  std::uint8_t* copy = memory_ + used_size_;
-  std::memcpy(copy, bytes.data(), bytes.size());
-  used_size_ += (bytes.size() + kAlignment - 1) / kAlignment * kAlignment;
-  prefetch_memory(memory_ + used_size_, 4 * kAlignment);  // For the next Status.
   return copy;
 }
 
 int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
   if (is_splicing()) {
     const int count = pipe_.send_messages(descriptor_, messages);
-    splicing_.add_results(std::max(count, 1), count == 0);
+    // A full send buffer refuses a copy too.
+    if (count > 0 || errno != EAGAIN) splicing_.add_results(std::max(count, 1), count == 0);
     return count;
   }
   const int count = std::max(sendmmsg(descriptor_, messages.data(), messages.size(), MSG_ZEROCOPY), 0);
@@ -88,9 +69,9 @@ void ZeroCopyArena::reclaim_memory() {
   if (unread_count_ >= kCompletionBatchSize) read_completions();
   pinning_.resume_if_due();
   splicing_.resume_if_due();
-  if (used_size_ <= kMaxUsedSize) return;
-  check_system_call(madvise(memory_, kArenaSize, MADV_DONTNEED), "madvise");
-  used_size_ = 0;
+  if (message_buffer_.is_nearly_full()) message_buffer_.replace_pages();
+  if (!part_buffer_.is_nearly_full()) return;
+  part_buffer_.replace_pages();
   parts_.clear();
 }
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/memory_mapping.h"
 #include "protocol/node.h"
+#include "runtime/append_buffer.h"
 #include "runtime/splice_pipe.h"
 
 namespace braidcast {
@@ -12,19 +12,16 @@ namespace braidcast {
 // as for loopback or a veth.
 enum class ZeroCopyMode : std::uint8_t { kOff, kAuto, kOn };
 
-// The memory from which one socket sends by reference. A part is copied into it once, instead of once per viewer. It is
-// only appended to, and gets new pages when it is full: the kernel frees the old ones after their last message. They
-// are huge pages, or a full burst would exceed the 17 fragments of a socket buffer.
+// The memory from which one socket sends by reference. A part is copied into it once, instead of once per viewer.
 class ZeroCopyArena {
  public:
   // `descriptor` has SO_ZEROCOPY, and must stay open.
-  ZeroCopyArena(int descriptor, ZeroCopyMode mode);
+  ZeroCopyArena(int descriptor, ZeroCopyMode mode) : descriptor_(descriptor), mode_(mode) {}
 
-  // Whether `burst` should and can be sent from the arena. If so, the next two may be called for its contents.
-  [[nodiscard]] bool can_store_burst(const Burst& burst, int packet_count) const;
-  // Returns the address of the copy of packet 0.
+  // Whether `burst` should and can be sent from the arena. If so, the next two return its contents there.
+  [[nodiscard]] bool can_store_burst(const Burst& burst) const;
   const std::uint8_t* store_part(const Part& part);
-  const std::uint8_t* store_bytes(ByteView bytes);
+  const std::uint8_t* store_bytes(ByteView bytes) { return message_buffer_.append_bytes(bytes); }
 
   // Sends the first of `messages`, whose bytes are in the arena, and returns how many.
   int send_messages(std::span<mmsghdr> messages);
@@ -52,10 +49,10 @@ class ZeroCopyArena {
   Method pinning_;  // MSG_ZEROCOPY.
   Method splicing_;
   SplicePipe pipe_;
-  MemoryMapping mapping_;
-  std::uint8_t* memory_;  // Aligned to a huge page.
+  // Within a huge page, adjacent packets are one fragment of a socket buffer, also those of consecutive parts.
+  AppendBuffer part_buffer_{2 * kHugePageSize};
+  AppendBuffer message_buffer_{kHugePageSize};
   int unread_count_ = 0;  // Messages since the completions were last read.
-  std::size_t used_size_ = 0;
   // The reference keeps another part from taking the address.
   absl::flat_hash_map<const Part*, std::pair<PartPointer, const std::uint8_t*>> parts_;
 };

@@ -51,14 +51,17 @@ int send_zero_copy_bursts(UdpSocket& sender, bool adds_refused_bursts = false) {
   Bytes unread_bytes;
   for (int round = 0; round < 250 && !testing::Test::HasFailure(); ++round) {
     const Segment segment = sample::seal_segment(sample::generate_media(2 * kPartMediaSize, round));
-    // Every third burst is too scattered, and is copied.
-    const PacketMask packets = round % 3 == 0 ? 0x5555'5555'5555'5555 : ~make_prefix_mask(13 + round % 50);
+    // A range across both parts, a range after scattered packets, or only scattered packets, which are not stored.
+    constexpr PacketMask kScattered = 0x5555'5555'5555'5555;
+    const PacketMask packets = round % 3 == 0 ? ~make_prefix_mask(13 + round % 50) : kScattered << 44;
+    const int remaining_count = kMaxBurstPacketCount - std::popcount(packets);
     const std::array<PacketSelection, 2> selections{
         {{segment.parts[0].get(), packets},
-         {segment.parts[1].get(), make_prefix_mask(kMaxBurstPacketCount - std::popcount(packets))}}};
+         {segment.parts[1].get(),
+          select_lowest_packets(round % 3 == 2 ? 0x7777'7777'7777'7777 : ~PacketMask{}, remaining_count)}}};
     const Bytes message = sample::generate_media(1 + round, round);
     const Burst burst{receiver.get_local_endpoint(), selections, message};
-    stored_count += sender.get_zero_copy_arena()->can_store_burst(burst, kMaxBurstPacketCount);
+    stored_count += sender.get_zero_copy_arena()->can_store_burst(burst);
     batch.add_burst(sender, burst);
     if (adds_refused_bursts) batch.add_burst(sender, {kLoopback, selections, message});  // Port 0 is invalid.
     EXPECT_EQ(batch.send_bursts(sender), adds_refused_bursts ? 1 : 0);
