@@ -47,11 +47,17 @@ class IndexedHeap {
   // Requires an entry.
   [[nodiscard]] std::uint32_t get_first_index() const { return entries_.front().index; }
   [[nodiscard]] std::span<const Entry> get_entries() const { return entries_; }
-  // Appends the entries whose time is at most `time`, in no particular order.
-  void collect_entries(TimePoint time, std::vector<Entry>& entries, std::size_t position = 0) const {
-    if (position >= entries_.size() || entries_[position].time > time) return;
-    entries.push_back(entries_[position]);
-    for (std::size_t child = 1; child <= kArity; ++child) collect_entries(time, entries, position * kArity + child);
+  // Replaces `entries` with up to `max_count` of those whose time is at most `time`, from the root down.
+  void collect_entries(TimePoint time, std::size_t max_count, std::vector<Entry>& entries) const {
+    entries.clear();
+    if (!is_empty() && entries_.front().time <= time) entries.push_back(entries_.front());
+    for (std::size_t parent = 0; parent < entries.size(); ++parent) {
+      const std::size_t first = positions_[entries[parent].index] * kArity + 1;
+      for (std::size_t child = first; child < std::min(first + kArity, entries_.size()); ++child) {
+        if (entries.size() == max_count) return;
+        if (entries_[child].time <= time) entries.push_back(entries_[child]);
+      }
+    }
   }
   void prefetch_position(std::uint32_t index) const {
     if (index < positions_.size()) prefetch_memory(&positions_[index], sizeof positions_[index]);

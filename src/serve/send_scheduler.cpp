@@ -18,6 +18,7 @@ constexpr Duration kLateCallMemory = 50ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
 constexpr int kMaxBurstCount = 64;
 constexpr int kMaxBackloggedStatusCount = 16;
+constexpr int kMaxPrefetchCount = 400;  // Of connections that fit the L2 cache.
 // Seeders above their committed rates outrank viewers for this share of the capacity, and for all of it for as long as
 // restoring three holders may take.
 constexpr double kReplicationShare = 0.15;
@@ -187,10 +188,13 @@ void SendScheduler::prefetch_connections(std::span<const IndexedHeap::Entry> ent
   for (const IndexedHeap::Entry& entry : entries) connections_[entry.index].jobs.prefetch_jobs();
 }
 
-void SendScheduler::prefetch_elapsed_timers(TimePoint now) {
-  scratch_entries_.clear();
-  timers_.collect_entries(now, scratch_entries_);
+void SendScheduler::prefetch_first_connections(const IndexedHeap& heap, TimePoint max_time, int max_count) {
+  heap.collect_entries(max_time, max_count, scratch_entries_);
   prefetch_connections(scratch_entries_);
+}
+
+void SendScheduler::prefetch_elapsed_timers(TimePoint now) {
+  prefetch_first_connections(timers_, now, kMaxPrefetchCount);
 }
 
 void SendScheduler::send_due_messages(TimePoint now) {
@@ -226,6 +230,7 @@ TimePoint SendScheduler::get_next_timeout() const {
 void SendScheduler::send_bursts(TimePoint now) {
   if (is_rate_limited() && now - burst_time_ > kMaxCallDelay) late_call_time_ = now;
   const TimePoint backlog_time = std::exchange(cpu_backlog_time_, kNever);
+  if (backlog_time != kNever) prefetch_first_connections(ready_, ready_.get_first_time() + 1ms, kMaxBurstCount);
   for (int burst_count = 0; !ready_.is_empty();) {
     if (burst_count == kMaxBurstCount) {
       cpu_backlog_time_ = std::min(backlog_time, now);

@@ -68,6 +68,7 @@ class SendScheduler {
   }
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
+  void prefetch_first_connections(const IndexedHeap& heap, TimePoint max_time, int max_count);
   void request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence);
   // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
   TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;
