@@ -85,7 +85,7 @@ def start_probe(testbed: Testbed, pool: Pool, start_s: float, core: int, join_ra
 def probe_seeder(arguments: argparse.Namespace, upload_cap_mbps: float, join_rate: float, kills_neighbor: bool) -> Row:
     """Gives each seeder its own core, and probes the first one while the viewers play."""
     with Testbed(arguments, arguments.seeders) as testbed:
-        testbed.create_network()
+        testbed.create_network(has_seeder_per_core=True)
         probe_core, *testbed.client_cores = testbed.client_cores
         pool = start_pool(testbed, [[core] for core in testbed.server_cores], upload_cap_mbps)
         deployment = start_load(testbed, pool, arguments.viewers)

@@ -4,10 +4,9 @@ import math
 import time
 from collections.abc import Sequence
 
-from fanout.network import attach_tc_program
 from fanout.testbed import BACKEND_ARGUMENTS, SERVER_HOST, Deployment, Testbed, create_deployment, split_viewers
 from harness.environment import get_braidcast_path
-from harness.pool import FIRST_SEEDER_PORT, STARTUP_TIME_S, Pool
+from harness.pool import STARTUP_TIME_S, Pool
 from harness.sandbox import format_options, sleep_for
 
 UNLIMITED_CAP_MBPS = 100_000
@@ -25,9 +24,6 @@ def start_pool(testbed: Testbed, core_sets: Sequence[Sequence[int]], upload_cap_
     executable = get_braidcast_path(arguments)
     pool = Pool(testbed, testbed.server, executable, SERVER_HOST, time.monotonic() + STARTUP_TIME_S,
                 testbed.client_cores)
-    if len(core_sets) > 1 and list(core_sets) == [[core] for core in testbed.server_cores]:
-        attach_tc_program(testbed, testbed.client, "select_queue", "veth0", "egress",
-                          FIRST_SEEDER_PORT=FIRST_SEEDER_PORT, SEEDER_COUNT=len(core_sets))
     seed_arguments = BACKEND_ARGUMENTS[arguments.backend] + arguments.seed_arguments
     for port, cores in enumerate(core_sets, FIRST_METRICS_PORT):
         pool.start_seeder(SERVER_HOST, upload_cap_mbps, len(cores), cores,

@@ -6,12 +6,15 @@ import math
 import operator
 import os
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from fanout.network import (add_software_segmentation, connect_vxlan, poll_client_input, poll_server_input,
-                            retain_received_pages)
+from fanout.network import (add_software_segmentation, attach_tc_program, connect_vxlan, poll_client_input,
+                            poll_server_input, retain_received_pages)
+from harness.environment import print_progress
+from harness.pool import FIRST_SEEDER_PORT
 from harness.sandbox import BenchmarkError, Process, Sandbox, connect_veth, sleep_until
 from harness.stream import make_tool_command
 from harness.usage import CpuMeter, CpuUsage, parse_cores
@@ -70,7 +73,7 @@ class Testbed(Sandbox):
             raise BenchmarkError(f"the server, network and client cores are {self.server_cores}, {self.network_cores} "
                                  f"and {self.client_cores}; expected {server_core_count}, at least 1 and at least 1")
 
-    def create_network(self) -> None:
+    def create_network(self, has_seeder_per_core: bool = False) -> None:
         self.server = self.create_namespace("server")
         self.client = self.create_namespace("client")
         self._idle_process = self.start_process(self.server, ["sleep", "infinity"])
@@ -81,6 +84,8 @@ class Testbed(Sandbox):
             namespace.set_parameters(f"net.ipv4.tcp_rmem={buffer_sizes}", f"net.ipv4.tcp_wmem={buffer_sizes}",
                                      "net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.ip_local_port_range=10000 65000")
         poll_server_input(self.server, self.client, self.server_cores)
+        attach_tc_program(self, self.client, "viewer_egress", "veth0", "egress", FIRST_SEEDER_PORT=FIRST_SEEDER_PORT,
+                          PORT_QUEUE_COUNT=len(self.server_cores) if has_seeder_per_core else 0)
         if self.arguments.backend == "ring":
             connect_vxlan(self.server, SERVER_HOST, self.client, CLIENT_HOST)
         poll_client_input(self, self.client, self._output_device, self.network_cores,
@@ -118,9 +123,11 @@ class Deployment:
         for client in self.clients:
             client.wait_for_exit()
         reports = [json.loads(path.read_text()) for path in self.report_paths]
+        violations: Counter[str] = sum((Counter(report.get("violations")) for report in reports), Counter())
+        if violations:
+            print_progress(f"Violations: {dict(violations)}")
         return (sum(report["viewer_segments"] for report in reports),
-                sum(report["skipped_segments"] for report in reports),
-                sum(count for report in reports for count in report.get("violations", {}).values()))
+                sum(report["skipped_segments"] for report in reports), violations.total())
 
 
 def create_deployment(warmup_s: float) -> Deployment:
@@ -150,7 +157,7 @@ StartFunction = Callable[[Testbed, int], Deployment]
 
 def measure_system(arguments: argparse.Namespace, start_system: StartFunction, viewer_count: int) -> Measurement:
     with Testbed(arguments, arguments.threads) as testbed:
-        testbed.create_network()
+        testbed.create_network(arguments.seeder_per_core)
         deployment = start_system(testbed, viewer_count)
         sleep_until(deployment.window_start_s)
         testbed.check_processes()
