@@ -108,5 +108,5 @@ def retain_received_pages(sandbox: Sandbox, client: Namespace, device: str) -> N
     client.run_command("tc", "-batch", "-", input_text=(
         "qdisc add dev hold0 root handle 1: tbf rate 8kbit burst 128k limit 1\n"
         f"qdisc add dev hold0 parent 1:1 pfifo_head_drop limit {RETAINED_MESSAGE_COUNT}\n"
-        f"qdisc add dev {device} clsact\n"
+        f"qdisc replace dev {device} clsact\n"
         f"filter add dev {device} ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev hold0\n"))
