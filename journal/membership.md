@@ -102,3 +102,7 @@ processes, it published every segment with 0.42 cores. Three things grew with th
 | A new publisher sends each seeder one page a second, 16 in all, but seeders dropped their old table after 3 s. All would then have known the same quarter of the pool. Found by reading. | The old table stays until 3 s after the last page. |
 | A new epoch's 15,000 notices, and the heartbeats that they cause, would queue ahead of the fed seeders' handshakes. Found by reading. | The fed seeders get theirs first, and the others 128 every 5 ms. |
 
+One run each on a busy machine: the active publisher then took 0.34 cores instead of 0.40, and the standby 0.24 instead of
+0.42. The rest is the kernel's, for one reply a second to each seeder, so one core ends at about 40,000 seeders by
+extrapolation. Seeders that start before any publisher send 200,000 heartbeats a second to the two, which fills a core and
+delayed the first commit to 2.0 s.

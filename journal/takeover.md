@@ -54,6 +54,11 @@ landed between the third row and the fourth.
 The refund was my first guess, and gained almost nothing alone: viewers that ask earlier only lengthen a common queue of
 400 to 600 ms. In that queue, near viewers' newest segments were served in turn with distant viewers' oldest.
 
+In larger pools the successor's link was the limit: two segments for 95 fed seeders take 0.8 s at 1 Gbit/s. It now feeds 19
+for 2 s, and seeders at the slow interval report a silence 250 ms sooner. With 1,000 seeders and a kill at 3.9 s, one seed,
+the takeover moved from 4.87 to 4.62 s, 99% held its first segment 306 ms later instead of 410, and the second segment's
+commit was 4 ms late instead of 290.
+
 When a split healed, viewers discarded old-epoch segments that lacked one packet. They now complete them. A first version
 did so from the split's second commit, and skipped 6 in 60 splits: viewers that changed sides then asked the new side
 for the old numbers. They changed sides because a replacement sender, chosen by a Welcome from before the split, voted too.

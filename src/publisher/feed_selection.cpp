@@ -9,6 +9,8 @@ namespace {
 // At this share of the cap, a part reaches all fed seeders in under half the time that the next one takes to fill, and
 // the rest of the link absorbs large segments, repairs and seeders that catch up.
 constexpr double kTargetShare = 0.4;
+// A successor has two segments to send at once, which seeders copy among themselves faster than its link sends them.
+constexpr double kBacklogShare = 0.08;
 // The share that is used when the pool cannot copy the stream by itself, or the quorum depends on it.
 constexpr double kMaxShare = 0.8;
 // Below this multiple of the stream rate, one copy to a peer would take over a quarter of a seeder's cap.
@@ -29,11 +31,12 @@ double compute_score(const Registration* registration) {
 
 }  // namespace
 
-int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap) {
+int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap, bool has_backlog) {
   const double copy_count = std::min(upload_cap / stream_rate, 1e6);
   const int max_count = std::max(1, static_cast<int>(copy_count * kMaxShare));
   if (mean_seeder_cap < stream_rate * kSmallCapRatio) return max_count;
-  return std::min(max_count, std::max(kQuorumFeedCount, static_cast<int>(copy_count * kTargetShare)));
+  return std::min(max_count, std::max(kQuorumFeedCount,
+                                      static_cast<int>(copy_count * (has_backlog ? kBacklogShare : kTargetShare))));
 }
 
 bool can_be_fed(const Registration& registration) { return registration.is_live && !registration.is_relayed; }

@@ -6,7 +6,7 @@
 namespace braidcast {
 
 // How many seeders a publisher with `upload_cap` feeds. `stream_rate` counts IP bytes and is above 0.
-int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap);
+int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap, bool has_backlog = false);
 
 [[nodiscard]] bool can_be_fed(const Registration& registration);
 

@@ -21,6 +21,7 @@ constexpr Duration kMinSegmentLifetime = 4s;
 // Seeders that start together with the publisher have registered by then.
 constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kBacklogDuration = 2s;  // After a takeover.
 // A notice, its heartbeat and the reply take about 30 us, so a core keeps up with this rate.
 constexpr int kNoticeBatchSize = 128;
 constexpr Duration kNoticeBatchInterval = 5ms;
@@ -82,7 +83,8 @@ void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Publisher::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = now + kUpdateInterval;
-    registry_.update_registrations(now, pipeline_.get_stream_rate());
+    if (epoch_controller_.is_on_standby()) standby_time_ = now;
+    registry_.update_registrations(now, pipeline_.get_stream_rate(), now - standby_time_ < kBacklogDuration);
     keep_connections(now);
     update_epoch(now);
     update_mirror(now);

@@ -108,6 +108,7 @@ class Publisher : public Node {
   TimePoint next_renewal_time_ = kDistantPast;
   std::vector<Endpoint> unnotified_seeders_;  // Of the own epoch. None of them is fed.
   TimePoint next_notice_time_ = kNever;
+  TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.
   TimePoint next_key_warning_time_ = kDistantPast;

@@ -108,7 +108,7 @@ void SeederRegistry::await_relayed_seeders(TimePoint now) {
   discovery_end_time_ = std::max(discovery_end_time_, now + 2 * kFastHeartbeatInterval + kDiscoveryDelay);
 }
 
-void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
+void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, bool has_backlog) {
   check_contact(now);
   if (now - contact_start_time_ > kLivenessTimeout) count_before_contact_ = 0;
   if (discovery_end_time_ != kDistantPast &&
@@ -134,7 +134,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate) {
     if (is_expired) remove_session(registration.heartbeat.session_id, entry->first);
     entry = is_expired ? registrations_.erase(entry) : std::next(entry);
   }
-  feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_));
+  feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_), has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.
   const int limit = is_regaining_contact() ? std::clamp(fed_count_, 1, feed_limit_) : feed_limit_;
   fed_count_ = select_fed_seeders(registrations_, limit);

@@ -28,7 +28,7 @@ class SeederRegistry {
   // register.
   void await_relayed_seeders(TimePoint now);
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
-  void update_registrations(TimePoint now, DataRate stream_rate);
+  void update_registrations(TimePoint now, DataRate stream_rate, bool has_backlog = false);
 
   // Whether it hears no seeder or has too few, and had enough within the last kRetentionDuration.
   [[nodiscard]] bool is_awaiting_seeders(TimePoint now) const;

@@ -10,6 +10,9 @@ namespace {
 // The owner counts as gone when its reply is overdue by this much, which leaves time to try a few relays. A standby
 // then takes over within a second of the failure.
 constexpr Duration kActivityTimeout = 500ms;
+// A large pool's seeders notice a silence over a whole second, so half of them report it only once it has lasted 750
+// ms.
+constexpr Duration kSlowActivityTimeout = 250ms;
 constexpr Duration kMaxHeartbeatInterval = 2s;
 constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
@@ -83,8 +86,9 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
       if (!was_responsive) contact_time_ = now;
     }
     if (reply.activity != PublisherActivity::kNone) {
-      activity_expiry_time_ =
-          now + std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kMaxHeartbeatInterval) + kActivityTimeout;
+      activity_expiry_time_ = now +
+                              std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kMaxHeartbeatInterval) +
+                              (route->session.is_slow() ? kSlowActivityTimeout : kActivityTimeout);
       update_activity(now, reply.activity);
     }
     if (reply.standby_id != former_standby_id) report_to_standbys(now);

@@ -70,6 +70,14 @@ TEST(TakeoverTest, RestartedPublisherDoesNotDisplaceAStandbyThatHasJustTakenOver
   }
 }
 
+TEST(TakeoverTest, SuccessorsLinkDoesNotDelayItsSecondCommit) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 6
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 200, upload_cap_mbps = 400}]
+      faults = [{at_s = 3.99, action = "kill", target = "publisher"}])");
+  EXPECT_LT(result.find_events<PublishedEvent>(1).at(1).first, 5030ms);
+}
+
 TEST(TakeoverTest, PlannedHandoverNeedsNoDetection) {
   const SimulationResult result = simulate_faults(kStandby, format_fault("stop", "publisher", 8.3));
   EXPECT_EQ(result.find_events<PublishedEvent>(0).back().second.commit.get_end_position(), 9s);
