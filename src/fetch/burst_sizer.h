@@ -27,9 +27,9 @@ class BurstSizer {
   [[nodiscard]] bool is_overflowing() const { return overflow_evidence_ > kOverflowThreshold; }
   // For an overflow that the ends of bursts cannot show, because the senders split them.
   void shrink_to_minimum(TimePoint now) {
+    is_presumed_ = !is_confirmed();
     max_burst_size_ = kMinBurstSize;
     overflow_size_ = kMinBurstSize + 1;
-    is_presumed_ = true;
     change_time_ = shrink_time_ = now;
   }
   // Discards the evidence of an overflow, once the rate that caused it has been lowered.
@@ -46,7 +46,7 @@ class BurstSizer {
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   int tail_loss_count_ = 0;              // Bursts in succession.
   TimePoint shrink_time_ = kDistantPast;
-  bool is_presumed_ = false;  // The last fall of the limit was by shrink_to_minimum.
+  bool is_presumed_ = false;  // Only shrink_to_minimum has set the limit.
   double shrink_evidence_ = 0;
   double overflow_evidence_ = 0;
   TimePoint change_time_ = kDistantPast;

@@ -162,6 +162,13 @@ void LinkModel::finish_interval(TimePoint now) {
   if (is_policed()) detector_.clear_baseline();
   const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
   policed_interval_count_ = is_policer_shared ? policed_interval_count_ + 1 : 0;
+  if (policed_interval_count_ >= kPolicedIntervalCount && !needs_trains() && !detector_.is_contended()) {
+    // The viewer's own bursts may collide in the bucket, which single packets do not.
+    burst_sizer_.shrink_to_minimum(now);
+    detector_.discard_evidence(now);
+    evidence_time_ = now + kPlanningHorizon;
+    policed_interval_count_ = 0;
+  }
   if (is_policer_shared && (policed_interval_count_ >= kPolicedIntervalCount || detector_.is_contended()))
     detector_.mark_contended();
   // Loss from oversized bursts ends without a lower rate.
