@@ -16,7 +16,7 @@ constexpr Duration kMaxTurnInterval = 550ms;
 
 bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue) {
   const SegmentNumber epoch = descriptor.epoch;
-  if (state_.is_replica || epoch <= state_.newest_epoch) return true;
+  if (epoch <= state_.newest_epoch) return true;
   const bool is_first_record = rival_time_ == kNever;
   rival_time_ = std::min(rival_time_, now);
   const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now, descriptor);
@@ -28,7 +28,6 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
     if (is_admitted) path->set_lagging(is_behind);
   }
   if (!is_admitted) return false;
-  state_.newest_epoch = epoch;
   rival_time_ = kNever;
   remaining_senders_.reset();
   return true;

@@ -10,9 +10,10 @@ namespace braidcast {
 // keeps its epoch while most of its senders do and their commits continue. It never returns to a lower one.
 class EpochGate {
  public:
-  explicit EpochGate(FetchState& state) : state_(state) {}
+  explicit EpochGate(const FetchState& state) : state_(state) {}
 
-  // Returns whether the viewer acts on a verified `descriptor`. It may poll senders and mark them as lagging.
+  // Returns whether the viewer acts on a verified `descriptor`. If so, the caller adopts its epoch. It may poll senders
+  // and mark them as lagging.
   bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue);
   // For each Status, after its records. Marks a sender on the other side as lagging.
   void classify_sender(TimePoint now, Path& path);
@@ -22,7 +23,7 @@ class EpochGate {
  private:
   [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& rival) const;
 
-  FetchState& state_;
+  const FetchState& state_;
   TimePoint rival_time_ = kNever;       // When it first saw a higher epoch.
   std::bitset<256> remaining_senders_;  // By PathId: those that have kept the admitted epoch since.
 };

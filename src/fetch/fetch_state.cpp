@@ -27,7 +27,7 @@ Duration compute_median(const Paths& paths, Projection projection) {
 
 // Lower is better. A path of a worse class gets jobs only while better ones are scarce.
 int classify_path(const Path& path, Duration max_rtt, Duration max_margin) {
-  if (!path.has_connection() || path.is_suspected() || path.is_corrupt() || path.is_lagging() ||
+  if (!path.has_connection() || path.is_suspected() || path.get_reputation().is_corrupt() || path.is_lagging() ||
       path.get_usable_rate() <= DataRate{}) {
     return 4;
   }

@@ -52,7 +52,7 @@ void Fetcher::add_sender(TimePoint now, const Endpoint& endpoint, DataRate desir
                                                   state_.is_replica ? PollIntervals{} : kViewerPollIntervals));
     schedule_timeout(now);
   }
-  find_path(endpoint)->set_desired_rate(desired_rate);
+  find_path(endpoint)->get_grant().set_desired_rate(desired_rate);
 }
 
 void Fetcher::add_sender(TimePoint now, const Ticket& ticket, DataRate desired_rate) {
@@ -166,7 +166,10 @@ void Fetcher::detect_pause(TimePoint now) {
 void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram) {
   const PacketReceiver::Result result = packet_receiver_.receive_packet(now, path, datagram);
   schedule_timeout(result.timeout);
-  if (result.manifest != nullptr) observer_.handle_manifest(now, *result.manifest);
+  if (result.manifest != nullptr) {
+    state_.newest_segment = std::max(state_.newest_segment, result.manifest->header.segment);
+    observer_.handle_manifest(now, *result.manifest);
+  }
   if (result.part != nullptr) observer_.handle_part(now, *result.part);
 }
 
@@ -176,7 +179,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
   }
   if (status.commit) receive_commit(now, *status.commit);
-  if (!receive_edge(now, status)) path.add_corrupt_packet(now);
+  if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   for (Download& download : state_.downloads) mark_announced_parts(now, path, download);
   if (state_.is_replica) return schedule_timeout(now);
   // A sender that was cut off within a segment holds only its first parts.
@@ -203,9 +206,15 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
 bool Fetcher::receive_edge(TimePoint now, const Status& status) {
   if (state_.is_replica || status.edge.segment == 0) return true;
   const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, verifier_);
-  if (descriptor && epoch_gate_.admit_epoch(now, *descriptor, now > get_commit_due_time()))
-    observer_.handle_edge(now, *descriptor);
+  if (descriptor && adopt_epoch(now, *descriptor)) observer_.handle_edge(now, *descriptor);
   return descriptor.has_value();
+}
+
+bool Fetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
+  if (state_.is_replica) return true;
+  if (!epoch_gate_.admit_epoch(now, descriptor, now > get_commit_due_time())) return false;
+  state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
+  return true;
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
@@ -216,7 +225,7 @@ bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt)
 
 void Fetcher::mark_announced_parts(TimePoint now, const Path& path, Download& download) {
   const std::optional<Holdings>& holdings = path.get_status().holdings;
-  if (!state_.is_replica || !holdings || download.has_commit() || path.is_corrupt()) return;
+  if (!state_.is_replica || !holdings || download.has_commit() || path.get_reputation().is_corrupt()) return;
   for (const Holdings::Partial& partial : holdings->partial) {
     if (partial.segment != download.get_segment()) continue;
     download.mark_known(now, static_cast<int>(std::bit_width(partial.part_mask)) - 1);
@@ -248,7 +257,7 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
     observer_.handle_edge(now, commit.descriptor);
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
-  if (!epoch_gate_.admit_epoch(now, commit.descriptor, now > get_commit_due_time())) return;
+  if (!adopt_epoch(now, commit.descriptor)) return;
   if (is_newest) {
     if (recent_commits_.size() == kRecentCommitCount) recent_commits_.erase(recent_commits_.begin());
     recent_commits_.push_back(commit);

@@ -98,7 +98,7 @@ class Fetcher {
   virtual TimePoint schedule_jobs(TimePoint now) { return request_scheduler_.schedule_jobs(now); }
   void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
   [[nodiscard]] JobTable& get_job_table() { return jobs_; }
-  [[nodiscard]] FetchState& get_mutable_state() { return state_; }
+  [[nodiscard]] Downloads& get_downloads() { return state_.downloads; }
 
  private:
   void detect_pause(TimePoint now);
@@ -107,6 +107,8 @@ class Fetcher {
   void receive_former_status(TimePoint now, const Datagram& datagram);
   // Returns false if the edge of `status` is a lie.
   bool receive_edge(TimePoint now, const Status& status);
+  // Returns whether the client acts on the verified `descriptor`.
+  bool adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor);
   void receive_welcome(TimePoint now, const Datagram& datagram);
   void receive_commit(TimePoint now, const Commit& commit);
   void open_connection(TimePoint now, Path& path, const Ticket& ticket);
@@ -126,7 +128,7 @@ class Fetcher {
   ClockEstimator clock_;
   EdgeVerifier edge_verifier_;
   EpochGate epoch_gate_{state_};
-  PacketReceiver packet_receiver_{state_, verifier_};
+  PacketReceiver packet_receiver_{state_.downloads, state_.paths, verifier_};
   JobTable jobs_;
   OutageDetector outage_detector_;
   RequestScheduler request_scheduler_;

@@ -14,13 +14,14 @@ constexpr Duration kCloseInterval = 250ms;
 
 void FormerSenders::add_sender(TimePoint now, const Path& path) {
   std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
-  senders_.insert(senders_.begin(), {.endpoint = path.get_endpoint(),
-                                     .budget = path.get_budget(),
-                                     .connection = path.get_connection(),
-                                     .removal_time = now,
-                                     .close_time = path.has_connection() ? now : kNever,
-                                     .is_silent = path.get_unanswered_time() != kNever,
-                                     .has_sent_corrupt_packet = path.get_corruption_time() != kDistantPast});
+  senders_.insert(senders_.begin(),
+                  {.endpoint = path.get_endpoint(),
+                   .budget = path.get_budget(),
+                   .connection = path.get_connection(),
+                   .removal_time = now,
+                   .close_time = path.has_connection() ? now : kNever,
+                   .is_silent = path.get_unanswered_time() != kNever,
+                   .has_sent_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast});
   send_closes(now);
 }
 

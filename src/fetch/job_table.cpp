@@ -170,7 +170,7 @@ bool JobTable::try_finish_job(TimePoint now, Path& path, PendingJob& job) {
   if (job.packets == 0) return true;
   if (now < compute_timeout(state_, path, job, *download)) return false;
   if (download->get_known_time(job.part_index) == kNever || job.spans_pause) return true;
-  path.record_job_end(job);
+  path.get_reputation().record_job_end(job);
 
   const TimePoint due_time = compute_due_time(state_, path, job, *download);
   if (job.received != 0) {
@@ -200,7 +200,8 @@ void JobTable::finish_jobs(TimePoint now) {
       has_ended_jobs_ = true;
     if (path->is_suspected() && std::ranges::count(state_.senders, path.get()) > 0)
       output_.emit_event(ReassignedEvent{path->get_endpoint()});
-    if (path->is_suspected() || path->is_corrupt() || path->is_lagging() || path->get_usable_rate() <= DataRate{})
+    if (path->is_suspected() || path->get_reputation().is_corrupt() || path->is_lagging() ||
+        path->get_usable_rate() <= DataRate{})
       release_jobs(*path);
     // The later jobs of a lost request need not wait for their own timeouts.
     if (path->has_lost_request())

@@ -26,10 +26,10 @@ TimePoint compute_queue_timeout(const FetchState& state, const Path& path, const
                                 TimePoint expected_time) {
   const bool is_queued = path.get_backlog() > kMinBacklog;
   if (job.received != 0 && !is_queued) return kDistantPast;
-  const TimePoint silence_timeout = is_queued ? std::max(expected_time, path.get_last_receive_time()) +
-                                                    2 * compute_backlog_notice_interval(path.get_committed_rate()) +
-                                                    kNoticeMargin
-                                              : expected_time + kFirstNoticeTimeout;
+  const TimePoint silence_timeout =
+      is_queued ? std::max(expected_time, path.get_last_receive_time()) +
+                      2 * compute_backlog_notice_interval(path.get_grant().get_committed_rate()) + kNoticeMargin
+                : expected_time + kFirstNoticeTimeout;
   const Duration round_duration = state.rtt + kRepairMargin;
   // Elsewhere the job would only wait again, and could be sent twice. Windows keep the senders' queues about equal,
   // unless a sender's capacity falls.

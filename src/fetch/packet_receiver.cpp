@@ -8,7 +8,7 @@ namespace braidcast {
 PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path, const Datagram& datagram) {
   Result result;
   const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
-  if (!header || path.is_corrupt()) return result;
+  if (!header || path.get_reputation().is_corrupt()) return result;
   PendingJob* job = path.record_packet(now, *header);
   ++counts_.received;
   last_packet_time_ = now;
@@ -16,7 +16,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
   if (job != nullptr && job->first_arrival_time == now)
     result.timeout = now + path.get_estimates().get_timeout_margin();
 
-  Download* download = find_download(state_.downloads, header->segment);
+  Download* download = find_download(downloads_, header->segment);
   const PacketMask packet = PacketMask{1} << header->packet_index;
   if (download == nullptr || header->part_index >= download->get_parts().size()) return result;
   PartDownload& part = download->get_part(header->part_index);
@@ -35,7 +35,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
     record_corruption(now, part, corrupt_packets);
     result.timeout = now;
   }
-  if (job != nullptr && path.is_last_resort()) job->received &= ~(corrupt_packets & packet);
+  if (job != nullptr && path.get_reputation().is_last_resort()) job->received &= ~(corrupt_packets & packet);
   if ((part.get_stored_mask() & packet) == 0) return result;
 
   const Manifest* manifest = part.assembler.get_manifest();
@@ -44,10 +44,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
   if (manifest != nullptr || header->part_index == 0 || download->get_known_time(header->part_index - 1) != kNever) {
     download->mark_known(now, header->part_index);
   }
-  if (header->packet_index == 0 && manifest != nullptr) {
-    state_.newest_segment = std::max(state_.newest_segment, header->segment);
-    result.manifest = manifest;
-  }
+  if (header->packet_index == 0 && manifest != nullptr) result.manifest = manifest;
   if (const PartPointer& complete_part = part.assembler.get_part()) result.part = &complete_part;
   return result;
 }
@@ -55,8 +52,9 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
 void PacketReceiver::record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets) {
   for (; corrupt_packets != 0; corrupt_packets &= corrupt_packets - 1) {
     ++counts_.corrupt;
-    for (const auto& path : state_.paths) {
-      if (path->get_id() == part.senders[std::countr_zero(corrupt_packets)]) path->add_corrupt_packet(now);
+    for (const auto& path : paths_) {
+      if (path->get_id() == part.senders[std::countr_zero(corrupt_packets)])
+        path->get_reputation().add_corrupt_packet(now);
     }
   }
 }

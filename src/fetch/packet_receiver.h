@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetch_state.h"
+#include "fetch/download.h"
 
 namespace braidcast {
 
@@ -20,7 +20,8 @@ class PacketReceiver {
     const PartPointer* part = nullptr;   // Set if the packet completes a part.
   };
 
-  PacketReceiver(FetchState& state, const Verifier& verifier) : state_(state), verifier_(verifier) {}
+  PacketReceiver(Downloads& downloads, const Paths& paths, const Verifier& verifier)
+      : downloads_(downloads), paths_(paths), verifier_(verifier) {}
 
   [[nodiscard]] Result receive_packet(TimePoint now, Path& path, const Datagram& datagram);
   [[nodiscard]] const PacketCounts& get_counts() const { return counts_; }
@@ -29,7 +30,8 @@ class PacketReceiver {
  private:
   void record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets);
 
-  FetchState& state_;
+  Downloads& downloads_;
+  const Paths& paths_;
   const Verifier& verifier_;
   PacketCounts counts_;
   TimePoint last_packet_time_ = kDistantPast;

@@ -7,40 +7,14 @@
 #include "fetch/client_connection.h"
 #include "fetch/path_estimates.h"
 #include "fetch/request_budget.h"
+#include "fetch/sender_grant.h"
+#include "fetch/sender_reputation.h"
 #include "fetch/tfrc.h"
 
 namespace braidcast {
 
 // Identifies a path among those of the last few seconds. Never 0.
 using PathId = std::uint8_t;
-
-// A job that the sender has not finished, as far as the client knows.
-struct PendingJob {
-  SegmentNumber segment = 0;
-  std::uint8_t part_index = 0;
-  PacketMask packets = 0;
-  TimePoint send_time{};  // When a request would have to leave for the sender to send at once.
-  TimePoint deadline{};
-  Duration train_interval{};                  // Between its packets; 0 for a burst.
-  JobPriority priority = JobPriority::kLive;  // The creator of a background job also ends it.
-
-  JobId id = 0;
-  std::uint32_t request_sequence = 0;  // Of the first request that carries it.
-  bool is_acknowledged = false;
-  bool is_probe = false;          // It only measures the link.
-  bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
-  bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.
-  bool is_split = false;          // It left in several bursts.
-  // Another job at this sender has some of its packets, so an arrival may be credited to the wrong one of them.
-  bool is_ambiguous = false;
-  PacketMask received = 0;
-  TimePoint first_arrival_time = kNever;
-  TimePoint last_arrival_time = kDistantPast;
-  TimePoint sent_report_time = kNever;  // When a Status said that it was sent.
-  int burst_offset = 0;
-  std::optional<Duration> queue_delay;
-  DataRate last_burst_rate;  // At which the last burst of a split job arrived; 0 if unknown.
-};
 
 // What the fetcher tells all of its senders.
 struct ClientState {
@@ -99,31 +73,15 @@ class Path {
   // Since when the sender has owed an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
   [[nodiscard]] bool is_suspected() const { return is_suspected_; }
-  [[nodiscard]] bool is_corrupt() const { return is_corrupt_; }
-  // Whether the sender is used despite earlier loss or corruption. Corrupt packets then count only as lost.
-  [[nodiscard]] bool is_last_resort() const { return is_last_resort_; }
-  void mark_last_resort() {
-    is_last_resort_ = true;
-    is_corrupt_ = false;
-  }
-  // Whether this client or others have found it corrupting or lossy, so that it gets only what the other senders cannot
-  // deliver.
-  [[nodiscard]] bool is_distrusted() const { return is_distrusted_; }
-  void set_distrusted(bool is_distrusted) { is_distrusted_ = is_distrusted; }
-  // Since when its recent loss has exceeded the other senders', or kNever.
-  [[nodiscard]] TimePoint get_excess_loss_time() const { return excess_loss_time_; }
-  void set_excess_loss(TimePoint now, bool has_excess) {
-    excess_loss_time_ = has_excess ? std::min(excess_loss_time_, now) : kNever;
-  }
-  [[nodiscard]] TimePoint get_corruption_time() const { return last_corruption_time_; }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
   [[nodiscard]] double get_loss() const { return estimates_.get_long_term_loss().get_loss(); }
   [[nodiscard]] const PathEstimates& get_estimates() const { return estimates_; }
   PathEstimates& get_estimates() { return estimates_; }
-  // Of about the last 4 jobs, those that ended with a third of their packets missing: lost, queued or withheld.
-  [[nodiscard]] double get_failed_job_ratio() const { return failed_job_ratio_; }
-  void record_job_end(const PendingJob& job);
+  [[nodiscard]] const SenderGrant& get_grant() const { return grant_; }
+  SenderGrant& get_grant() { return grant_; }
+  [[nodiscard]] const SenderReputation& get_reputation() const { return reputation_; }
+  SenderReputation& get_reputation() { return reputation_; }
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
   [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_; }
@@ -135,25 +93,19 @@ class Path {
   [[nodiscard]] Duration get_packet_interval() const {
     return upload_cap_ > DataRate{} ? kMaxIpPacketSize / get_upload_cap() : Duration{};
   }
-  [[nodiscard]] DataRate get_desired_rate() const { return desired_rate_; }
-  void set_desired_rate(DataRate rate) { desired_rate_ = rate; }
   // Whether the desired rate differs so much from what a full sender was told that it should not wait for the next job.
   [[nodiscard]] bool has_urgent_rate_change() const;
-  [[nodiscard]] DataRate get_committed_rate() const { return committed_rate_; }
-  // Whether a Status of the present connection has had a grant.
-  [[nodiscard]] bool was_granted() const { return was_granted_; }
-  // Whether the sender committed clearly less than it was asked for.
-  [[nodiscard]] bool is_grant_partial() const { return is_grant_partial_; }
-  [[nodiscard]] DataRate get_burst_rate() const { return burst_rate_; }
   [[nodiscard]] DataRate get_allowed_rate() const { return allowed_rate_; }
   void set_allowed_rate(DataRate rate) { allowed_rate_ = rate; }
   // The steady rate that both rate control and the sender's burst limit admit.
   [[nodiscard]] DataRate get_usable_rate() const;
   // What could replace another sender's share. The burst limit of a full sender is not capacity that it has.
-  [[nodiscard]] DataRate get_assured_rate() const { return is_near_capacity() ? committed_rate_ : get_usable_rate(); }
+  [[nodiscard]] DataRate get_assured_rate() const {
+    return is_near_capacity() ? grant_.get_committed_rate() : get_usable_rate();
+  }
 
-  // How many packets a job at `send_time` may request. `share` is the part of the limits that it may fill.
-  [[nodiscard]] int get_available_count(TimePoint send_time, double share = 1) const;
+  // How many packets a job at `send_time` may request.
+  [[nodiscard]] int get_available_count(TimePoint send_time) const;
   // Queues a job for the next request, which is then sent at least `request_copy_count` times.
   void add_job(PendingJob job, int request_copy_count);
   // For a job whose packets do not exist. They still count against the upload cap.
@@ -205,7 +157,6 @@ class Path {
   void restart_polls(TimePoint now);
   // Returns the overdue packets of a sender that has answered since, and forgets them.
   int take_late_count() { return is_suspected_ ? 0 : std::exchange(overdue_count_, 0); }
-  void add_corrupt_packet(TimePoint now);
   // Records that the client has not run for some time, and that what it reads next has waited in its socket.
   void record_pause(TimePoint now);
   void mark_retiring() { is_retiring_ = true; }
@@ -235,14 +186,9 @@ class Path {
   PathId id_;
   bool is_origin_;
   bool is_suspected_ = false;
-  bool is_corrupt_ = false;
-  bool is_last_resort_ = false;
-  bool is_distrusted_ = false;
   bool is_retiring_ = false;
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;
-  bool is_grant_partial_ = false;
-  bool was_granted_ = false;
   bool has_announcements_ = false;
   bool needs_poll_ = false;
   int silent_packet_count_ = 0;
@@ -250,7 +196,6 @@ class Path {
   int overdue_count_ = 0;
   int refunded_count_ = 0;
   int request_copy_count_ = 0;
-  float failed_job_ratio_ = 0;
   TimePoint last_receive_time_;
   TimePoint unanswered_time_ = kNever;
   std::vector<PendingJob> jobs_;
@@ -259,19 +204,14 @@ class Path {
   TimePoint creation_time_;
   TimePoint last_send_time_ = kDistantPast;
   TimePoint acknowledged_request_time_ = kDistantPast;
-  TimePoint excess_loss_time_ = kNever;
-  TimePoint last_corruption_time_ = kDistantPast;
   TimePoint resume_time_ = kDistantPast;
   JobId next_job_id_ = 0;
   absl::InlinedVector<JobId, 8> canceled_jobs_;
   std::uint32_t cancellation_sequence_ = 0;
   DataRate upload_cap_;
-  DataRate desired_rate_;
-  DataRate requested_rate_;  // The desired rate that the sender was last told, from request `rate_sequence_` on.
-  std::uint32_t rate_sequence_ = 0;
-  DataRate committed_rate_;
-  DataRate burst_rate_;
   DataRate allowed_rate_;
+  SenderGrant grant_;
+  SenderReputation reputation_;
   PathEstimates estimates_;
   TfrcFlow flow_;
   RequestBudget budget_;       // All requested packets, which must be within the upload cap.

@@ -43,9 +43,9 @@ DataRate compute_sustainable_rate(const Path& path) {
   const double factor =
       std::min(kFullSenderFactor + (kMaxGrantedUtilization / utilization - 1) * kSpareCapacityGain, kMaxFactor);
   const double backlog_fraction = to_seconds(path.get_backlog() - kLowBacklog) / to_seconds(kHighBacklog - kLowBacklog);
-  const DataRate committed_rate = path.get_committed_rate();
+  const DataRate committed_rate = path.get_grant().get_committed_rate();
   // While segments are small, a sender is fully committed and yet not saturated. That makes up for a partial grant.
-  const DataRate needed_rate = std::min(path.get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
+  const DataRate needed_rate = std::min(path.get_grant().get_desired_rate(), committed_rate * kMaxPartialGrantFactor);
   const DataRate idle_rate = std::max(committed_rate * factor, path.is_saturated() ? DataRate{} : needed_rate);
   const DataRate fair_rate = committed_rate * (path.is_saturated() ? 1 : kFullSenderFactor) *
                              std::min(kMaxGrantedUtilization / utilization, kMaxFairFactor);
@@ -59,7 +59,7 @@ DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
 }
 
 double compute_weight(const FetchState& state, const Path& path) {
-  if (path.is_distrusted()) return kDistrustedWeight;
+  if (path.get_reputation().is_distrusted()) return kDistrustedWeight;
   const LossEstimator& packets = path.get_estimates().get_long_term_loss();
   const double delivered_count = packets.get_packet_count() * (1 - packets.get_loss());
   return std::clamp(delivered_count * static_cast<double>(state.senders.size()) / state.profile.get_mean_packet_count(),
@@ -68,7 +68,8 @@ double compute_weight(const FetchState& state, const Path& path) {
 
 int compute_max_range_size(const Path& path) {
   const double free_fraction = std::max<double>(1 - path.get_status().load.utilization, kMinUncommittedFraction);
-  const DataRate rate = std::max(path.get_upload_cap() * free_fraction * kUncommittedShare, path.get_committed_rate());
+  const DataRate rate =
+      std::max(path.get_upload_cap() * free_fraction * kUncommittedShare, path.get_grant().get_committed_rate());
   return static_cast<int>(
       std::clamp<double>(rate * kMaxRangeDuration / kMaxIpPacketSize, BurstSizer::kMinBurstSize, kMaxPacketCount));
 }
@@ -82,7 +83,7 @@ double compute_loss_per_bandwidth(const FetchState& state, const Path& path) {
 
 DataRate sum_committed_rates(const FetchState& state) {
   DataRate total_rate;
-  for (const Path* path : state.senders) total_rate += path->get_committed_rate();
+  for (const Path* path : state.senders) total_rate += path->get_grant().get_committed_rate();
   return total_rate;
 }
 
@@ -105,7 +106,8 @@ RateAllocation allocate_rates(const FetchState& state) {
     const double weight = established_rate >= demand * kMinEstablishedRateFactor ? compute_weight(state, *path) : 1;
     const DataRate max_rate = compute_max_path_rate(state, *path);
     const DataRate granted_rate =
-        state.policy.grants ? std::min(path->get_committed_rate(), path->get_desired_rate()) : demand;
+        state.policy.grants ? std::min(path->get_grant().get_committed_rate(), path->get_grant().get_desired_rate())
+                            : demand;
     const DataRate share_rate = std::max(std::min(granted_rate, max_rate) * weight, kMinRate);
     senders.push_back({path, share_rate, weight < 1 ? share_rate : max_rate, compute_max_range_size(*path)});
     total_rate += share_rate;
@@ -133,7 +135,7 @@ DataRate compute_max_fetch_rate(const FetchState& state) {
       total_rate += max_rate;
     } else if (!path->is_retiring()) {
       // It soon answers or is replaced. No segment is given up for that moment.
-      total_rate += std::min(max_rate, path->get_committed_rate());
+      total_rate += std::min(max_rate, path->get_grant().get_committed_rate());
     }
   }
   return std::min(total_rate, state.link.get_expected_rate()) * get_delivery_ratio(state);
@@ -143,7 +145,7 @@ DataRate compute_join_rate(const FetchState& state) {
   DataRate total_rate = kMinRate;
   for (const auto& path : state.paths) {
     const double free_fraction = std::max(kMaxJoinUtilization - path->get_status().load.utilization, 0.0);
-    total_rate += path->get_committed_rate() + path->get_upload_cap() * free_fraction * kJoinShare;
+    total_rate += path->get_grant().get_committed_rate() + path->get_upload_cap() * free_fraction * kJoinShare;
   }
   return total_rate * get_delivery_ratio(state);
 }

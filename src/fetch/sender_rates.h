@@ -11,9 +11,6 @@ inline constexpr Duration kTolerableBacklog = 100ms;
 // Of the required rate. Smaller changes of a desired rate are not sent.
 inline constexpr double kSufficientGrantRatio = 0.97;
 
-// Of compute_link_headroom. Below this, a repair waits for the link, and the time of a lost request is missed.
-inline constexpr double kScarceLinkHeadroom = 1.6;
-
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
 // What a viewer takes from one sender, repairs included.

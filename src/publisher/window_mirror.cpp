@@ -144,7 +144,7 @@ bool WindowMirror::has_enough_senders(const Registrations& registrations) const 
 void WindowMirror::add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin) {
   fetcher_.add_sender(now, endpoint, DataRate{}, is_origin);
   // It may have the only copy, and a corrupt packet costs one repair.
-  fetcher_.find_path(endpoint)->mark_last_resort();
+  fetcher_.find_path(endpoint)->get_reputation().mark_last_resort();
 }
 
 }  // namespace braidcast

@@ -99,7 +99,7 @@ bool BackfillPlanner::has_fast_origin(int fed_count) const {
     const int copy_count =
         static_cast<int>(kJoinSegmentCount) * fed_count + kMinHolderCount * holdings->published.count_segments();
     return profile.get_rate() * profile.get_segment_duration() * copy_count <
-           path->get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
+           path->get_grant().get_burst_rate() * (1 - path->get_loss()) * kMaxOriginBusyDuration;
   });
 }
 

@@ -78,7 +78,7 @@ void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
   const std::vector<BackfillSegment> previous_segments = std::exchange(segments_, std::move(segments));
   for (const BackfillSegment& previous : previous_segments) {
     if (std::ranges::binary_search(segments_, previous.segment, std::greater{}, &BackfillSegment::segment)) continue;
-    Download* download = find_download(state_.downloads, previous.segment);
+    Download* download = find_download(downloads_, previous.segment);
     if (download == nullptr) continue;
     for (const auto& path : state_.paths) {
       jobs_.cancel_jobs(*path, [&](const PendingJob& job) {
@@ -86,7 +86,7 @@ void BackfillScheduler::set_segments(std::vector<BackfillSegment> segments) {
       });
     }
     // The download stays if its segment is now fetched as a live one.
-    if (download->is_backfill) state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
+    if (download->is_backfill) downloads_.erase(downloads_.begin() + (download - downloads_.data()));
   }
   // Such a segment may lack only its commit, which the LiveScheduler requests.
   for (const BackfillSegment& segment : segments_) {
@@ -126,9 +126,9 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
 }
 
 Download& BackfillScheduler::add_download(SegmentNumber segment) {
-  auto download = std::ranges::lower_bound(state_.downloads, segment, {}, &Download::get_segment);
-  if (download == state_.downloads.end() || download->get_segment() != segment) {
-    download = state_.downloads.emplace(download, segment);
+  auto download = std::ranges::lower_bound(downloads_, segment, {}, &Download::get_segment);
+  if (download == downloads_.end() || download->get_segment() != segment) {
+    download = downloads_.emplace(download, segment);
     download->is_backfill = true;
     download->deadline = kNever;
   }
@@ -138,7 +138,7 @@ Download& BackfillScheduler::add_download(SegmentNumber segment) {
 bool BackfillScheduler::try_finish_job(TimePoint now, Path& path, const PendingJob& job) {
   if (!is_background(job.priority)) return false;
   if (job.sent_report_time == kNever) return now - job.send_time > path.get_rtt() + kJobTimeout;
-  const Download& download = *find_download(state_.downloads, job.segment);
+  const Download& download = *find_download(downloads_, job.segment);
   const PacketMask packets = job.packets & make_position_mask(job.part_index, download.get_packet_count());
   const int lost_count = std::popcount(packets & ~job.received);
   if (lost_count > 0 && now < job.sent_report_time + kReorderingWindow) return false;
@@ -152,13 +152,14 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
   PathList senders = state_.senders;
   // A draining seeder may have the last copies.
   for (const auto& path : state_.paths) {
-    if (path->is_open() && path->get_status().load.is_draining && !path->is_corrupt()) senders.push_back(path.get());
+    if (path->is_open() && path->get_status().load.is_draining && !path->get_reputation().is_corrupt())
+      senders.push_back(path.get());
   }
   senders.erase(std::ranges::remove_if(senders, [&](const Path* path) { return is_silent(now, *path); }).begin(),
                 senders.end());
   std::vector<Candidate> candidates;
   for (const BackfillSegment& segment : segments_) {
-    const Download* download = find_download(state_.downloads, segment.segment);
+    const Download* download = find_download(downloads_, segment.segment);
     // Predicting the size saves the round trip for the commit. A server ignores the packets that do not exist.
     const bool has_size = download != nullptr && download->has_verified_end();
     const int predicted_part_count = std::max<int>((state_.profile.get_high_packet_count() - 1) / kPacketsPerPart,
@@ -226,7 +227,7 @@ void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& can
 }
 
 void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, int missing_count) {
-  Download* download = find_download(state_.downloads, candidate.segment);
+  Download* download = find_download(downloads_, candidate.segment);
   const PacketMask packets =
       candidate.packets & ~(download == nullptr ? 0 : download->get_part(candidate.part_index).pending);
   const auto has_room = [&](const Path* source) { return can_add_job(now, *source, candidate.priority); };

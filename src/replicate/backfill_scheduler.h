@@ -11,7 +11,8 @@ namespace braidcast {
 
 class BackfillScheduler {
  public:
-  BackfillScheduler(FetchState& state, JobTable& jobs) : state_(state), jobs_(jobs) {}
+  BackfillScheduler(const FetchState& state, Downloads& downloads, JobTable& jobs)
+      : state_(state), downloads_(downloads), jobs_(jobs) {}
 
   // Replaces the segments to fetch, which are newest first and have no other download.
   void set_segments(std::vector<BackfillSegment> segments);
@@ -40,7 +41,8 @@ class BackfillScheduler {
   // `missing_count` is the number of packets that all but the spare copies still need.
   void request_part(TimePoint now, const Candidate& candidate, int missing_count);
 
-  FetchState& state_;
+  const FetchState& state_;
+  Downloads& downloads_;
   JobTable& jobs_;
   std::vector<BackfillSegment> segments_;
   TimePoint update_time_ = kDistantPast;

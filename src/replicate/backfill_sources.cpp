@@ -33,7 +33,9 @@ int count_pending_packets(const Path& path, JobPriority min_priority) {
 
 // The recent loss that a link narrower than the sender's cap could explain. Corrupt packets have crossed the link.
 double get_link_loss(TimePoint now, const Path& path) {
-  return now - path.get_corruption_time() < kCorruptionDuration ? 0 : path.get_estimates().get_recent_loss().get_loss();
+  return now - path.get_reputation().get_corruption_time() < kCorruptionDuration
+             ? 0
+             : path.get_estimates().get_recent_loss().get_loss();
 }
 
 }  // namespace

@@ -13,13 +13,13 @@ constexpr double kMaxOriginLoss = 0.25;
 }  // namespace
 
 bool is_origin_preferred(const Path& origin, DataRate peer_rate) {
-  return peer_rate < origin.get_burst_rate() * kMinPeerRateRatio &&
+  return peer_rate < origin.get_grant().get_burst_rate() * kMinPeerRateRatio &&
          origin.get_estimates().get_recent_loss().get_loss() < kMaxOriginLoss;
 }
 
 bool is_reserved_for_origin(const FetchState& state, const Path& peer, SegmentNumber segment, int part_index) {
   return !peer.is_origin() && std::ranges::any_of(state.senders, [&](const Path* path) {
-    return path->is_origin() && is_origin_preferred(*path, peer.get_burst_rate()) &&
+    return path->is_origin() && is_origin_preferred(*path, peer.get_grant().get_burst_rate()) &&
            path->holds_part(segment, part_index);
   });
 }

@@ -35,7 +35,7 @@ class ReplicaFetcher final : public Fetcher {
   }
 
   LiveScheduler live_scheduler_;
-  BackfillScheduler backfill_scheduler_{get_mutable_state(), get_job_table()};
+  BackfillScheduler backfill_scheduler_{get_state(), get_downloads(), get_job_table()};
 };
 
 }  // namespace braidcast

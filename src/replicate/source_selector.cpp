@@ -37,8 +37,8 @@ constexpr Duration kCorruptExclusionDuration = 30s;
 
 // The peer feeds too many seeders already.
 bool is_overloaded(const Path& path) {
-  return path.is_grant_partial() && path.get_desired_rate() > kMinPeerRate &&
-         path.get_committed_rate() < path.get_desired_rate() / 2;
+  return path.get_grant().is_partial() && path.get_grant().get_desired_rate() > kMinPeerRate &&
+         path.get_grant().get_committed_rate() < path.get_grant().get_desired_rate() / 2;
 }
 
 bool has_reached_segment(const Path& path, SegmentNumber segment) {
@@ -48,7 +48,8 @@ bool has_reached_segment(const Path& path, SegmentNumber segment) {
 }
 
 bool has_corrupted_packets(TimePoint now, const Path& path) {
-  return path.is_corrupt() || (path.is_last_resort() && now - path.get_corruption_time() < kExclusionDuration);
+  return path.get_reputation().is_corrupt() || (path.get_reputation().is_last_resort() &&
+                                                now - path.get_reputation().get_corruption_time() < kExclusionDuration);
 }
 
 bool is_invited(const SourceDemand& demand, const Endpoint& endpoint) {
@@ -65,7 +66,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
       if (peers_.contains(*origin_)) remove_peer(now, *origin_, {});  // A former owner has taken over again.
       fetcher_.add_sender(now, *origin_, kOriginRate, true);
       // It may have the only copy, and a corrupt packet costs one repair.
-      fetcher_.find_path(*origin_)->mark_last_resort();
+      fetcher_.find_path(*origin_)->get_reputation().mark_last_resort();
     }
   }
   const bool needs_peers = demand.needs_peers || (origin_ && has_corrupted_packets(now, *fetcher_.find_path(*origin_)));
@@ -73,7 +74,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
   for (const Endpoint& endpoint : demand.invited_peers) {
     if (endpoint == origin_) continue;
     if (!peers_.contains(endpoint)) add_peer(now, endpoint);
-    fetcher_.find_path(endpoint)->mark_last_resort();
+    fetcher_.find_path(endpoint)->get_reputation().mark_last_resort();
   }
   // A starved seeder takes any sender but a corrupt one.
   const TimePoint expiry_time = now + (demand.is_starved ? kOverloadExclusionDuration - kExclusionDuration : 0s);

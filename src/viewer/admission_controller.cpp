@@ -37,7 +37,8 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
 void AdmissionController::detect_shedding(TimePoint now) {
   for (const auto& path : fetcher_.get_paths()) {
     // Only shedding takes a whole grant away, and it does not happen in a connection's first Status.
-    if (!path->is_open() || path->get_committed_rate() > DataRate{} || !path->is_full() || !path->was_granted()) {
+    if (!path->is_open() || path->get_grant().get_committed_rate() > DataRate{} || !path->is_full() ||
+        !path->get_grant().was_granted()) {
       continue;
     }
     refusal_time_ = now;
@@ -124,7 +125,8 @@ void AdmissionController::schedule_retry(TimePoint now) {
 bool AdmissionController::is_pool_overloaded() const {
   const FetchState& state = senders_.get_state();
   const auto is_limited_by_grant = [&](const auto& path) {
-    return !senders_.get_contact().is_silent(*path) && path->get_usable_rate() >= path->get_committed_rate() * 0.8;
+    return !senders_.get_contact().is_silent(*path) &&
+           path->get_usable_rate() >= path->get_grant().get_committed_rate() * 0.8;
   };
   return state.policy.grants && state.profile.has_samples() &&
          senders_.compute_capacity().granted_rate < state.profile.get_rate() * 0.95 &&

@@ -35,7 +35,7 @@ bool ContactMonitor::is_pool_resuming(TimePoint now) const {
   return now - contact_start_time_ < kResumptionDuration && std::ranges::any_of(state_.paths, [&](const auto& path) {
            return path->get_creation_time() < contact_start_time_ - kContactTimeout && path->is_saturated() &&
                   path->get_status().load.is_cpu_limited && path->get_last_receive_time() >= contact_start_time_ &&
-                  path->get_committed_rate() > DataRate{};
+                  path->get_grant().get_committed_rate() > DataRate{};
          });
 }
 

@@ -18,15 +18,16 @@ Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidat
                                const SenderRanking& ranking, Random& random) {
   const Paths& paths = senders.get_state().paths;
   const auto is_settled = [&](const auto& path) {
-    return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) && !path->is_distrusted() &&
-           now - path->get_creation_time() > kMeasurementDuration && path->get_endpoint() != candidate.get_endpoint();
+    return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) &&
+           !path->get_reputation().is_distrusted() && now - path->get_creation_time() > kMeasurementDuration &&
+           path->get_endpoint() != candidate.get_endpoint();
   };
   if (paths.empty() || !std::ranges::all_of(paths, is_settled)) return nullptr;
   const auto get_utilization = [](const auto& path) { return path->get_status().load.utilization; };
   Path* path = std::ranges::max_element(paths, {}, get_utilization)->get();
 
   const Ticket& ticket = candidate.ticket;
-  const DataRate rate = path->get_committed_rate();
+  const DataRate rate = path->get_grant().get_committed_rate();
   // On a small seeder, the move itself changes the utilization.
   const double difference =
       get_utilization(path) - rate / path->get_upload_cap() - (ticket.load.utilization + rate / ticket.upload_cap);

@@ -40,7 +40,7 @@ DataRate compute_demand(const FetchState& state) {
 DataRate compute_headroom(const Path& path) {
   const double free_fraction = std::max(kMaxGrantedUtilization - path.get_status().load.utilization, 0.0);
   // The utilization in a Welcome does not include this viewer's grant.
-  const DataRate granted_rate = path.is_open() ? path.get_committed_rate() : DataRate{};
+  const DataRate granted_rate = path.is_open() ? path.get_grant().get_committed_rate() : DataRate{};
   return std::max(granted_rate + path.get_upload_cap() * free_fraction, path.get_upload_cap() * kMinHeadroomFraction);
 }
 
@@ -48,11 +48,11 @@ SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) 
   SenderCapacity capacity;
   DataRate largest_rate;
   for (const Path* path : paths) {
-    const DataRate usable_rate = path->is_open() ? path->get_usable_rate() : path->get_committed_rate() * 2;
-    const bool is_limited = state.policy.grants && (path->is_grant_partial() || !path->is_open());
-    capacity.granted_rate += is_limited ? path->get_committed_rate() : usable_rate;
+    const DataRate usable_rate = path->is_open() ? path->get_usable_rate() : path->get_grant().get_committed_rate() * 2;
+    const bool is_limited = state.policy.grants && (path->get_grant().is_partial() || !path->is_open());
+    capacity.granted_rate += is_limited ? path->get_grant().get_committed_rate() : usable_rate;
     capacity.failover_rate += usable_rate;
-    capacity.burst_rate += path->get_burst_rate();
+    capacity.burst_rate += path->get_grant().get_burst_rate();
     capacity.headroom += compute_headroom(*path);
     largest_rate = std::max(largest_rate, usable_rate);
   }
@@ -70,7 +70,8 @@ DataRate assign_desired_rates(const FetchState& state, const PathList& paths, co
   SenderRates open_ceilings;
   for (const Path* path : paths) {
     if (path->is_suspected()) continue;
-    ceilings.push_back(std::min(get_ceiling(*path), path->is_grant_partial() ? path->get_committed_rate() : demand));
+    ceilings.push_back(
+        std::min(get_ceiling(*path), path->get_grant().is_partial() ? path->get_grant().get_committed_rate() : demand));
     if (path->is_open()) open_ceilings.push_back(ceilings.back());
   }
   const DataRate share_rate = compute_share_rate(demand, ceilings);
@@ -79,8 +80,8 @@ DataRate assign_desired_rates(const FetchState& state, const PathList& paths, co
   for (Path* path : paths) {
     if (path->is_suspected()) continue;
     const DataRate rate =
-        std::clamp(path->get_desired_rate(), share_rate, path->is_open() ? max_kept_rate : share_rate);
-    path->set_desired_rate(state.policy.grants ? std::min(rate, get_ceiling(*path)) : kTokenRate);
+        std::clamp(path->get_grant().get_desired_rate(), share_rate, path->is_open() ? max_kept_rate : share_rate);
+    path->get_grant().set_desired_rate(state.policy.grants ? std::min(rate, get_ceiling(*path)) : kTokenRate);
   }
   return std::min(share_rate, demand / kMinSenderCount);
 }

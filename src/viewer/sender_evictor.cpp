@@ -17,7 +17,9 @@ constexpr double kMaxFailedJobRatio = 0.5;
 // A reported backlog keeps late packets from counting as lost, and only the sender knows whether it has one. It is no
 // reason to stay while the other senders deliver and have capacity to spare.
 bool is_withholding(const FetchState& state, const Path& path) {
-  const auto fails_most_jobs = [](const Path* sender) { return sender->get_failed_job_ratio() > kMaxFailedJobRatio; };
+  const auto fails_most_jobs = [](const Path* sender) {
+    return sender->get_reputation().get_failed_job_ratio() > kMaxFailedJobRatio;
+  };
   return path.is_near_capacity() && fails_most_jobs(&path) &&
          2 * std::ranges::count_if(state.senders, fails_most_jobs) < std::ssize(state.senders) &&
          has_ample_spare_capacity(state);
@@ -32,9 +34,9 @@ bool is_withholding_alone(const FetchState& state, const Path& path) {
 bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanking& ranking, Path& path) {
   const ClientReport report = make_client_report(path, state.senders, {});
   const bool has_excess = report.path_loss - report.other_paths_loss > kModerateExcessLoss;
-  path.set_excess_loss(now, has_excess);
+  path.get_reputation().set_excess_loss(now, has_excess);
   return has_excess && (ranking.get_excess_loss(path) > kModerateExcessLoss ||
-                        now - path.get_excess_loss_time() >= kLastingLossDuration);
+                        now - path.get_reputation().get_excess_loss_time() >= kLastingLossDuration);
 }
 
 }  // namespace
@@ -48,15 +50,16 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   for (Path* path : paths) {
     Candidate* candidate = senders_.get_pool().find_candidate(path->get_endpoint());
     const bool has_false_clock = senders_.get_fetcher().has_false_clock(now, *path);
-    const bool is_refused = path->is_open() && path->get_committed_rate() <= DataRate{};
+    const bool is_refused = path->is_open() && path->get_grant().get_committed_rate() <= DataRate{};
     if (candidate != nullptr && has_false_clock) candidate->blocked_until = now + kDishonestyBlockDuration;
-    if (path->is_corrupt() || has_recent_corruption(now, *path))
+    if (path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
-    if (path->is_corrupt()) verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
-    path->set_distrusted(check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
-                         is_withholding_alone(senders_.get_state(), *path) ||
-                         (candidate != nullptr && now < candidate->avoided_until));
-    if (senders_.get_contact().is_dead(*path) || path->is_corrupt() || has_false_clock || is_refused ||
+    if (path->get_reputation().is_corrupt())
+      verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
+    path->get_reputation().set_distrusted(
+        check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
+        is_withholding_alone(senders_.get_state(), *path) || (candidate != nullptr && now < candidate->avoided_until));
+    if (senders_.get_contact().is_dead(*path) || path->get_reputation().is_corrupt() || has_false_clock || is_refused ||
         has_retired(*path)) {
       senders_.remove_sender(now, *path);
     } else if (path->is_retiring()) {

@@ -60,11 +60,12 @@ double SenderRanking::compute_score(const Path& path, const Candidate* candidate
   }
   // A candidate's round trip is that of a small Welcome, so a sender's must not include its bursts' queueing.
   const bool has_ticket = candidate != nullptr && candidate->ticket.rtt > 0ms;
-  return compute_score({.excess_loss = excess_loss,
-                        .rtt = has_ticket ? std::min(path.get_rtt(), candidate->ticket.rtt) : path.get_rtt(),
-                        .granted_rate = path.is_grant_partial() ? path.get_committed_rate() : share_rate_,
-                        .utilization = path.get_status().load.utilization,
-                        .tie_break = candidate != nullptr ? candidate->tie_break : 1});
+  return compute_score(
+      {.excess_loss = excess_loss,
+       .rtt = has_ticket ? std::min(path.get_rtt(), candidate->ticket.rtt) : path.get_rtt(),
+       .granted_rate = path.get_grant().is_partial() ? path.get_grant().get_committed_rate() : share_rate_,
+       .utilization = path.get_status().load.utilization,
+       .tie_break = candidate != nullptr ? candidate->tie_break : 1});
 }
 
 }  // namespace braidcast

@@ -149,8 +149,9 @@ void SenderSelector::replace_smallest_sender(TimePoint now, const SenderRanking&
 
 void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking, bool has_enough_senders) {
   const bool has_hysteresis = state_.policy.hysteresis;
-  const bool is_short = !has_enough_senders && senders_.list_active_paths().size() >= kMaxSenderCount &&
-                        std::ranges::any_of(state_.paths, &Path::is_grant_partial);
+  const bool is_short =
+      !has_enough_senders && senders_.list_active_paths().size() >= kMaxSenderCount &&
+      std::ranges::any_of(state_.paths, [](const auto& path) { return path->get_grant().is_partial(); });
   if (!has_new_ticket_ || (now < change_time_ && !is_short)) return;
   if (has_hysteresis && !is_short && !random_.draw_bernoulli(kReplacementProbability)) {
     // Otherwise a new seeder would wait for seconds for its first viewers. It ceases to be idle before many have moved.

@@ -21,7 +21,8 @@ constexpr Duration kCorruptionMemory = 3s;  // A replacement that corrupts packe
 }  // namespace
 
 bool has_recent_corruption(TimePoint now, const Path& path) {
-  return path.is_last_resort() && now - path.get_corruption_time() < kCorruptionRecency;
+  return path.get_reputation().is_last_resort() &&
+         now - path.get_reputation().get_corruption_time() < kCorruptionRecency;
 }
 
 bool is_doubtful(TimePoint now, const Path& path) {
@@ -65,9 +66,9 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
   for (const Path* path : paths) {
     if (path == excluded_path || is_doubtful(now, *path)) continue;
     // A full sender's burst limit is not capacity that it has.
-    offered_rate += path->is_grant_partial() && path->is_near_capacity()
-                        ? path->get_committed_rate() * kRequiredBurstFactor
-                        : path->get_burst_rate();
+    offered_rate += path->get_grant().is_partial() && path->is_near_capacity()
+                        ? path->get_grant().get_committed_rate() * kRequiredBurstFactor
+                        : path->get_grant().get_burst_rate();
     ++sender_count;
     is_lossy = path->get_estimates().get_recent_loss().get_loss() > kMaxSoleSenderLoss;
   }
@@ -78,7 +79,8 @@ bool SenderSet::is_starved(TimePoint now, const Path* excluded_path) const {
 
 bool SenderSet::lacks_grants() const {
   return compute_capacity().granted_rate < compute_demand(get_state()) * kSufficientGrantRatio &&
-         (std::ranges::any_of(get_state().paths, &Path::is_grant_partial) || get_state().paths.empty());
+         (std::ranges::any_of(get_state().paths, [](const auto& path) { return path->get_grant().is_partial(); }) ||
+          get_state().paths.empty());
 }
 
 bool SenderSet::lacks_headroom() const {
@@ -130,7 +132,7 @@ bool SenderSet::is_corruption_widespread(TimePoint now) const {
 void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_rate) {
   fetcher_.add_sender(now, candidate.ticket, get_state().policy.grants ? share_rate : kTokenRate);
   Path& path = *fetcher_.find_path(candidate.get_endpoint());
-  if (now < candidate.avoided_until || is_corruption_widespread(now)) path.mark_last_resort();
+  if (now < candidate.avoided_until || is_corruption_widespread(now)) path.get_reputation().mark_last_resort();
   // A ticket opens one connection only.
   candidate.ticket.hello_time = kDistantPast;
   output_.emit_event(SenderEvent{candidate.get_endpoint(), true});
@@ -156,12 +158,12 @@ void SenderSet::remove_sender(TimePoint now, const Path& path) {
   if (!path.is_retiring()) output_.emit_event(SenderEvent{endpoint, false});
   // It may have answered a probe before it became a sender, or a Hello of its path since.
   if (Candidate* candidate = pool_.find_candidate(endpoint)) candidate->ticket.hello_time = kDistantPast;
-  const bool is_corrupt = path.is_corrupt() || has_recent_corruption(now, path);
+  const bool is_corrupt = path.get_reputation().is_corrupt() || has_recent_corruption(now, path);
   fetcher_.remove_sender(now, endpoint);
   if (!is_corrupt) return;
   corruption_times_ = {now, corruption_times_.front()};
   if (!is_corruption_widespread(now)) return;
-  for (const auto& other : get_state().paths) other->mark_last_resort();
+  for (const auto& other : get_state().paths) other->get_reputation().mark_last_resort();
 }
 
 }  // namespace braidcast

@@ -15,8 +15,9 @@ constexpr Duration kMaxCycleDuration = 1s;
 constexpr double kMinCycleFraction = 0.3;
 // Near the deadline all senders share each part, so that none of them has a long queue.
 constexpr Duration kUrgentCycleDuration = 160ms;
-constexpr Duration kPhaseSpread = 125ms;  // The time between two full bursts.
-constexpr Duration kMaxPartWait = 180ms;  // For one more part, so that a burst is full.
+constexpr double kScarceLinkHeadroom = 1.6;  // Below this, the period that a lost request leaves unused is missed.
+constexpr Duration kPhaseSpread = 125ms;     // The time between two full bursts.
+constexpr Duration kMaxPartWait = 180ms;     // For one more part, so that a burst is full.
 // With more loss, most turns carry repairs, so a standing job would save no request.
 constexpr double kMaxStandingJobLoss = 0.002;
 

@@ -175,8 +175,8 @@ SkipReason find_abandonment_reason(const FetchState& state) {
   DataRate offered_rate;
   for (const Path* path : state.senders) {
     allowed_rate += path->get_allowed_rate();
-    offered_rate +=
-        path->is_grant_partial() || path->is_saturated() ? path->get_committed_rate() : path->get_burst_rate();
+    offered_rate += path->get_grant().is_partial() || path->is_saturated() ? path->get_grant().get_committed_rate()
+                                                                           : path->get_grant().get_burst_rate();
   }
   const DataRate required_rate = state.profile.get_rate() * kSufficientRateFactor;
   if (std::min(allowed_rate, state.link.get_link_rate()) < required_rate) return SkipReason::kCongestion;

@@ -36,7 +36,7 @@ class ScheduleTest : public testing::Test {
   Path& add_sender(double committed_mbps, float utilization) {
     const auto id = static_cast<PathId>(state.paths.size() + 1);
     Path& path = *state.paths.emplace_back(std::make_unique<Path>(kNow, id, Endpoint{}, false, RequestBudget{}));
-    path.set_desired_rate(DataRate::from_mbps(committed_mbps));
+    path.get_grant().set_desired_rate(DataRate::from_mbps(committed_mbps));
     const DataRate cap = DataRate::from_mbps(1000);
     path.open_connection(kNow, {.rtt = 100ms, .upload_cap = cap, .available_rate = cap, .load = {utilization}}, {});
     state.has_played = true;

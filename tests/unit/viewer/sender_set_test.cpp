@@ -41,7 +41,7 @@ TEST_F(SenderSetTest, StarvedViewerTakesAnAvoidedSeederLast) {
   EXPECT_EQ(find_best_candidate(kStartTime), &avoided_candidate);
   const Candidate& other_candidate = receive_ticket(kStartTime, 2);
   EXPECT_EQ(find_best_candidate(kStartTime), &other_candidate);
-  EXPECT_TRUE(add_sender(kStartTime, 1).is_last_resort());
+  EXPECT_TRUE(add_sender(kStartTime, 1).get_reputation().is_last_resort());
 }
 
 TEST_F(SenderSetTest, AvoidedSeederIsRetriedAfterADelayOnlyWithUnderFourSenders) {
@@ -68,8 +68,8 @@ TEST_F(SenderSetTest, OneBetterSenderExposesALossyMajority) {
 
 TEST_F(SenderSetTest, OneCorruptPacketIsConclusive) {
   Path& path = add_sender(kStartTime, 1);
-  path.add_corrupt_packet(kStartTime + 10s);
-  EXPECT_TRUE(path.is_corrupt());
+  path.get_reputation().add_corrupt_packet(kStartTime + 10s);
+  EXPECT_TRUE(path.get_reputation().is_corrupt());
 }
 
 TEST_F(SenderSetTest, SeederThatAdvertisesCorruptionIsTakenLast) {
