@@ -43,7 +43,7 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
 }
 
 void SkipReporter::report_gap(const TimelineEntry& entry) {
-  if (!has_begun() || !entry.descriptor) return;
+  if (!has_begun() || !can_measure_gap(entry)) return;
   const Duration gap = measure_gap(entry);
   timeline_ = entry.descriptor->timeline;
   min_position_ = entry.descriptor->position;
@@ -57,10 +57,10 @@ void SkipReporter::report_gap(const TimelineEntry& entry) {
 void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
   if (!has_begun()) return;
   const TimelineEntry& entry = entries.front();
+  if (entry.commit && !can_measure_gap(entry)) return report_skip(entry.segment, reason, entry.commit->duration);
   report_gap(entry);
   const std::optional<Duration> later_gap = measure_later_gap(entries);
-  const auto next =
-      std::ranges::find_if(entries.subspan(1), [](const auto& each) { return each.descriptor.has_value(); });
+  const auto next = std::ranges::find_if(entries.subspan(1), [&](const auto& each) { return can_measure_gap(each); });
   const std::ptrdiff_t entry_count = next - entries.begin();
   if (entry.commit || (later_gap && (entry_count == 1 || entry.is_replaced))) {
     Duration duration = later_gap.value_or(Duration::max());
@@ -94,6 +94,10 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   max_played_duration_ = std::max(max_played_duration_, commit.duration);
 }
 
+bool SkipReporter::can_measure_gap(const TimelineEntry& entry) const {
+  return entry.descriptor && (entry.descriptor->timeline == timeline_ || entry.is_timed);
+}
+
 Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   if (descriptor.timeline == timeline_) return descriptor.position - position_;
@@ -104,7 +108,7 @@ Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
   std::optional<Duration> gap;
   for (const TimelineEntry& entry : entries.subspan(1)) {
-    if (entry.descriptor) gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
+    if (can_measure_gap(entry)) gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
   }
   return gap;
 }

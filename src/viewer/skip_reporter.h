@@ -37,7 +37,9 @@ class SkipReporter {
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
-  // The media up to `entry`, which has a descriptor, that is neither played nor reported. May be negative.
+  // Only the clock of its epoch relates an entry of another timeline to `position_`.
+  [[nodiscard]] bool can_measure_gap(const TimelineEntry& entry) const;
+  // The media up to `entry` that is neither played nor reported. May be negative. Requires can_measure_gap.
   [[nodiscard]] Duration measure_gap(const TimelineEntry& entry) const;
   // The same, up to the earliest of the entries after the first.
   [[nodiscard]] std::optional<Duration> measure_later_gap(Entries entries) const;

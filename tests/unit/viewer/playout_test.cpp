@@ -106,6 +106,26 @@ TEST_F(PlayoutTest, FetchesThePredecessorsThatTheNewEpochNames) {
   EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 3));
 }
 
+// A publisher that knew no predecessor starts a new timeline, which only the viewer's clock relates to the old one.
+TEST_F(PlayoutTest, MeasuresTheGapToANewTimelineOnlyWithItsClock) {
+  constexpr SegmentNumber kUntimedEpoch = 3 * kOldEpoch;
+  const auto seal_new_segment = [](int index) {
+    SegmentDescriptor descriptor = describe_segment(10 + index, kUntimedEpoch + index);
+    descriptor.timeline = kUntimedEpoch;
+    descriptor.position = 1s * index;
+    return seal_segment(descriptor);
+  };
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  advance_time(17s);
+  announce_commit(seal_new_segment(0).commit);
+  EXPECT_THAT(list_reports_until(19s), ElementsAre(kUntimedEpoch));
+
+  fetcher.add_sender(now, make_ticket(now, static_cast<int>(kUntimedEpoch), kUntimedEpoch), DataRate::from_mbps(5));
+  deliver_segment(seal_new_segment(10));
+  EXPECT_NEAR(to_seconds(sum_reports_until(24s)), 19, 0.1);
+  EXPECT_EQ(playout.get_played_count(), 2U);
+}
+
 TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {
   announce_segment(1, kOldEpoch + 1);
   EXPECT_THAT(list_reports_until(5s), ElementsAre(kOldEpoch, kOldEpoch + 1));
