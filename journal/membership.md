@@ -100,7 +100,11 @@ processes, it published every segment with 0.42 cores. Three things grew with th
 | --- | --- |
 | Scans of the registry every 50 ms took about 30% of the publisher's time, and 43% of the standby's. | Reports are counted as they change, and scans are 16 us apart for each seeder. |
 | A new publisher sends each seeder one page a second, 16 in all, but seeders dropped their old table after 3 s. All would then have known the same quarter of the pool. Found by reading. | The old table stays until 3 s after the last page. |
-| A new epoch's 15,000 notices, and the heartbeats that they cause, would queue ahead of the fed seeders' handshakes. Found by reading. | The fed seeders get theirs first, and the others 128 every 5 ms. |
+| In `scenarios/pool_15k.toml`, the first commit came 1.2 s after the takeover, and 1,000 viewers skipped 162 segments. The fed seeders' requests queued behind the heartbeats that the new epoch caused, each with four relayed copies. | Seeders relay nothing in an epoch's first second, and those at the slow interval get no notice: their peers tell them. |
+
+Pacing the notices at 25,600 a second was the first attempt, and that run had it. A smaller analog, with 2,000 seeders and
+0.14 of a core, took 764 ms to its first commit with paced notices, 556 ms without relays, and 417 ms without notices too.
+With 1,000 seeders and a whole core, the first segment spreads 50 ms later without them.
 
 One run each on a busy machine: the active publisher then took 0.34 cores instead of 0.40, and the standby 0.24 instead of
 0.42. The rest is the kernel's, for one reply a second to each seeder, so one core ends at about 40,000 seeders by

@@ -22,9 +22,6 @@ constexpr Duration kMinSegmentLifetime = 4s;
 constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kBacklogDuration = 2s;  // After a takeover.
-// A notice, its heartbeat and the reply take about 30 us, so a core keeps up with this rate.
-constexpr int kNoticeBatchSize = 128;
-constexpr Duration kNoticeBatchInterval = 5ms;
 
 }  // namespace
 
@@ -93,13 +90,12 @@ void Publisher::process_timeouts(TimePoint now) {
     report_seeder_shortage(now);
     finish_if_done(now);
   }
-  if (now >= next_notice_time_) send_epoch_notices(now);
   mirror_.process_timeouts(now);
   server_.process_timeouts(now);
 }
 
 TimePoint Publisher::get_next_timeout() const {
-  return std::min({next_update_time_, next_notice_time_, mirror_.get_next_timeout(), server_.get_next_timeout()});
+  return std::min({next_update_time_, mirror_.get_next_timeout(), server_.get_next_timeout()});
 }
 
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
@@ -195,7 +191,7 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
     sequencer_.record_commit(commit);
     feed_pipeline(now);
     // The seeders' commit jobs deliver a second copy, and each reply to a seeder that lacks it another.
-    notify_fed_seeders(now, {.commit = commit});
+    send_notice(now, {.commit = commit});
   }
 }
 
@@ -207,25 +203,15 @@ void Publisher::keep_connections(TimePoint now) {
   server_.renew_connections(now);
 }
 
-void Publisher::notify_fed_seeders(TimePoint now, const Notice& notice) {
+void Publisher::send_notice(TimePoint now, const Notice& notice) {
   MessageBuffer buffer;
   const ByteView message = encode_message(notice, control_key_, buffer);
   for (const auto& [source, registration] : registry_.get_registrations()) {
-    if (can_be_fed(registration) && registration.is_fed) server_.send_message(now, source, message);
+    // A large pool learns of an epoch from its peers. The heartbeats that notices cause would delay the first commit.
+    const bool is_urgent =
+        registration.is_fed || (notice.epoch_record && registration.heartbeat_interval == kFastHeartbeatInterval);
+    if (can_be_fed(registration) && is_urgent) server_.send_message(now, source, message);
   }
-}
-
-// Each notice causes a heartbeat, and thousands at once would queue ahead of the fed seeders' handshakes and requests.
-void Publisher::send_epoch_notices(TimePoint now) {
-  if (get_epoch() == 0) unnotified_seeders_.clear();
-  MessageBuffer buffer;
-  const ByteView message =
-      encode_message(Notice{.epoch_record = epoch_controller_.get_epoch_record()}, control_key_, buffer);
-  for (int count = 0; count < kNoticeBatchSize && !unnotified_seeders_.empty(); ++count) {
-    server_.send_message(now, unnotified_seeders_.back(), message);
-    unnotified_seeders_.pop_back();
-  }
-  next_notice_time_ = unnotified_seeders_.empty() ? kNever : now + kNoticeBatchInterval;
 }
 
 void Publisher::update_epoch(TimePoint now) {
@@ -240,11 +226,7 @@ void Publisher::update_epoch(TimePoint now) {
     };
     sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset());
     update_content(now);
-    notify_fed_seeders(now, {.epoch_record = record});
-    for (const auto& [source, registration] : registry_.get_registrations()) {
-      if (can_be_fed(registration) && !registration.is_fed) unnotified_seeders_.push_back(source);
-    }
-    send_epoch_notices(now);
+    send_notice(now, {.epoch_record = record});
     output_.emit_event(LogEvent{
         LogEvent::Level::kInfo,
         fmt::format("{} with {} seeders, from segment {}", was_on_standby ? "taking over from standby" : "publishing",

@@ -73,8 +73,7 @@ class Publisher : public Node {
   [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
   void keep_connections(TimePoint now);
-  void notify_fed_seeders(TimePoint now, const Notice& notice);
-  void send_epoch_notices(TimePoint now);
+  void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
   void update_mirror(TimePoint now);
   void update_content(TimePoint now);
@@ -106,8 +105,6 @@ class Publisher : public Node {
 
   TimePoint next_update_time_ = kDistantPast;
   TimePoint next_renewal_time_ = kDistantPast;
-  std::vector<Endpoint> unnotified_seeders_;  // Of the own epoch. None of them is fed.
-  TimePoint next_notice_time_ = kNever;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.

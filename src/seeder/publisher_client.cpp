@@ -187,6 +187,7 @@ void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) 
 
 void PublisherClient::handle_new_epoch(TimePoint now) {
   state_.acknowledgements = {};
+  contact_time_ = now;
   // The new owner counts as active until it has had time to answer, so that its predecessor does not take over again.
   state_.activity = std::max(state_.activity, PublisherActivity::kIdle);
   activity_expiry_time_ = now + (is_pool_large() ? kSlowHeartbeatInterval : kFastHeartbeatInterval) + kActivityTimeout;

@@ -111,7 +111,7 @@ class PublisherClient {
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;
   TimePoint forwarding_time_ = kNever;     // Of the first heartbeat that it relayed since it last heard the owner.
-  TimePoint contact_time_ = kDistantPast;  // When the owner last answered directly after a silence.
+  TimePoint contact_time_ = kDistantPast;  // When the owner last changed, or answered directly after a silence.
   TimePoint next_timeout_ = kDistantPast;
 };
 
