@@ -9,6 +9,7 @@ import os
 import pathlib
 import re
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -24,6 +25,7 @@ from record import FEED_DATAGRAM_SIZE, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_S
 PORT = 7000
 MONITOR_INTERVAL_S = 0.1
 MIN_RECORDED_DELAY_S = 0.02
+MIN_RECORDED_RTNL_WAIT_S = 1
 CLOCK_LIBRARY_NAME = "wall_clock_offset.so"  # Beside the executable, like the next.
 BROWSER_DIRECTORY_NAME = "site"
 
@@ -93,6 +95,7 @@ class Deployment:
         self.record.secrets = [path.read_text().strip().split(".")[-1] for path in self.keys.iterdir()]
         self.monitor = threading.Thread(target=self.monitor_processes, daemon=True)
         self.monitor.start()
+        start_thread(self.monitor_rtnl_lock)
 
     def select_source(self, *encoder_names, duration_s=None):
         """A stream with a duration ends by itself."""
@@ -270,6 +273,15 @@ class Deployment:
                     process.run.exit_status = process.popen.returncode
             self.record.scheduling_delays += [(time.time(), name, delay_s) for name, delay_s in delays.items()
                                               if delay_s > MIN_RECORDED_DELAY_S]
+
+    def monitor_rtnl_lock(self):
+        """A busy machine can hold this lock for seconds. That blocks `ip`, Firefox and the start of an SRT listener."""
+        while self.is_recording:
+            start_time = time.time()
+            socket.if_nameindex()
+            if time.time() - start_time > MIN_RECORDED_RTNL_WAIT_S:
+                self.record.rtnl_waits.append((start_time, time.time()))
+            time.sleep(MONITOR_INTERVAL_S)
 
     def finish_record(self):
         self.record.end = time.time()

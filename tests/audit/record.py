@@ -115,6 +115,7 @@ class Record:
     replacements: list = dataclasses.field(default_factory=list)  # (time of its start, seeder name)
     timeline: list = dataclasses.field(default_factory=list)  # (time, description of a fault)
     scheduling_delays: list = dataclasses.field(default_factory=list)  # (time, process name, seconds)
+    rtnl_waits: list = dataclasses.field(default_factory=list)  # (start, end) of a wait for the kernel's RTNL lock
 
     def get_runs(self, role):
         """Omits the viewers that must be refused: no promise of delivery applies to them."""

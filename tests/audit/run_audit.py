@@ -26,7 +26,7 @@ import time
 from checks import CHECKS
 from deployment import BROWSER_DIRECTORY_NAME, CLOCK_LIBRARY_NAME, Deployment
 from encoder import encode_sources
-from faults import FaultInjector
+from faults import LIVE_DELAY_S, FaultInjector
 from mutations import MUTATIONS, list_undetected_mutations
 from scenarios import SCENARIOS
 
@@ -42,12 +42,14 @@ OVERLOAD_LABEL = "machine overloaded"
 
 
 def describe_violation(record, check_name, violation_time, problem):
-    """Adds the time in the feed and the longest wait for a CPU in the 4 s around it."""
+    """Adds the time in the feed, and the waits for a CPU and for the RTNL lock around it."""
     delay_s, name = max(((delay_s, name) for time, name, delay_s in record.scheduling_delays
                          if -3 <= time - violation_time <= 1), default=(0, None))
     evidence = f"{name} waited {delay_s * 1000:.0f} ms for a CPU" if name else "no CPU wait over 20 ms"
     if check_name in TIMING_CHECKS and delay_s > OVERLOAD_DELAY_S:
         evidence = f"{OVERLOAD_LABEL}: {evidence}"
+    evidence += "".join(f"; the RTNL lock was held for {end - start:.1f} s" for start, end in record.rtnl_waits
+                        if start - LIVE_DELAY_S <= violation_time <= end + LIVE_DELAY_S)
     return f"at {violation_time - record.feed_times[0]:.1f} s: {problem} [{evidence}]"
 
 
