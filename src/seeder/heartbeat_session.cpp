@@ -12,6 +12,9 @@ constexpr Duration kQuickRetryDuration = 500ms;
 // Segments wait for the fed seeders when an outage ends, so those keep probing for up to a window. Their probes are
 // about this far apart in all, which is less than the publisher needs to send one segment.
 constexpr Duration kOutageProbeSpacing = 2700us;
+// They precede media, so they take at most this share of a small cap. The size is that of a heartbeat and a poll.
+constexpr double kOutageProbeShare = 0.05;
+constexpr DataSize kOutageProbeSize{300};
 // Directory pages are at least this many queueing delays apart. A pool that asks for more than the publisher can answer
 // then keeps its queue at this fraction of kSlowHeartbeatInterval, or less.
 constexpr int kPageSpacingFactor = 25;
@@ -27,6 +30,7 @@ void HeartbeatSession::stamp_heartbeat(TimePoint now, Heartbeat& heartbeat) {
   heartbeat.cookie = reply_.cookie;
   heartbeat.rtt = rtt_;
   heartbeat.loss = loss_;
+  upload_cap_ = heartbeat.upload_cap;
   first_unanswered_time_ = std::min(first_unanswered_time_, now);
   next_send_time_ = compute_retry_time(now);
 }
@@ -97,7 +101,9 @@ TimePoint HeartbeatSession::compute_retry_time(TimePoint now) const {
   // A publisher that returns delays its commits until the seeders that it does not know yet have had time to register.
   const bool is_awaited = reply_.sequence == 0 ? silence >= kLongOutageDuration : reply_.is_fed;
   if (!is_awaited || is_relayed_ || silence >= kRetentionDuration) return now + kFastHeartbeatInterval;
-  return now + std::clamp(kOutageProbeSpacing * reply_.fed_count, kOutageProbeInterval, kFastHeartbeatInterval);
+  const Duration min_interval = reply_.is_fed ? kOutageProbeSize / (upload_cap_ * kOutageProbeShare) : 0s;
+  return now + std::clamp(std::max(kOutageProbeSpacing * reply_.fed_count, min_interval), kOutageProbeInterval,
+                          kFastHeartbeatInterval);
 }
 
 TimePoint HeartbeatSession::compute_periodic_time(const HeartbeatReply& reply) const {

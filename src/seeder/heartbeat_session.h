@@ -35,6 +35,7 @@ class HeartbeatSession {
 
   std::uint64_t session_id_;
   bool is_relayed_;
+  DataRate upload_cap_;
   std::uint32_t sequence_ = 0;
   TimePoint next_send_time_ = kDistantPast;
   TimePoint first_unanswered_time_ = kNever;

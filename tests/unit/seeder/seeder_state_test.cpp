@@ -42,6 +42,19 @@ TEST(StreamClockBoundTest, KeepsOnlyTheHighestEpoch) {
   EXPECT_FALSE(clock.get_offset({}, 7));
 }
 
+TEST(HeartbeatSessionTest, FedSeederProbesASilentPublisherWithinAShareOfItsCap) {
+  for (const auto& [cap_kbps, expected_interval] : {std::pair{10'000, 50ms}, {480, 100ms}, {100, 250ms}}) {
+    HeartbeatSession session(1);
+    Heartbeat heartbeat{.upload_cap = DataRate::from_kbps(cap_kbps)};
+    session.stamp_heartbeat({}, heartbeat);
+    ASSERT_TRUE(
+        session.accept_reply(TimePoint{10ms}, {.session_id = 1, .sequence = 1, .is_registered = true, .is_fed = true}));
+    session.stamp_heartbeat(TimePoint{1s}, heartbeat);
+    session.stamp_heartbeat(TimePoint{2s}, heartbeat);
+    EXPECT_EQ(session.get_next_send_time(), TimePoint{2s + expected_interval});
+  }
+}
+
 TEST(HeartbeatSessionTest, AcceptsEachFreshReplyOnceAndRepeatsAfterARoundTrip) {
   constexpr std::uint64_t kSessionId = 5'000'000;  // Its phase is 0.
   HeartbeatSession session(kSessionId);
