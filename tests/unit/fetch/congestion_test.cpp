@@ -76,6 +76,9 @@ TEST(BurstSizerTest, OnlyLostTailsConfirmTheLimit) {
   EXPECT_EQ(sizer.get_max_burst_size(), BurstSizer::kInitialBurstSize / 2);
   EXPECT_TRUE(sizer.is_confirmed());
   sizer.shrink_to_minimum({});
+  EXPECT_TRUE(sizer.is_confirmed());
+  sizer = {};
+  sizer.shrink_to_minimum({});
   EXPECT_TRUE(sizer.is_limited());
   EXPECT_FALSE(sizer.is_confirmed());
 }
