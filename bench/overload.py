@@ -32,6 +32,8 @@ def main() -> None:
     parser.add_argument("--capacity", type=int, help="C in viewers; if omitted, it is measured")
     parser.add_argument("--seeders", type=int, default=6, help="size of the pool")
     parser.add_argument("--upload-cap-mbps", type=float, default=100_000, help="of each seeder")
+    parser.add_argument("--send-delay-steps", type=int, default=0,
+                        help="lowers C: the kernel draws this many random numbers for each message to a viewer")
     parser.add_argument("--seeder-cores", type=parse_cores, default="1", help="assigned to the seeders in turn")
     parser.add_argument("--load-cores", type=parse_cores, default="8-23", help="for the viewers and the publisher")
     parser.add_argument("--load-threads", type=int, default=12, help="of each `braidcast load`")

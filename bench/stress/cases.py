@@ -8,11 +8,13 @@ from functools import partial
 
 from harness.environment import Row, print_progress
 from harness.sandbox import BenchmarkError, sleep_for, sleep_until
-from stress.deployment import Audience, Deployment
+from stress.deployment import LOAD_RANDOM_WORD, Audience, Deployment
 
 SETTLED_S = 15.5  # From an audience's start until a progress interval has passed in its steady state.
 MAX_VIEWERS_PER_PROCESS = 15_000  # Within common limits on open files.
 RECOVERED_UTILIZATION_MARGIN = 0.05
+UTILIZATION_TOLERANCE = 0.03
+MAX_AUDIENCE_COUNT = 5
 
 Trigger = Callable[[Deployment], None]
 Case = Callable[[Deployment, int], Row]
@@ -45,9 +47,9 @@ def start_steady_audience(deployment: Deployment, viewer_count: float) -> tuple[
     return audience, deployment.measure_utilization(4)
 
 
-def format_skips(audience: Audience) -> str:
-    report = audience.read_report()
-    return f"{report['skipped_segments']} of {report['viewer_segments']}"
+def format_skips(*audiences: Audience) -> str:
+    reports = [audience.read_report() for audience in audiences]
+    return " of ".join(str(sum(report[key] for report in reports)) for key in ("skipped_segments", "viewer_segments"))
 
 
 def measure_demand(demand_ratio: float, deployment: Deployment, capacity: int) -> Row:
@@ -67,19 +69,33 @@ def measure_demand(demand_ratio: float, deployment: Deployment, capacity: int) -
             "max commit delay ms": max(delays_ms, default="")}
 
 
-def measure_trigger(trigger: Trigger, load_ratio: float, deployment: Deployment, capacity: int) -> Row:
-    audience, initial_utilization = start_steady_audience(deployment, load_ratio * capacity)
+def reach_utilization(deployment: Deployment, capacity: int, target: float) -> tuple[list[Audience], float]:
+    """Adds viewers until the CPU is at `target`, because the speed of a virtual core drifts."""
+    audiences: list[Audience] = []
+    viewer_count = 0.75 * target * capacity
+    while True:
+        audiences.append(deployment.start_audience(viewer_count, 1 if audiences else 3))
+        sleep_for(4 if len(audiences) > 1 else 8)
+        utilization = deployment.measure_utilization(2)
+        if utilization > target - UTILIZATION_TOLERANCE or len(audiences) == MAX_AUDIENCE_COUNT:
+            return audiences, utilization
+        viewer_count = 0.9 * (target - utilization) * capacity
+
+
+def measure_trigger(trigger: Trigger, target_utilization: float, deployment: Deployment, capacity: int) -> Row:
+    audiences, initial_utilization = reach_utilization(deployment, capacity, target_utilization)
     trigger(deployment)
     end_s = time.monotonic()
-    utilizations = [deployment.measure_utilization(1) for _ in range(20)]
-    playing_count = audience.count_playing_viewers()
-    audience.stop_viewers()
-    last_skip_s = audience.find_last_skip_s()
-    recovered_seconds = (second for second in range(18) if statistics.mean(utilizations[second:second + 3])
+    utilizations = [deployment.measure_utilization(1) for _ in range(16)]
+    for audience in audiences:
+        audience.stop_viewers()
+    last_skip_s = max(audience.find_last_skip_s() or 0 for audience in audiences)
+    recovered_seconds = (second for second in range(14) if statistics.mean(utilizations[second:second + 3])
                          <= initial_utilization + RECOVERED_UTILIZATION_MARGIN)
-    return {"playing / C": round(playing_count / capacity, 3), "CPU": round(initial_utilization, 2),
-            "skipped": format_skips(audience), "last skip s": round(last_skip_s - end_s, 1) if last_skip_s else "",
-            "CPU back s": next(recovered_seconds, "never")}
+    return {"demand / C": round(sum(audience.viewer_count for audience in audiences) / capacity, 2),
+            "CPU": round(initial_utilization, 2), "skipped": format_skips(*audiences),
+            "last skip s": round(last_skip_s - end_s, 1) if last_skip_s else "",
+            "CPU back s": next(recovered_seconds, "over 13")}
 
 
 def run_hogs(deployment: Deployment) -> None:
@@ -92,11 +108,9 @@ def run_hogs(deployment: Deployment) -> None:
 def drop_packets(deployment: Deployment) -> None:
     """Drops a quarter of all messages, a burst as a whole, for 3 s."""
     # Classic BPF: load a random word, and return TC_ACT_SHOT if it is below 2^30.
-    program = f"4,32 0 0 {0xFFFFF038},53 0 1 {2**30},6 0 0 0,6 0 0 2"
-    deployment.namespace.run_command("tc", "qdisc", "add", "dev", "lo", "clsact")
-    deployment.namespace.run_command("tc", "filter", "add", "dev", "lo", "ingress", "bpf", "da", "bytecode", program)
+    deployment.add_filter("ingress", [LOAD_RANDOM_WORD, f"53 0 1 {2**30}", "6 0 0 0", "6 0 0 2"])
     sleep_for(3)
-    deployment.namespace.run_command("tc", "qdisc", "del", "dev", "lo", "clsact")
+    deployment.namespace.run_command("tc", "filter", "del", "dev", "lo", "ingress")
 
 
 def restart_seeders(deployment: Deployment) -> None:
@@ -111,7 +125,11 @@ def measure_half_cpu(deployment: Deployment, capacity: int) -> Row:
     sleep_for(5)
     later, _ = start_steady_audience(deployment, 0.5 * capacity)
     hogs = deployment.start_hogs()
-    sleep_until(later.start_s + SETTLED_S + 15)
+    hog_start_s = time.monotonic()
+    while not later.has_waiting_viewer() and time.monotonic() < hog_start_s + 15:
+        sleep_for(0.1)
+    shedding_delay_s = time.monotonic() - hog_start_s
+    sleep_until(hog_start_s + 15)
     playing_count = earlier.count_playing_viewers(2) + later.count_playing_viewers(2)
     for hog in hogs:
         hog.kill()
@@ -120,7 +138,17 @@ def measure_half_cpu(deployment: Deployment, capacity: int) -> Row:
     earlier.stop_viewers()
     later.stop_viewers()
     return {"playing / C": round(playing_count / capacity, 3), "skipped": format_skips(earlier),
+            "shedding s": round(shedding_delay_s, 1),
             "last skip s": round((later.find_last_skip_s() or end_s) - end_s, 1)}
+
+
+def measure_rebalancing(deployment: Deployment, capacity: int) -> Row:
+    """A third of the seeders return from a pause of 10 s, which has moved their viewers to the others."""
+    audience, utilization = start_steady_audience(deployment, 0.5 * capacity)
+    deployment.pause_seeders(10, len(deployment.seeders) // 3)
+    points = [round(100 * deployment.measure_imbalance(5)) for _ in range(8)]
+    audience.stop_viewers()
+    return {"CPU": round(utilization, 2), "skipped": format_skips(audience), "imbalance in each 5 s": points}
 
 
 def measure_join(audience: Audience) -> Row:
@@ -173,5 +201,6 @@ CASES: dict[str, Case] = {
     "half_cpu": measure_half_cpu,
     "flash_crowd": measure_flash_crowd,
     "token_flood": measure_token_flood,
+    "rebalancing": measure_rebalancing,
     "pool_restart": measure_pool_restart,
 }

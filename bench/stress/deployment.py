@@ -16,6 +16,9 @@ from harness.stream import start_source
 from harness.usage import CpuMeter
 
 PUBLISHER_ENDPOINT = "127.0.0.1:6999"
+FIRST_VIEWER_PORT = 8000
+LOAD_RANDOM_WORD = f"32 0 0 {0xFFFFF038}"
+MAX_FILTER_STEP_COUNT = 1500  # Fits one netlink message of `tc`.
 PROGRESS_INTERVAL_S = 5  # Of `braidcast load`.
 
 
@@ -33,6 +36,9 @@ class Audience:
         counts = [0] * (interval_count + 1)
         counts += map(int, re.findall(r"(\d+) segments played", self.process.log_path.read_text()))
         return (counts[-1] - counts[-1 - interval_count]) / (PROGRESS_INTERVAL_S * interval_count)
+
+    def has_waiting_viewer(self) -> bool:
+        return "no capacity for this viewer" in self.process.log_path.read_text()
 
     def stop_viewers(self) -> None:
         self.process.popen.send_signal(signal.SIGTERM)
@@ -61,6 +67,8 @@ class Deployment(Sandbox):
 
     def start_servers(self) -> None:
         self.namespace = self.create_namespace("overload")
+        self.namespace.set_parameters(f"net.ipv4.ip_local_port_range={FIRST_VIEWER_PORT} 65535")
+        self._add_send_delay()
         run_command(self._executable, "keygen", self._key_directory)
         cores = self._arguments.load_cores
         source = start_source(self, self.namespace, time.monotonic(), cores=cores)
@@ -71,6 +79,19 @@ class Deployment(Sandbox):
         self.start_seeders()
         sleep_for(4)
 
+    def _add_send_delay(self) -> None:
+        self.namespace.run_command("tc", "qdisc", "add", "dev", "lo", "clsact")
+        # Classic BPF: if the UDP destination port is a viewer's, load many random words. Return TC_ACT_UNSPEC.
+        return_instruction = f"6 0 0 {2**32 - 1}"
+        for step_count in range(self._arguments.send_delay_steps, 0, -MAX_FILTER_STEP_COUNT):
+            self.add_filter("egress", ["40 0 0 36", f"53 1 0 {FIRST_VIEWER_PORT}", return_instruction,
+                                       *[LOAD_RANDOM_WORD] * min(step_count, MAX_FILTER_STEP_COUNT),
+                                       return_instruction])
+
+    def add_filter(self, direction: str, instructions: list[str]) -> None:
+        self.namespace.run_command("tc", "filter", "add", "dev", "lo", direction, "bpf", "da", "bytecode",
+                                   ",".join([str(len(instructions)), *instructions]))
+
     def start_seeders(self) -> None:
         cores = self._arguments.seeder_cores
         self.seeders = []
@@ -80,9 +101,9 @@ class Deployment(Sandbox):
             self.seeders.append(self.start_process(self.namespace, [self._executable, "seed", *options],
                                                    cores=[cores[index % len(cores)]]))
 
-    def pause_seeders(self, duration_s: float) -> None:
+    def pause_seeders(self, duration_s: float, count: int | None = None) -> None:
         for number, delay_s in (signal.SIGSTOP, duration_s), (signal.SIGCONT, 0):
-            for seeder in self.seeders:
+            for seeder in self.seeders[:count]:
                 os.kill(seeder.popen.pid, number)
             sleep_for(delay_s)
 
@@ -115,6 +136,13 @@ class Deployment(Sandbox):
         meter = CpuMeter([], self._arguments.seeder_cores)
         sleep_for(duration_s)
         return meter.get_usage().core_load / len(self._arguments.seeder_cores)
+
+    def measure_imbalance(self, duration_s: float) -> float:
+        """Returns the highest less the lowest utilization of a seeder's share of the cores."""
+        meters = [CpuMeter([seeder]) for seeder in self.seeders]
+        sleep_for(duration_s)
+        loads = [meter.get_usage().process_load for meter in meters]
+        return (max(loads) - min(loads)) * len(loads) / len(self._arguments.seeder_cores)
 
     def read_commit_delays_ms(self) -> list[int]:
         """Returns the time from each segment's end, which is the next one's ingest, until it was published."""

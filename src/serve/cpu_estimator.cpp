@@ -14,6 +14,9 @@ constexpr Duration kMinInterval = 95ms;
 constexpr int kThroughputSampleCount = 10;
 // Viewers' buffers absorb this much, and the time that the remaining viewers then need to catch up.
 constexpr Duration kMaxDeficit = 400ms;
+// Below this ratio of demand to capacity, a deficit is more often that of a loss episode, which ends by itself.
+constexpr double kCertainOverloadRatio = 1.25;
+constexpr Duration kMaxUncertainDeficit = 1s;
 // What replication and polling cost without any viewer.
 constexpr double kBaseUtilization = 0.05;
 // A thread that waits longer than this multiple of its running time has a late wakeup, not a lack of CPU time.
@@ -22,8 +25,6 @@ constexpr double kMaxWaitRatio = 8;
 constexpr double kSaturationDecay = 0.997;
 constexpr double kOverloadDecay = 0.7;
 constexpr double kMinGrantUsage = 0.8;
-// Below this, wakeups inflate the cost of a byte.
-constexpr double kMinMeasuredUtilization = 0.5;
 // A thread that other work keeps busy must still admit some viewers, or it could never measure more.
 constexpr DataRate kMinRatePerCore = DataRate::from_mbps(200);
 
@@ -70,9 +71,11 @@ void CpuEstimator::update_capacity() {
   if (unsaturated_count_ == kSampleCount) {
     const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
     // While the stream pauses, grants cost nothing, which must not raise the estimate.
-    const bool uses_grants = mean.send_rate >= mean.committed_rate * kMinGrantUsage;
-    has_used_grants_ = has_used_grants_ || (uses_grants && utilization_ > kMinMeasuredUtilization);
-    rate_per_core_ = has_used_grants_ && !uses_grants ? std::min(rate_per_core_, rate) : rate;
+    const bool uses_grants = mean.committed_rate > DataRate{} && mean.send_rate >= mean.committed_rate * kMinGrantUsage;
+    has_used_grants_ = has_used_grants_ || uses_grants;
+    rate_per_core_ = has_used_grants_ && !uses_grants
+                         ? std::clamp(rate_per_core_, (mean.send_rate + mean.setup_rate) / mean.running_fraction, rate)
+                         : rate;
   } else {
     // The polls and repeated requests of a saturation end with it, so only a lasting one lowers the rate.
     const bool is_unexplained = is_overloaded() && demand_ <= rate_per_core_ * core_share;
@@ -86,7 +89,10 @@ bool CpuEstimator::has_recent_delay() const { return interval_start_ - delay_tim
 
 bool CpuEstimator::has_lasting_saturation() const { return saturated_count_ == kThroughputSampleCount; }
 
-bool CpuEstimator::is_overloaded() const { return has_lasting_saturation() && deficit_ > kMaxDeficit; }
+bool CpuEstimator::is_overloaded() const {
+  const bool is_certain = capacity_ && demand_ > *capacity_ * kCertainOverloadRatio;
+  return has_lasting_saturation() && deficit_ > (is_certain ? kMaxDeficit : kMaxUncertainDeficit);
+}
 
 CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
   Sample mean{.idle_fraction = 0};

@@ -18,7 +18,7 @@ constexpr Duration kMinRetryDelay = 500ms;
 constexpr DataSize kWelcomeCost{24'000};
 constexpr DataSize kOpeningCost{64'000};
 
-constexpr double kCpuLimitedUtilization = 0.7;
+constexpr double kCpuLimitedUtilization = 0.6;
 
 // The most that one connection takes from another token.
 constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);

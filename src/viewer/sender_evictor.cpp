@@ -121,7 +121,9 @@ bool SenderEvictor::is_replaceable_corrupting_sender(TimePoint now, const Path& 
 
 bool SenderEvictor::has_replacement(TimePoint now, const SenderRanking& ranking) const {
   const Candidate* candidate = senders_.find_best_candidate(now, ranking);
-  return candidate != nullptr && now >= candidate->avoided_until && !candidate->is_reported();
+  if (candidate == nullptr || now < candidate->avoided_until || candidate->is_reported()) return false;
+  // Seeders that lack CPU time may refuse despite an earlier offer, and the evicted sender's grant would then be lost.
+  return senders_.get_state().pool_delay == 0ms || has_fresh_offer(now, *candidate);
 }
 
 void SenderEvictor::evict_lossy_sender(TimePoint now, Path* path, const SenderRanking& ranking) {

@@ -68,6 +68,8 @@ TEST_F(CpuEstimatorTest, LossOfHalfTheCoreHalvesTheCapacityDespitePolls) {
 
 TEST_F(CpuEstimatorTest, SlowerCoreLowersTheCapacityToTheThroughput) {
   run_thread(2s, 1, 0, 500, 1s);
+  EXPECT_FALSE(estimator.is_overloaded());  // It may be a loss episode.
+  run_thread(2s, 1, 0, 500, 1s);
   EXPECT_TRUE(estimator.is_overloaded());
   EXPECT_LT(get_capacity_mbps(), 700);
   EXPECT_GE(get_capacity_mbps(), 500);
