@@ -179,7 +179,7 @@ ServerLoad Server::get_load(TimePoint now) const {
           .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
           .is_corrupting = corruption_monitor_.is_corrupting(now),
           .is_cpu_limited =
-              ledger_.is_cpu_bound() && (cpu_.get_utilization() > kCpuLimitedUtilization || cpu_.has_recent_delay())};
+              cpu_.get_utilization() > kCpuLimitedUtilization || (ledger_.is_cpu_bound() && cpu_.has_recent_delay())};
 }
 
 }  // namespace braidcast
