@@ -16,6 +16,7 @@ constexpr Duration kNoticeMargin = 40ms;
 // only this many rounds are left.
 constexpr Duration kMaxQueueDelayError = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
+constexpr int kRepeatedJobRoundCount = 6;  // With fewer left, the time is worth more than the duplicates.
 // Between saturated senders, only a queue that is longer by this much is worth leaving.
 constexpr Duration kMaxBacklogDifference = 700ms;
 
@@ -74,6 +75,13 @@ TimePoint compute_timeout(const FetchState& state, const Path& path, const Pendi
   const TimePoint expected_time =
       job.received != 0 ? job.last_arrival_time : compute_due_time(state, path, job, download) + link_lateness;
   TimePoint timeout = expected_time + path.get_estimates().get_timeout_margin() + transmission_time;
+  // If its first request was lost, the repetition is answered sooner than another sender could, which would duplicate
+  // it.
+  if (!state.is_replica && !job.is_acknowledged && job.received == 0 && job.repeat_time > job.send_time &&
+      state.compute_round_count(job.repeat_time, job.deadline) >= kRepeatedJobRoundCount) {
+    timeout =
+        std::max(timeout, job.repeat_time + get_expected_rtt(state, path) + path.get_estimates().get_timeout_margin());
+  }
   // A job counts as queued until a Status shows that its request was lost.
   const bool may_be_queued =
       job.is_acknowledged || (!state.is_replica && path.get_last_receive_time() < job.send_time + path.get_rtt());
@@ -83,7 +91,11 @@ TimePoint compute_timeout(const FetchState& state, const Path& path, const Pendi
         job.is_acknowledged ? kNever : expected_time + path.get_backlog() + kFirstNoticeTimeout;
     timeout = std::max(timeout, std::min(compute_queue_timeout(state, path, job, expected_time), notice_timeout));
   }
-  if (state.pool_delay > 0ms && job.received == 0) {
+  const auto is_much_faster = [&](const Path* other) {
+    return other->get_backlog() + kMaxBacklogDifference < path.get_backlog();
+  };
+  if (state.pool_delay > 0ms && job.received == 0 &&
+      2 * std::ranges::count_if(state.senders, is_much_faster) <= std::ssize(state.senders)) {
     const TimePoint latest_time =
         std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + path.get_backlog());
     timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));

@@ -166,8 +166,9 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   if (state.has_exact_timing)
     request.timing = RequestTiming{.origin_time_us = estimates_.predict_request_arrival_us(now)};
-  for (const PendingJob& job : jobs_) {
+  for (PendingJob& job : jobs_) {
     if (job.is_acknowledged) continue;
+    if (job.repeat_time <= job.send_time) job.repeat_time = now;
     if (request.timing && job.train_interval > 0us) request.timing->train_interval = job.train_interval;
     request.jobs.push_back({.id = job.id,
                             .segment = job.segment,

@@ -151,7 +151,8 @@ class Path {
   }
   [[nodiscard]] bool has_lost_request() const { return lost_request_sequence_ > 0; }
   [[nodiscard]] bool is_in_lost_request(const PendingJob& job) const {
-    return !job.is_acknowledged && job.received == 0 && job.request_sequence <= lost_request_sequence_;
+    return !job.is_acknowledged && job.received == 0 && job.repeat_time <= job.send_time &&
+           job.request_sequence <= lost_request_sequence_;
   }
   // After a silence of all senders, which says nothing about this one.
   void restart_polls(TimePoint now);

@@ -17,7 +17,8 @@ struct PendingJob {
   JobPriority priority = JobPriority::kLive;  // The creator of a background job also ends it.
 
   JobId id = 0;
-  std::uint32_t request_sequence = 0;  // Of the first request that carries it.
+  std::uint32_t request_sequence = 0;    // Of the first request that carries it.
+  TimePoint repeat_time = kDistantPast;  // Of the first request that repeated it after `send_time`.
   bool is_acknowledged = false;
   bool is_probe = false;          // It only measures the link.
   bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.

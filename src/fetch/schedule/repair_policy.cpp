@@ -19,6 +19,8 @@ constexpr Duration kMaxBatchDuration = 80ms;
 constexpr Duration kMaxLastBatchDuration = 280ms;
 constexpr Duration kMaxWaitDuration = 400ms;
 constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair waits for a free period.
+// With less time left, a stall of the pool may take all further rounds, so a repair that has failed gets copies.
+constexpr Duration kStallReserve = 2100ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
 
 // A CPU backlog leaves all viewers few rounds. Their copies would then keep it from draining.
@@ -89,11 +91,13 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   // A job that is still pending at the last moment for a request cannot be repaired if it fails, so it counts as
   // failed.
   const bool repeats_pending = now >= final_time && state.policy.repair_copies;
+  bool has_failed_repair = false;
   for (int part_index = 0; part_index < download.get_known_part_count(); ++part_index) {
     const PartDownload& part = download.get_parts()[part_index];
     const PacketMask pending = part.pending & (repeats_pending ? part.hedged : ~PacketMask{0});
     batch.packets.push_back(make_position_mask(part_index, download.get_packet_count()) & part.requested &
                             ~part.get_stored_mask() & ~pending);
+    has_failed_repair = has_failed_repair || (batch.packets.back() & part.requested_twice) != 0;
     batch.packet_count += std::popcount(batch.packets.back());
   }
   const int max_count = std::max(static_cast<int>(state.profile.get_mean_packet_count() *
@@ -120,6 +124,13 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
       batch.round_count <= kScarceRoundCount)
     batch.due_time = now;
+  const bool has_spare_capacity =
+      !is_saturated && state.pool_delay == 0ms && state.link.get_pacing_rate() > state.profile.get_rate() * 2;
+  if (has_failed_repair && batch.round_count >= kScarceRoundCount && download.deadline - now < kStallReserve &&
+      has_spare_capacity) {
+    batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;
+    batch.due_time = now;
+  }
   return batch;
 }
 

@@ -30,6 +30,7 @@ struct RepairBatch {
   int packet_count = 0;
   int round_count = 0;
   int max_copy_count = 1;
+  int min_repeated_copy_count = 1;  // Of the packets whose repair has failed before.
   // Until then the packets wait to join another burst. From then on they are worth messages of their own.
   TimePoint due_time = kNever;
 };

@@ -44,7 +44,8 @@ TimePoint RequestScheduler::request_due_repairs(const SchedulingPass& pass, cons
   const RepairBatch batch = plan_repairs(pass.now, state_, download);
   if (pass.now < batch.due_time) return batch.due_time;
   const auto count_copies = [&](bool was_repaired) {
-    return std::min(compute_repair_copy_count(state_.link.get_loss(), batch.round_count, was_repaired),
+    return std::min(std::max(compute_repair_copy_count(state_.link.get_loss(), batch.round_count, was_repaired),
+                             was_repaired ? batch.min_repeated_copy_count : 1),
                     batch.max_copy_count);
   };
   RepairBatch repeated = batch;
@@ -59,9 +60,11 @@ TimePoint RequestScheduler::request_due_repairs(const SchedulingPass& pass, cons
 void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Download& download, RepairBatch batch,
                                            int copy_index) {
   const TimePoint now = pass.now;
+  // The first copy goes to one of the first two senders, and one failure must not take the next copy too.
+  const std::size_t first_index = copy_index == 0 ? 0 : copy_index + 1;
   // The first cycle over the senders honors who lost a packet; the second takes anyone.
   for (std::size_t step = 0; step < 2 * pass.senders.size(); ++step) {
-    const SenderRate& sender = pass.senders[(copy_index + step) % pass.senders.size()];
+    const SenderRate& sender = pass.senders[(first_index + step) % pass.senders.size()];
     Path& path = *sender.path;
     const Duration slack = download.deadline - now - path.get_rtt();
     if (slack < -path.get_rtt() / 10) continue;

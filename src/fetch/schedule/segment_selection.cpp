@@ -79,7 +79,11 @@ class FeasibilityTest {
                        -round_duration_)),
         start_time_(compute_start_time(now, state)),
         has_started_(state.has_played),
-        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : UINT64_MAX) {}
+        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : UINT64_MAX) {
+    for (const Download& download : state.downloads) {
+      if (now >= download.deadline && download.is_abandoned) omitted_segment_ = download.get_segment();
+    }
+  }
 
   // `later` are the forecasts that follow it.
   bool add_segment(const SegmentForecast& forecast, std::span<const SegmentForecast> later) {
@@ -124,7 +128,7 @@ class FeasibilityTest {
     if ((!has_started_ || download.get_segment() == omitted_segment_ + 1) && !has_ample_spare_capacity(state_))
       return std::max(reserve_ + round_duration_, kFullPoolReserve);
     // A segment with too few repair rounds is worth an attempt if the next one will have no fewer.
-    Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 6 / 5) : reserve_;
+    Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 9 / 5) : reserve_;
     if (state_.is_pool_saturated()) reserve = std::max(reserve_, kFullPoolReserve);
     return std::max<Duration>(reserve - gain_, 0ms);
   }
