@@ -30,7 +30,7 @@ class Case:
         self.variant = variant
         self.measurements: list[Measurement] = []
         self._arguments = copy.copy(arguments)
-        if not system.startswith("braidcast"):
+        if not system.startswith("braidcast") and (system, arguments.backend) != ("roofline", "zero-copy"):
             self._arguments.backend = "auto"  # The others change the network.
         start_functions: dict[str, StartFunction] = {
             "braidcast": start_braidcast,
@@ -106,7 +106,7 @@ def main() -> None:
                         help="measure with these further options; several variants run in alternation")
     parser.add_argument("--viewers", type=int, help=f"if omitted, as many as load the cores to {TARGET_LOAD}")
     parser.add_argument("--repeats", type=int, default=3, help="runs of each system, in alternation")
-    parser.add_argument("--burst-size", type=int, default=48, help="packets per message of the roofline")
+    parser.add_argument("--burst-size", type=int, default=52, help="packets per message of the roofline")
     parser.add_argument("--roofline-arguments", type=str.split, default=[], help="more options for udp_burst_sender")
     run_benchmark(parser, partial(measure_capacity, parser))
 

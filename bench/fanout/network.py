@@ -23,7 +23,7 @@ capture.setsockopt(263, 23, 1)  # PACKET_IGNORE_OUTGOING
 capture.bind((sys.argv[1], 3))  # ETH_P_ALL
 signal.pause()
 """
-RETAINED_MESSAGE_COUNT = 1000
+RETAINED_MESSAGE_COUNT = 3000  # More than viewers leave unread.
 EXPERIMENTAL_ETHERNET_HEADER = bytes(12) + b"\x88\xb5"
 
 

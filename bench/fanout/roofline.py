@@ -15,6 +15,7 @@ def start_roofline(testbed: Testbed, viewer_count: int, burst_size: int, sender_
                                      viewers=len(viewers), gro=True)
     for core, viewers in split_viewers(viewer_count, testbed.server_cores):
         command = make_tool_command("udp_burst_sender", host=CLIENT_HOST, first_port=FIRST_PORT + viewers.start,
-                                    viewers=len(viewers), burst_size=burst_size)
+                                    viewers=len(viewers), burst_size=burst_size,
+                                    zero_copy=testbed.arguments.backend == "zero-copy")
         deployment.servers.append(testbed.start_process(testbed.server, [*command, *sender_arguments], cores=[core]))
     return deployment

@@ -1,9 +1,11 @@
 // The roofline: what the kernel charges for the seeder's datagrams. The options vary how they are passed to it.
 #include <netinet/udp.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "support/clock.h"
 #include "support/command.h"
@@ -15,6 +17,12 @@ namespace {
 
 constexpr int kSegmentCount = 2;  // Viewers at the live edge read about two segments.
 constexpr int kTrailerSize = 96;  // About a Status.
+constexpr int kSendBufferSize = 8 << 20;
+
+// Without a copy, a full burst fits a socket buffer only from a huge page.
+struct alignas(2 << 20) HugePage {
+  std::array<std::uint8_t, 2 << 20> bytes;
+};
 
 struct Config {
   std::string host;
@@ -34,9 +42,10 @@ class BurstSender {
  public:
   explicit BurstSender(const Config& config)
       : config_(config),
-        media_(kSegmentCount * kDatagramsPerSegment * kDatagramSize, 1),
         messages_(config.is_connected ? 1 : config.batch_size),
         iovecs_(messages_.size() * (config.iovec_count + 1)) {
+    madvise(media_.get(), sizeof(HugePage), MADV_HUGEPAGE);
+    media_->bytes.fill(1);
     for (int index = 0; index < config.viewer_count; ++index) {
       addresses_.push_back(make_address(config.host, config.first_port + index));
       if (config.is_connected) descriptors_.push_back(open_connected_socket(SOCK_DGRAM, addresses_.back()));
@@ -44,6 +53,7 @@ class BurstSender {
     if (!config.is_connected) descriptors_.push_back(check_call(socket(AF_INET, SOCK_DGRAM, 0), "socket"));
     for (const int descriptor : descriptors_) {
       set_socket_option(descriptor, SOL_UDP, UDP_SEGMENT, kDatagramSize);
+      set_socket_option(descriptor, SOL_SOCKET, SO_SNDBUFFORCE, kSendBufferSize);
       if (config.is_zero_copy) set_socket_option(descriptor, SOL_SOCKET, SO_ZEROCOPY, 1);
       if (config.is_mtu_probe) set_socket_option(descriptor, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
     }
@@ -65,7 +75,9 @@ class BurstSender {
     for (int index = 0; index < message_count; ++index) prepare_message(index);
     const int descriptor = descriptors_[sent_count_ % descriptors_.size()];
     const int flags = config_.is_zero_copy ? MSG_ZEROCOPY : 0;
-    sent_count_ += check_call(sendmmsg(descriptor, messages_.data(), message_count, flags), "sendmmsg");
+    // ENOBUFS: too many zero-copy messages are outstanding.
+    if (const int count = sendmmsg(descriptor, messages_.data(), message_count, flags); count > 0 || errno != ENOBUFS)
+      sent_count_ += check_call(count, "sendmmsg");
     msghdr completion{};
     while (config_.is_zero_copy && recvmsg(descriptor, &completion, MSG_ERRQUEUE) >= 0) {
     }
@@ -74,7 +86,7 @@ class BurstSender {
   void prepare_message(int index) {
     const std::int64_t burst_index = sent_count_ + index;
     const int position_count = kSegmentCount * kDatagramsPerSegment / config_.burst_size;
-    std::uint8_t* const burst = &media_[burst_index % position_count * config_.burst_size * kDatagramSize];
+    std::uint8_t* const burst = &media_->bytes[burst_index % position_count * config_.burst_size * kDatagramSize];
     iovec* const iovecs = &iovecs_[index * (config_.iovec_count + 1)];
     for (int piece = 0; piece < config_.iovec_count; ++piece) {
       const std::size_t first = piece * config_.burst_size / config_.iovec_count;
@@ -91,7 +103,7 @@ class BurstSender {
   }
 
   Config config_;
-  std::vector<std::uint8_t> media_;
+  std::unique_ptr<HugePage> media_ = std::make_unique_for_overwrite<HugePage>();
   std::array<std::uint8_t, kTrailerSize> trailer_{};
   std::vector<mmsghdr> messages_;
   std::vector<iovec> iovecs_;
