@@ -5,8 +5,9 @@
 namespace braidcast {
 namespace {
 
-constexpr int kInverseMaxDrift = 2000;       // 500 ppm, the most that NTP slews a clock.
-constexpr Duration kMaxHonestError = 600ms;  // The other senders' path delays, and the seeders' own errors.
+constexpr int kInverseMaxDrift = 2000;          // 500 ppm, the most that NTP slews a clock.
+constexpr Duration kMaxHonestError = 600ms;     // The other senders' path delays, and the seeders' own errors.
+constexpr Duration kMaxNewBoundExcess = 100ms;  // Half of the shortest release guard.
 constexpr std::size_t kMaxBoundCount = 32;
 constexpr std::ptrdiff_t kMaxEpochCountPerSource = 3;
 // A former sender's bound only loosens, so it is ignored once the others are this much newer.
@@ -34,6 +35,12 @@ void ClockEstimator::add_reading(TimePoint now, const Endpoint& source, const Cl
     // An old bound below `lower_bound` is contradicted: the node's clock stood still, as in a frozen virtual machine.
     if (aged_offset >= lower_bound) bound.offset = std::min(aged_offset, upper_bound);
     return;
+  }
+  // After a stall of the pool, several new senders answer Hellos that have waited. Their bounds agree with the
+  // estimate, but would move it by that wait, past the deadline of a complete segment.
+  if (const Offsets offsets = list_sorted_offsets(now, reading.epoch); offsets.size() >= 3) {
+    const Duration offset = offsets[offsets.size() / 2];
+    if (offset >= lower_bound && upper_bound > offset + kMaxNewBoundExcess) return;
   }
   // A source that invents epochs displaces only its own bounds.
   const bool is_source_full = std::ranges::count(bounds_, source, &Bound::source) >= kMaxEpochCountPerSource;

@@ -41,6 +41,14 @@ TEST(ClockEstimatorTest, OneLiarMovesNothingAndIsIdentified) {
   }
 }
 
+TEST(ClockEstimatorTest, DelayedReadingsOfNewSendersDoNotMoveTheEstimate) {
+  ClockEstimator estimator;
+  for (int index = 0; index < 4; ++index) add_exchange(estimator, index, TimePoint{}, 10ms, 10ms);
+  const std::optional<Duration> expected_offset = estimator.get_offset(TimePoint{1s}, kEpoch);
+  for (int index = 4; index < 9; ++index) add_exchange(estimator, index, TimePoint{100ms}, 600ms, 10ms);
+  EXPECT_EQ(estimator.get_offset(TimePoint{1s}, kEpoch), expected_offset);
+}
+
 TEST(ClockEstimatorTest, FollowsJumpAfterOwnClockStoodStill) {
   ClockEstimator estimator;
   add_exchange(estimator, 0, TimePoint{}, 10ms, 10ms);
