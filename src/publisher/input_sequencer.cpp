@@ -108,7 +108,9 @@ bool InputSequencer::resume_stream() {
   if (!point) {
     if (segments.empty() || !segments.back().flags.is_end_of_stream) return false;
     // The input has ended with nothing to add, and the viewers must still learn of the end.
-    if (!segments.back().media.empty()) buffer_.finish_segment(epoch_start_time_, {.is_end_of_stream = true}, 0s, 0);
+    // On a new timeline they measure the gap by its time.
+    const TimePoint end_time = commit != nullptr ? epoch_start_time_ : segments.back().finish_time;
+    if (!segments.back().media.empty()) buffer_.finish_segment(end_time, {.is_end_of_stream = true}, 0s, 0);
     point = {buffer_.get_end_offset(), commit != nullptr ? commit->get_end_position() : 0s};
   }
 
