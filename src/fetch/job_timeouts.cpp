@@ -16,7 +16,8 @@ constexpr Duration kNoticeMargin = 40ms;
 // only this many rounds are left.
 constexpr Duration kMaxQueueDelayError = 300ms;
 constexpr int kQueuedJobRoundCount = 3;
-constexpr int kRepeatedJobRoundCount = 6;  // With fewer left, the time is worth more than the duplicates.
+constexpr int kRepeatedJobRoundCount = 6;     // With fewer left, the time is worth more than the duplicates.
+constexpr Duration kCpuBacklogError = 150ms;  // A sender that lacks CPU time reports the mean of its viewers' backlogs.
 // Between saturated senders, only a queue that is longer by this much is worth leaving.
 constexpr Duration kMaxBacklogDifference = 700ms;
 
@@ -96,8 +97,9 @@ TimePoint compute_timeout(const FetchState& state, const Path& path, const Pendi
   };
   if (state.pool_delay > 0ms && job.received == 0 &&
       2 * std::ranges::count_if(state.senders, is_much_faster) <= std::ssize(state.senders)) {
+    const Duration backlog = path.get_backlog() + (path.is_saturated() ? kCpuBacklogError : 0ms);
     const TimePoint latest_time =
-        std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + path.get_backlog());
+        std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + backlog);
     timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));
   }
   return std::min(timeout, job.deadline);

@@ -50,6 +50,18 @@ TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
   EXPECT_EQ(get_mean_figure(report, 18, "played_segments_per_s"), 840);
 }
 
+TEST(CpuOverloadTest, BacklogOfATakeoverDrainsOnLossyLinks) {
+  const Report report = simulate_scenario(R"(duration_s = 28
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 20000, cpu_cores = 0.03, receive_buffer_datagrams = 2000}]
+      viewers = [{name = "home", count = 580, join_s = [0, 6], rtt_ms = [20, 280], loss_percent = [0, 10]}]
+      faults = [{at_s = 11.8, action = "kill", target = "active_publisher"}])")
+                            .report;
+  EXPECT_GT(get_mean_figure(report, 8, "utilization"), 0.75);
+  EXPECT_LT(report.total.skipped_segments, 290);
+  EXPECT_EQ(get_mean_figure(report, 25, "played_segments_per_s"), 580);
+}
+
 TEST(CpuOverloadTest, SurgeFillsTheCapacityWithoutHarmingThoseWhoWatch) {
   const Report report = simulate_pool(20, 500, 1000, "[8, 10]", "");
   const double capacity = 500 / get_mean_figure(report, 5, "utilization");

@@ -103,7 +103,7 @@ void RangePlanner::add_waiting_repairs(const SchedulingPass& pass, const Path& p
   for (const SegmentForecast& segment : pass.segments) {
     const Download& download = *segment.download;
     const RepairBatch batch = plan_repairs(pass.now, state_, download);
-    if (batch.round_count <= kScarceRoundCount) continue;
+    if (batch.round_count <= (has_cpu_backlog(state_) ? 1 : kScarceRoundCount)) continue;
     for (int index = 0; index < std::ssize(batch.packets); ++index)
       burst.add_packets(download, index,
                         filter_repairs(state_, download.get_parts()[index], batch.packets[index], path));

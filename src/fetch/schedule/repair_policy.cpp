@@ -23,9 +23,6 @@ constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair wa
 constexpr Duration kStallReserve = 2100ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
 
-// A CPU backlog leaves all viewers few rounds. Their copies would then keep it from draining.
-bool has_cpu_backlog(const FetchState& state) { return state.pool_delay > 0ms && state.is_pool_saturated(); }
-
 TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time,
                            TimePoint final_time) {
   const int round_count = std::clamp(state.compute_round_count(loss_time, download.deadline), 1, kSufficientRoundCount);
@@ -40,6 +37,8 @@ TimePoint compute_due_time(const FetchState& state, const Download& download, Ti
 }
 
 }  // namespace
+
+bool has_cpu_backlog(const FetchState& state) { return state.pool_delay > 0ms && state.is_pool_saturated(); }
 
 int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
   // The acceptable probability that all copies of this round fail, by rounds left. A first repair concerns many
@@ -130,6 +129,10 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
       has_spare_capacity) {
     batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;
     batch.due_time = now;
+  }
+  if (has_cpu_backlog(state)) {
+    const TimePoint batched_time = std::min(download.loss_time, now) + kMaxWaitDuration;
+    batch.due_time = std::max(batch.due_time, std::min(batched_time, final_time - state.round_duration * 3 / 2));
   }
   return batch;
 }
