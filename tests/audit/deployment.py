@@ -197,6 +197,8 @@ class Deployment:
         log_path = pathlib.Path(f"{self.get_process(name).path_prefix}.log")
         while not re.search(r'"state":"(?!connecting|no_seeder)', log_path.read_text()):
             time.sleep(MONITOR_INTERVAL_S)
+        # Chromium resets the nice value that it inherits, so other work on the machine would starve it.
+        os.setpriority(os.PRIO_PGRP, self.get_process(name).popen.pid, os.getpriority(os.PRIO_PROCESS, 0))
 
     def add_load(self, viewer_count, *arguments):
         self.add_node("load", "load", [*self.get_viewer_arguments(self.get_names("seed")[1:3]), "--viewers",
