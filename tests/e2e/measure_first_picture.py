@@ -2,8 +2,8 @@
 
 Usage: /usr/bin/python3 tests/e2e/measure_first_picture.py [VISIT_COUNT [RTT_MS [LOSS]]]
 
-The browser is already running, and has none of the page's files in its cache. The link has 50 Mbit/s, and each request
-to the web server takes one round trip. Visits begin at random phases of the segments.
+The browser is already running, and has none of the page's files in its cache. The link has 50 Mbit/s. A request to
+the web server takes one round trip, whatever its size. Visits begin at random phases of the segments.
 """
 import contextlib
 import io
