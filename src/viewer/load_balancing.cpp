@@ -12,6 +12,13 @@ constexpr double kMaxLossDifference = 0.02;
 // An idle seeder may be a lossy one, which only the comparison with the other senders shows.
 constexpr Duration kMeasurementDuration = 3s;
 
+// Seeders that share a core each report a fraction of its utilization, so their differences count relatively.
+double compute_min_difference(const Ticket& ticket, double utilization) {
+  const DataRate unused_cap = ticket.upload_cap * ticket.load.capacity_fraction * (1 - ticket.load.utilization);
+  const bool is_cpu_bound = ticket.available_rate < unused_cap / 2;
+  return is_cpu_bound ? std::clamp(utilization / 5, 0.04, kMinUtilizationDifference) : kMinUtilizationDifference;
+}
+
 }  // namespace
 
 Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidate& candidate,
@@ -33,7 +40,8 @@ Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidat
       get_utilization(path) - rate / path->get_upload_cap() - (ticket.load.utilization + rate / ticket.upload_cap);
   // A change of sender costs a margin that lossy and narrow links lack, so other viewers make the small corrections.
   const bool is_narrow = compute_link_headroom(senders.get_state()) < kMinLinkHeadroom;
-  const double min_difference = kMinUtilizationDifference * (is_narrow ? 3 : 1) + 2 * path->get_loss();
+  const double min_difference =
+      compute_min_difference(ticket, get_utilization(path)) * (is_narrow ? 3 : 1) + 2 * path->get_loss();
   // Viewers have left a lossy seeder for a reason.
   if (ticket.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
   if (difference < min_difference || !ticket.is_valid(now) || ticket.available_rate < rate ||
