@@ -11,6 +11,7 @@ import os
 import pathlib
 import queue
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -25,6 +26,15 @@ class RecordingHandler(http.server.SimpleHTTPRequestHandler):
         messages.put(self.rfile.read(int(self.headers["Content-Length"])))
         self.send_response(204)
         self.end_headers()
+
+    def do_HEAD(self):
+        """The page checks its link with this request, so the reply needs a round trip through the router."""
+        try:
+            socket.create_connection(self.server.seeder_address, timeout=2).close()
+        except ConnectionRefusedError:
+            super().do_HEAD()
+        except OSError:
+            self.close_connection = True
 
     def log_request(self, *_):
         pass
@@ -62,10 +72,12 @@ def run_viewer(arguments):
     site_directory.mkdir()
     for path in [*arguments.browser_directory.iterdir(), PAGE_PATH]:
         (site_directory / path.name).symlink_to(path.resolve())
+    config = json.loads(arguments.config)
     (site_directory / "options.json").write_text(json.dumps(
-        {"token": arguments.token_file.read_text().strip(), "config": json.loads(arguments.config)}))
+        {"token": arguments.token_file.read_text().strip(), "config": config}))
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0),
                                              functools.partial(RecordingHandler, directory=site_directory))
+    server.seeder_address = tuple(config["seeders"][0].split(":"))
     threading.Thread(target=server.serve_forever, daemon=True).start()
     signal.signal(signal.SIGTERM, lambda *_: messages.put(None))
     browser = start_browser(arguments.kind, arguments.events.with_suffix(".profile"),

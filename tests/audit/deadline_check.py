@@ -4,8 +4,9 @@ import collections
 import itertools
 import math
 
+from capture import MEDIA
 from media import find_media_event, list_played_segments, locate_publications
-from record import EPOCH_DISTANCE
+from record import BROWSER_RESUMPTION_TIME_S, EPOCH_DISTANCE
 
 REPORT_TIMEOUT_S = 1
 # The time that a viewer has to reconnect and to learn what it missed: two segments.
@@ -38,6 +39,16 @@ def find_announcement_time(record, viewer, segment):
     return max(itertools.islice(times, 3 if viewer.has_emulated_link else 1), default=None)
 
 
+def find_reconnection_limit(record, viewer, outage_end):
+    """A browser needs new QUIC handshakes. It knows what it missed at the latest when it fetches media again."""
+    limit = outage_end + RECONNECTION_TIME_S
+    if not viewer.is_browser:
+        return limit
+    media_time = next((datagram.time for datagram in record.datagrams if datagram.time > limit - REPORT_TIMEOUT_S
+                       and datagram.receiver == viewer.name and datagram.first_byte == MEDIA), math.inf)
+    return min(media_time + REPORT_TIMEOUT_S, outage_end + BROWSER_RESUMPTION_TIME_S)
+
+
 def check_deadline(record):
     publications = locate_publications(record)
     ingest_times = {segment: publication["ingest_time"] for segment, publication in publications.items()}
@@ -51,13 +62,15 @@ def check_deadline(record):
             reports[event["segment"]].append(event)
         first_segment = min((event["segment"] for event in viewer.get_events("played")), default=math.inf)
         arrival_times, played_segments = list_arrival_times(record, viewer), list_played_segments(record, viewer)
+        outages = [(interval, find_reconnection_limit(record, viewer, interval.end))
+                   for interval in record.unreachable if viewer.name in interval.names]
         for segment in sorted(ingest_times.keys() | arrival_times.keys()):
             # A segment that was never published has no known ingest time, but that precedes its packets.
             ingest_time = min(ingest_times.get(segment, math.inf), arrival_times.get(segment, math.inf))
             limit = ingest_time + viewer.live_delay_s + REPORT_TIMEOUT_S
-            for interval in record.unreachable:
-                if viewer.name in interval.names and interval.start <= limit and ingest_time <= interval.end:
-                    limit = max(limit, interval.end + RECONNECTION_TIME_S)
+            for interval, reconnection_limit in outages:
+                if interval.start <= limit:
+                    limit = max(limit, reconnection_limit)
             for interval in record.separations:
                 if arrival_times.get(segment, math.inf) > interval.end and interval.includes(viewer.name, ingest_time):
                     limit = max(limit, interval.end + RECONNECTION_TIME_S)

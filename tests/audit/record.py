@@ -13,6 +13,7 @@ SOURCE_SIZE = 56_000 * FEED_DATAGRAM_SIZE  # Of one encoder: 140 s.
 # A null packet that the source does not contain.
 FILLER_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_SIZE, b"\xa5")
 TABLE_HEADERS = (b"\x47\x40\x00", b"\x47\x50\x00")  # Of ffmpeg's PAT and PMT.
+BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays; see docs/browser.md.
 TAKEOVER_TIME_S = 2  # Until the successor's first publication.
 EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 # A new epoch starts at least 180,000 above the last, so numbers that are closer than this share an epoch.
