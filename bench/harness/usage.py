@@ -72,4 +72,7 @@ class CpuMeter:
     def get_usage(self) -> CpuUsage:
         """Returns the mean since construction."""
         elapsed_s, available_s, user_s, system_s = map(operator.sub, self._read_counters(), self._start)
-        return CpuUsage(len(self._cores) - available_s / elapsed_s, (user_s + system_s) / elapsed_s, user_s / elapsed_s)
+        process_load = (user_s + system_s) / elapsed_s
+        # Time that is stolen from a waking core also counts as idle, so the remainder can be too small.
+        core_load = max(len(self._cores) - available_s / elapsed_s, process_load)
+        return CpuUsage(core_load, process_load, user_s / elapsed_s)
