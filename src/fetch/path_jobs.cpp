@@ -7,6 +7,8 @@
 namespace braidcast {
 namespace {
 
+constexpr int kMaxKeptPacketCount = 8;  // A repair up to this size is not worth a cancellation.
+
 bool is_one_range(PacketMask packets, PacketMask next_part_packets) {
   return std::countl_one(packets) > 0 && std::countr_one(next_part_packets) > 0 &&
          std::popcount(packets) + std::popcount(next_part_packets) <= kMaxBurstPacketCount;
@@ -51,6 +53,10 @@ void Path::refund_job(const PendingJob& job) {
 
 void Path::cancel_job(const PendingJob& job) {
   if (!connection_ || canceled_jobs_.size() >= kMaxRequestJobCount) return;
+  // A stalled sender answers it as soon as it continues, a round trip before it could answer a new request.
+  if (job.may_arrive_late && std::popcount(job.packets) <= kMaxKeptPacketCount && !is_near_capacity() &&
+      !status_.load.is_cpu_limited)
+    return;
   canceled_jobs_.push_back(job.id);
   cancellation_sequence_ = connection_->get_next_sequence();
 }

@@ -21,6 +21,7 @@ struct PendingJob {
   TimePoint repeat_time = kDistantPast;  // Of the first request that repeated it after `send_time`.
   bool is_acknowledged = false;
   bool is_probe = false;          // It only measures the link.
+  bool may_arrive_late = false;   // It is a repair, and the home link has room for it at any time.
   bool awaits_next_part = false;  // It leaves together with the next job, which is for the next part.
   bool spans_pause = false;       // Of the client, so its timing and loss say nothing about the path.
   bool is_split = false;          // It left in several bursts.

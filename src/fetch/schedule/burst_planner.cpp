@@ -98,7 +98,8 @@ int BurstPlanner::request_burst(TimePoint now, Path& path, const BurstRequest& b
                    .send_time = send_time,
                    .deadline = piece.download->deadline,
                    .train_interval = train_interval,
-                   .is_probe = burst.is_probe},
+                   .is_probe = burst.is_probe,
+                   .may_arrive_late = burst.is_urgent && rate > state_.profile.get_rate() * 2},
                   burst.request_copy_count);
     packet_count += std::popcount(packets);
   }

@@ -43,8 +43,8 @@ bool has_cpu_backlog(const FetchState& state) { return state.pool_delay > 0ms &&
 int compute_repair_copy_count(double loss, int round_count, bool was_repaired) {
   // The acceptable probability that all copies of this round fail, by rounds left. A first repair concerns many
   // packets.
-  constexpr std::array kFirstRepairRisks{5e-7, 0.15, 0.3};
-  constexpr std::array kLaterRepairRisks{3e-7, 2e-3, 2e-2, 5e-2, 0.15};
+  constexpr std::array kFirstRepairRisks{5e-8, 0.15, 0.3};
+  constexpr std::array kLaterRepairRisks{5e-8, 2e-3, 2e-2, 5e-2, 0.15};
   const auto risks = was_repaired ? std::span<const double>(kLaterRepairRisks) : kFirstRepairRisks;
   if (round_count > std::ssize(risks)) return 1;
   // Even a clean path may fail, because its sender may die.
@@ -72,7 +72,7 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
 int compute_range_request_copy_count(const FetchState& state, int round_count, bool is_link_scarce) {
   const int copy_count =
       compute_request_copy_count(state, is_link_scarce ? std::min(round_count, kScarceRoundCount) : round_count);
-  return round_count < kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
+  return round_count <= kScarceRoundCount && copy_count > 1 ? copy_count + 2 : copy_count;
 }
 
 PacketMask filter_repairs(const FetchState& state, const PartDownload& part, PacketMask packets, const Path& path) {
@@ -125,8 +125,10 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
     batch.due_time = now;
   const bool has_spare_capacity =
       !is_saturated && state.pool_delay == 0ms && state.link.get_pacing_rate() > state.profile.get_rate() * 2;
-  if (has_failed_repair && batch.round_count >= kScarceRoundCount && download.deadline - now < kStallReserve &&
-      has_spare_capacity) {
+  // A short live delay outlasts no stall anyway.
+  const bool is_old = now - download.ingest_time > state.profile.get_segment_duration() * 7 / 4;
+  if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&
+      download.deadline - now < kStallReserve && has_spare_capacity) {
     batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;
     batch.due_time = now;
   }

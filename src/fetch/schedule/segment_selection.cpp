@@ -55,11 +55,14 @@ bool can_catch_up(const FetchState& state, std::span<const SegmentForecast> fore
   const DataRate stream_rate = state.profile.get_rate();
   rate = std::min({rate, stream_rate + (rate - stream_rate) * kCertainSurplusFraction, compute_join_rate(state)});
   const bool may_overflow = state.link.may_have_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
-  const Duration reserve = std::max(state.rtt + state.round_duration * (may_overflow ? 3 : 2), kMinStartupReserve);
+  // One run of losses can take all copies of a round.
+  const bool has_loss_runs = state.link.get_run_loss() > state.link.get_loss();
+  const Duration reserve =
+      std::max(state.rtt + state.round_duration * (may_overflow || has_loss_runs ? 3 : 2), kMinStartupReserve);
   return std::ranges::all_of(forecasts, [&](const SegmentForecast& forecast) {
     int missing_count = forecast.count_missing_packets();
     for (const PartDownload& part : forecast.download->get_parts())
-      missing_count += may_overflow ? std::popcount(part.pending & ~part.get_stored_mask()) / 4 : 0;
+      missing_count += may_overflow || has_loss_runs ? std::popcount(part.pending & ~part.get_stored_mask()) / 4 : 0;
     start_time += kMaxIpPacketSize * missing_count / rate;
     return missing_count == 0 ||
            start_time <= std::max(forecast.end_time + kNegligibleDuration, forecast.download->deadline - reserve);
@@ -130,7 +133,11 @@ class FeasibilityTest {
     // A segment with too few repair rounds is worth an attempt if the next one will have no fewer.
     Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 9 / 5) : reserve_;
     if (state_.is_pool_saturated()) reserve = std::max(reserve_, kFullPoolReserve);
-    return std::max<Duration>(reserve - gain_, 0ms);
+    // On a narrow link, the copies of a last round take the whole gain, so the viewer would stay behind.
+    const bool is_link_limited = has_ample_spare_capacity(state_) &&
+                                 state_.link.get_expected_rate() < state_.profile.get_rate() * kSufficientRateFactor;
+    const Duration net_gain = is_link_limited ? std::min<Duration>(gain_, 0ms) : gain_;
+    return std::max<Duration>(reserve - net_gain, 0ms);
   }
 
   [[nodiscard]] bool leaves_repair_time(const SegmentForecast& forecast, int missing_count, TimePoint end_time) const {

@@ -189,7 +189,7 @@ TEST(RepairCopyCountTest, RisesAsRoundsRunOut) {
   EXPECT_EQ(compute_repair_copy_count(0.1, 6, true), 1);
   EXPECT_EQ(compute_repair_copy_count(0.1, 2, false), 1);
   EXPECT_EQ(compute_repair_copy_count(0.1, 2, true), 3);
-  EXPECT_EQ(compute_repair_copy_count(0.1, 1, false), 7);
+  EXPECT_EQ(compute_repair_copy_count(0.1, 1, false), 8);
   EXPECT_EQ(compute_repair_copy_count(0, 1, false), 4);
 }
 
