@@ -59,6 +59,20 @@ for 2 s, and seeders at the slow interval report a silence 250 ms sooner. With 1
 the takeover moved from 4.87 to 4.62 s, 99% held its first segment 306 ms later instead of 410, and the second segment's
 commit was 4 ms late instead of 290.
 
+`test_day_faults` at full size then still skipped 301 segments at the takeover, after 1,422, because the first segment took
+650 ms to cross the pool. The viewers caused that delay. The analog was 4,000 viewers on 60 seeders of 0.06 cores, two seeds.
+
+| change | skips, kill at 8.9 s | kill at 8.99 s | ms from the commit until 99% hold it |
+| --- | --- | --- | --- |
+| none | 17, 7 | | 460, 386 |
+| Only this: the backlog's parts are announced at most every 200 ms. | 2, 11 | | 380, 375 |
+| Only this: lagging senders stay for 800 ms. Sender changes fall to a sixth. | 4, 6 | | 366, 320 |
+| both | 1, 1 | 1, 2 | 389, 377 |
+| Also, a published first segment is announced only when complete. | | 1, 1 | 370, 323 |
+| Also, viewers without a suspected sender send no probes in those 800 ms. | | 0, 1 | 260, 288 |
+
+The 20 lost sites with distant viewers then skipped 3, all on links of 12 to 13 Mbit/s, and 40 splits none.
+
 When a split healed, viewers discarded old-epoch segments that lacked one packet. They now complete them. A first version
 did so from the split's second commit, and skipped 6 in 60 splits: viewers that changed sides then asked the new side
 for the old numbers. They changed sides because a replacement sender, chosen by a Welcome from before the split, voted too.

@@ -10,6 +10,8 @@ constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
 // While the CPU is scarce, between a viewer's last Status and an announcement.
 constexpr Duration kMinAnnouncementInterval = 500ms;
+// The same for a successor's first two segments, whose parts arrive all at once.
+constexpr Duration kBacklogAnnouncementInterval = 200ms;
 // A viewer may have no job until a Status names a segment, so a backlog of bursts delays it by no more than this.
 constexpr Duration kMaxStatusSilence = 1s;
 // A later call finds the pacer's bucket full. While that recurs, the thread limits the rate, and not the cap.
@@ -44,6 +46,16 @@ TimePoint compute_notice_time(const Connection& connection) {
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
 
+SegmentNumber get_newest_segment(const SegmentSet& segments) {
+  return segments.is_empty() ? 0 : segments.ranges.front().first + segments.ranges.front().count - 1;
+}
+
+bool is_successors_backlog(const SegmentWindow& window, const Edge& edge) {
+  if (edge.segment == 0) return false;
+  const SegmentDescriptor& descriptor = window.find_part(edge.segment, edge.part_index)->get_manifest().descriptor;
+  return descriptor.previous_epoch_last_segment != 0 && descriptor.segment - descriptor.epoch < 2;
+}
+
 bool starts_epoch(SegmentNumber segment, SegmentNumber previous_segment) {
   return previous_segment != 0 && segment > previous_segment + kMaxImpliedSegmentCount;
 }
@@ -57,14 +69,18 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
   const Commit* previous_commit = std::exchange(newest_commit_, window.get_newest_commit());
 
   if (!window.shares_all_entries(previous->window)) {
+    const SegmentNumber previous_held_segment = get_newest_segment(holdings_.published);
     holdings_ = window.get_holdings();
     const bool has_news = edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
                           get_segment(newest_commit_) != get_segment(previous_commit);
-    const Duration interval = is_cpu_bound_ ? kMinAnnouncementInterval : Duration{};
-    // After a takeover, all jobs wait for numbers that will not come, so no burst would tell the viewers.
-    const bool is_takeover = starts_epoch(edge_.segment, previous_edge.segment) ||
-                             starts_epoch(get_segment(newest_commit_), get_segment(previous_commit));
-    request_statuses(now, is_takeover ? timers_ : subscribers_, has_news ? interval : Duration::max());
+    // After a takeover, all jobs wait for numbers that will not come, so no burst would tell the viewers. They learn of
+    // a published segment once it is complete, because their Statuses would delay its way through the pool.
+    const bool is_takeover =
+        (starts_epoch(edge_.segment, previous_edge.segment) && get_segment(newest_commit_) <= previous_edge.segment) ||
+        starts_epoch(get_newest_segment(holdings_.published), previous_held_segment);
+    Duration interval = !is_takeover && is_successors_backlog(window, edge_) ? kBacklogAnnouncementInterval : 0ms;
+    if (is_cpu_bound_) interval = kMinAnnouncementInterval;
+    request_statuses(now, is_takeover ? timers_ : subscribers_, has_news || is_takeover ? interval : Duration::max());
     scratch_entries_.assign(waiting_.get_entries().begin(), waiting_.get_entries().end());
     prefetch_connections(scratch_entries_);
     for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);

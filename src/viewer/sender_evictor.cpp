@@ -8,6 +8,8 @@
 namespace braidcast {
 namespace {
 
+// A successor's first segment crosses thousands of seeders, and a sender's Status reports it, within this time.
+constexpr Duration kEpochSpreadTimeout = 800ms;
 constexpr double kModerateExcessLoss = 0.07;
 constexpr Duration kLastingLossDuration = 2s;  // The recent ratio has forgotten a lost burst by then.
 constexpr Duration kLossBlockDuration = 30s;
@@ -43,7 +45,8 @@ bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanki
 
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   apply_verdicts(now);
-  if (std::exchange(epoch_, senders_.get_state().newest_epoch) != senders_.get_state().newest_epoch) epoch_time_ = now;
+  const SegmentNumber previous_epoch = std::exchange(epoch_, senders_.get_state().newest_epoch);
+  if (previous_epoch != 0 && previous_epoch != epoch_) epoch_time_ = now;
   PathList paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(path.get());
   Path* lossy_path = nullptr;
@@ -90,10 +93,11 @@ bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
   return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
 }
 
-// At a takeover a sender counts as lagging until its next Status, which a poll brings within a round trip.
 bool SenderEvictor::is_known_to_lag(TimePoint now, const Path& path) const {
-  return path.is_lagging() && (path.get_last_receive_time() > epoch_time_ || now - epoch_time_ > path.get_rtt());
+  return path.is_lagging() && !is_epoch_spreading(now);
 }
+
+bool SenderEvictor::is_epoch_spreading(TimePoint now) const { return now - epoch_time_ < kEpochSpreadTimeout; }
 
 // The replacement of a draining sender may refuse, and a full pool then needs that sender until it exits.
 bool SenderEvictor::has_retired(const Path& path) const {

@@ -17,6 +17,8 @@ class SenderEvictor {
   void evict_senders(TimePoint now, const SenderRanking& ranking);
   // Whether a lossy sender is about to be replaced.
   [[nodiscard]] bool has_pending_eviction() const { return eviction_time_ != kNever; }
+  // Whether a new epoch may still be on its way to some senders.
+  [[nodiscard]] bool is_epoch_spreading(TimePoint now) const;
 
  private:
   [[nodiscard]] bool is_known_to_lag(TimePoint now, const Path& path) const;

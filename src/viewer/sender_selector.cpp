@@ -97,7 +97,9 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   const bool is_commit_overdue = is_playing && now > fetcher_.get_commit_due_time();
   const bool is_urgent = !has_enough_senders || lacks_headroom || has_doubtful_sender || is_commit_overdue ||
                          evictor_.has_pending_eviction();
-  probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
+  // The whole audience's Hellos would delay a new epoch's first segment, and no candidate has it any sooner.
+  if (!evictor_.is_epoch_spreading(now) || std::ranges::any_of(state_.paths, &Path::is_suspected))
+    probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
 }

@@ -1,4 +1,5 @@
 #include "server_fixture.h"
+#include "support/sample_segment.h"
 
 namespace braidcast {
 namespace {
@@ -219,18 +220,24 @@ TEST_F(ServerJobsTest, AnnouncesChangesToSubscribersAndHoldingsToSeedersOnly) {
   EXPECT_THAT(get_messages<Status>(seeder)[1].holdings.value().partial, ElementsAre(FieldsAre(kSegment, 0b11)));
 }
 
-TEST_F(ServerJobsTest, AnnouncesOnlyTheFirstCommitOfANewEpochToEveryViewer) {
+TEST_F(ServerJobsTest, AnnouncesANewEpochToEveryViewerOnceItsFirstSegmentIsComplete) {
   add_all_parts();
   add_commit();
   const TestClient viewer = connect_client();
   constexpr SegmentNumber kNewEpoch = kSegment + 200'000;
   for (const SegmentNumber segment_number : {kNewEpoch, kNewEpoch + 1}) {
-    content.window.add_commit({.descriptor = {segment_number, kNewEpoch}});
-    publish_content();
-    advance_time(10ms);
+    const Segment new_segment =
+        sample::seal_segment(sample::generate_media(kPartMediaSize + 1), {segment_number, kNewEpoch});
+    content.window.add_commit(new_segment.commit);
+    for (const PartPointer& part : new_segment.parts) {
+      content.window.add_part(part);
+      publish_content();
+      advance_time(10ms);
+    }
   }
   ASSERT_THAT(get_messages<Status>(viewer), SizeIs(1));
   EXPECT_EQ(get_messages<Status>(viewer)[0].commit.value().descriptor.segment, kNewEpoch);
+  EXPECT_TRUE(get_messages<Status>(viewer)[0].edge.is_last_part);
 }
 
 TEST_F(ServerJobsTest, SignalsDrainingAndKeepsServing) {
