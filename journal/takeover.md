@@ -71,7 +71,8 @@ commit was 4 ms late instead of 290.
 | Also, a published first segment is announced only when complete. | | 1, 1 | 370, 323 |
 | Also, viewers without a suspected sender send no probes in those 800 ms. | | 0, 1 | 260, 288 |
 
-The 20 lost sites with distant viewers then skipped 3, all on links of 12 to 13 Mbit/s, and 40 splits none.
+The 20 lost sites with distant viewers then skipped 3, all on links of 12 to 13 Mbit/s, and 40 splits none. In 60
+other splits, two viewers changed sides late and waited those 800 ms in vain, so the wait is only for an epoch that is new.
 
 When a split healed, viewers discarded old-epoch segments that lacked one packet. They now complete them. A first version
 did so from the split's second commit, and skipped 6 in 60 splits: viewers that changed sides then asked the new side

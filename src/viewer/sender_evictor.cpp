@@ -46,7 +46,14 @@ bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanki
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   apply_verdicts(now);
   const SegmentNumber previous_epoch = std::exchange(epoch_, senders_.get_state().newest_epoch);
-  if (previous_epoch != 0 && previous_epoch != epoch_) epoch_time_ = now;
+  if (previous_epoch != epoch_) {
+    epoch_time_ = now;
+    // An epoch that a sender reported long ago is that of a split network, and will not reach the others.
+    is_epoch_new_ = now - std::exchange(rival_time_, kNever) < kEpochSpreadTimeout && previous_epoch != 0;
+  }
+  for (const auto& path : senders_.get_state().paths) {
+    if (path->get_status().clock.epoch > epoch_) rival_time_ = std::min(rival_time_, now);
+  }
   PathList paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(path.get());
   Path* lossy_path = nullptr;
@@ -93,11 +100,15 @@ bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
   return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
 }
 
+// At a takeover a sender counts as lagging until its next Status, which a poll brings within a round trip.
 bool SenderEvictor::is_known_to_lag(TimePoint now, const Path& path) const {
-  return path.is_lagging() && !is_epoch_spreading(now);
+  return path.is_lagging() && !is_epoch_spreading(now) &&
+         (path.get_last_receive_time() > epoch_time_ || now - epoch_time_ > path.get_rtt());
 }
 
-bool SenderEvictor::is_epoch_spreading(TimePoint now) const { return now - epoch_time_ < kEpochSpreadTimeout; }
+bool SenderEvictor::is_epoch_spreading(TimePoint now) const {
+  return is_epoch_new_ && now - epoch_time_ < kEpochSpreadTimeout;
+}
 
 // The replacement of a draining sender may refuse, and a full pool then needs that sender until it exits.
 bool SenderEvictor::has_retired(const Path& path) const {

@@ -38,6 +38,8 @@ class SenderEvictor {
   VerdictExchange verdicts_;
   SegmentNumber epoch_ = 0;
   TimePoint epoch_time_ = kDistantPast;  // When `epoch_` changed.
+  TimePoint rival_time_ = kNever;        // When a sender first reported a higher epoch.
+  bool is_epoch_new_ = false;
   TimePoint eviction_time_ = kNever;
 };
 
