@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import fcntl
 import hashlib
 import json
@@ -9,7 +10,6 @@ import os
 import pathlib
 import re
 import signal
-import socket
 import subprocess
 import sys
 import threading
@@ -278,9 +278,11 @@ class Deployment:
 
     def monitor_rtnl_lock(self):
         """A busy machine can hold this lock for seconds. That blocks `ip`, Firefox and the start of an SRT listener."""
+        libc = ctypes.CDLL(None)  # socket.if_nameindex would wait with the GIL, and stop the feed and the players.
+        libc.if_nameindex.restype = ctypes.POINTER(ctypes.c_byte)
         while self.is_recording:
             start_time = time.time()
-            socket.if_nameindex()
+            libc.if_freenameindex(libc.if_nameindex())
             if time.time() - start_time > MIN_RECORDED_RTNL_WAIT_S:
                 self.record.rtnl_waits.append((start_time, time.time()))
             time.sleep(MONITOR_INTERVAL_S)
