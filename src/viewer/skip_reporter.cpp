@@ -32,7 +32,7 @@ bool SkipReporter::is_first_entry_redundant(Entries entries) const {
 }
 
 TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
-  return std::max(get_next_deadline(), entry.learn_time) + kRecordTimeout;
+  return std::max(get_next_deadline() - unlocated_duration_, entry.learn_time) + kRecordTimeout;
 }
 
 // An estimate that is too high can be corrected only by the next report, so the last one before a played segment waits.
@@ -48,6 +48,7 @@ void SkipReporter::report_gap(const TimelineEntry& entry) {
   timeline_ = entry.descriptor->timeline;
   min_position_ = entry.descriptor->position;
   position_ = min_position_ - gap;
+  unlocated_duration_ = {};
   if (entry.is_timed) ingest_time_ = entry.local_ingest_time - gap;
   if (entry.segment - 1 > event_segment_ || (gap > kMaxEstimateError && entry.is_complete())) {
     report_skip(entry.segment - 1, event_segment_ == 0 ? SkipReason::kLate : SkipReason::kUnpublished, gap);
@@ -79,6 +80,7 @@ void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
     const Duration excess = *later_gap - std::max(duration, max_played_duration_) * (entry_count - 1);
     // The first numbers of an epoch that the viewer joins late stand for media that it has played.
     if (event_segment_ < entry.epoch && !entry.descriptor && excess < duration / 2) return;
+    if (next->epoch == entry.epoch) unlocated_duration_ += std::max({share, excess, duration}) - duration;
     duration = next->epoch == entry.epoch ? std::max(share, excess) : std::min(duration, share);
   }
   report_skip(entry.segment, reason, duration);

@@ -55,6 +55,7 @@ class SkipReporter {
   Duration position_{};
   TimePoint ingest_time_ = kDistantPast;  // Of `position_`, unless the encoder has stalled.
   Duration min_position_{};               // Of a segment that may be played. Below `position_` if that is estimated.
+  Duration unlocated_duration_{};         // The part of `ingest_time_` that is a gap which may follow the next entries.
   Duration max_played_duration_{};
   SegmentNumber event_segment_ = 0;  // Of the latest event.
 };

@@ -106,6 +106,15 @@ TEST_F(PlayoutTest, FetchesThePredecessorsThatTheNewEpochNames) {
   EXPECT_FALSE(fetcher.has_segment(kOldEpoch + 3));
 }
 
+// The numbers account for 2 s less than the gap. If that time follows them, all were due when the viewer learned of
+// them.
+TEST_F(PlayoutTest, ReportsUntimedNumbersInTimeWhereverTheirGapIs) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  announce_segment(11, kOldEpoch + 9);
+  EXPECT_THAT(list_reports_until(13s), testing::SizeIs(8));
+  EXPECT_EQ(sum_reports_until(13s), 10s);
+}
+
 // A publisher that knew no predecessor starts a new timeline, which only the viewer's clock relates to the old one.
 TEST_F(PlayoutTest, MeasuresTheGapToANewTimelineOnlyWithItsClock) {
   constexpr SegmentNumber kUntimedEpoch = 3 * kOldEpoch;
