@@ -46,8 +46,11 @@ TimePoint compute_queue_timeout(const FetchState& state, const Path& path, const
   if (arrival_time > std::max(expected_time, path.get_last_receive_time()) + path.get_rtt() + kTolerableBacklog)
     return kDistantPast;
   TimePoint move_time = job.deadline - round_duration * kQueuedJobRoundCount;
-  // A job that is about to be sent, and will leave a round for its repairs, would only be duplicated.
-  if (is_queued && arrival_time + kTolerableBacklog < job.deadline - round_duration)
+  // A job that is about to be sent, and will leave a round for its repairs, would only be duplicated. The backlog
+  // of a sender that serves other clients first grows with the wait, so its job would always seem about to be sent.
+  const Duration min_backlog = std::ranges::min(state.senders, {}, &Path::get_backlog)->get_backlog();
+  if (is_queued && path.get_backlog() < min_backlog + 2 * kMaxQueueDelayError &&
+      arrival_time + kTolerableBacklog < job.deadline - round_duration)
     move_time = std::max(move_time, arrival_time + kTolerableBacklog);
   return std::min({silence_timeout, arrival_time + kMaxQueueDelayError, move_time});
 }
