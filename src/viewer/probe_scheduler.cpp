@@ -6,7 +6,9 @@ namespace braidcast {
 namespace {
 
 constexpr int kSurveyProbeCount = 7;
-constexpr int kFirstContactProbeCount = 6;
+// Outlasts a run of losses on the home link.
+constexpr int kFirstContactProbeCount = 36;
+constexpr int kMinJoinProbeCount = 6;
 constexpr Duration kOverloadMemory = 10s;
 constexpr int kShortageProbeCount = 3;
 // A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
@@ -43,8 +45,9 @@ int ProbeScheduler::take_probes(TimePoint now, int count) {
   const Duration elapsed = now - std::exchange(budget_time_, now);
   spent_count_ = std::max(spent_count_ - to_seconds(elapsed) / to_seconds(refill_interval), 0.0);
   const int candidate_count = senders_.get_pool().get_candidate_count();
-  const int max_count =
-      is_playing ? candidate_count : std::clamp(candidate_count, kFirstContactProbeCount, kSweepProbeCount);
+  int max_count = is_playing ? candidate_count : std::clamp(candidate_count, kMinJoinProbeCount, kSweepProbeCount);
+  if (!has_contact) max_count = kFirstContactProbeCount;
+  spent_count_ = std::min<double>(spent_count_, max_count);
   count = std::clamp(static_cast<int>(max_count - spent_count_), 0, count);
   spent_count_ += count;
   return count;
