@@ -62,6 +62,18 @@ TEST(CpuOverloadTest, BacklogOfATakeoverDrainsOnLossyLinks) {
   EXPECT_EQ(get_mean_figure(report, 25, "played_segments_per_s"), 580);
 }
 
+TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {
+  const auto count_hellos = [](int watch_s) {
+    return watch_s * simulate_scenario(fmt::format(R"(duration_s = 32
+        seeders = [{{name = "edge", count = 3, upload_cap_mbps = 100}}]
+        viewers = [{{name = "home", count = 1, join_s = 1, watch_s = {}, loss_percent = 100}}])",
+                                                   watch_s))
+                         .report.diagnostics.at("hellos_per_viewer_s");
+  };
+  EXPECT_GE(count_hellos(2), 30);
+  EXPECT_LT(count_hellos(30) - count_hellos(20), 10);
+}
+
 TEST(CpuOverloadTest, SurgeFillsTheCapacityWithoutHarmingThoseWhoWatch) {
   const Report report = simulate_pool(20, 500, 1000, "[8, 10]", "");
   const double capacity = 500 / get_mean_figure(report, 5, "utilization");
