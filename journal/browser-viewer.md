@@ -48,6 +48,9 @@ time. Cells are the median and the maximum in ms.
 | the same, until the picture moves | 50 | 1,791; 2,301 | 1,568; 2,143 |
 | the same picture at 10% loss and 300 ms | 15 | 4,967; 5,708 | 4,403; 4,877 |
 
+At 472d100 Chromium gave 1,108 and 2,146 ms, with 1 of 50 visits above 1.5 s. The load average then rose to about 180 on 32
+cores, and Firefox's median was 2,331 ms.
+
 Nested imports, the settings, the worker and the module loaded one after another. Preloading starts the viewer 180 ms
 sooner in Chromium and 260 ms sooner in Firefox. The rest is the preview: the first segment was complete up to 1 s before
 its deadline, and its keyframe is now shown meanwhile. Playing it early would only move the wait to the second segment.
@@ -74,6 +77,9 @@ Seconds from the end of successive outages to the next played segment, in Chromi
 
 Spacing all datagrams was a mistake, since it discarded the polls that the viewer times to save a segment. At 10% and
 300 ms, with the busiest sender killed every 20 s, each browser then played 304 segments and skipped none.
+
+With all seeders down for 100 s and the web server up, Firefox played again after 8 s and Chromium after 28 s. After a
+second such outage Firefox again took 8 s, and Chromium had not returned after 45 s.
 
 In a pool of 30, each routine probe went to another seeder and cost it a handshake: 40 in 100 s. With six fixed spares
 there were none. After half of that pool failed there were 10 in 80 s in place of 46, and no skip either way.
