@@ -320,3 +320,82 @@ no capacity; fetching ahead of them after every restart would cost skips to prev
 Five failures of the search (950067, 950276, 950593, 950599, 951421) also remain. In the three that were traced, the
 holders sent first copies at a constant rate for nearly all of the 2 s. In the other two, a seeder that is cut off from the
 publisher needs 97% or more of the two holders' caps.
+
+## The replication module
+
+317d066 moved this code into `src/replicate` and made a job's priority a field. 4c95365 replaced three orders with one,
+fewest holders first, and shortened the detection of a failed holder. The aim of 1,400 lines was missed: it has 2,309,
+and `is_replica` remains in `src/fetch`. Restoration is no better than before. Counts are of failing scenarios at f2dcd1d
+and d52f095, from seed 1, with at most 12 viewers.
+
+| `--ranges` | scenarios | `replication`, not proved impossible | `recovery` |
+| --- | --- | --- | --- |
+| `tight` | 100 | 19 and 20 | 49 and 27 |
+| `repeated` | 40 | 7 and 8 | 31 and 26 |
+| `mass` | 93 | 4 and 4 | 1 and 2 |
+
+## The search with the single scheduler
+
+A scenario's cost follows its audience, and most defects need no audience. Five viewers, 600 kbit/s and at least two
+faults of publishers take 0.2 s, and exposed most of the following.
+
+| symptom | cause | remedy and result |
+| --- | --- | --- |
+| A standby's first commit has three holders in a pool of six. | Relays carry heartbeats only to the active publisher. | 93379a4: a relay sets a flag, and the quorum is five for 660 ms. A relayed session with each publisher would be exact, and was not built. A seeder that is isolated during the takeover itself is still missed. |
+| Seeders of 0.2 Mbit/s serve nothing for 3 s, so the checker refutes their holdings. | Probes of a silent publisher took about half of the cap, ahead of media. | d52f095 limits them to 5%: from 3 to 0 of 150 fresh scenarios with such caps, and 4% fewer skips. |
+| A gap of 28 s is reported as 34.7 s. | The viewer measured the gap to a new timeline before it had that epoch's clock. | 0cd3673: from 2 to 0 of 16 seeds of that scenario. |
+| A skip is reported 1.4 s after the viewer learned of it. | The first report of a gap took the time that no number explained, which postponed the later reports. | e1b7886 |
+| `deadline` in 5 of 2,000 `brief` scenarios, without any skip. | The checker required a report for a higher number whose media preceded the viewer's first segment. | 50e84df |
+| Viewers' repairs wait 600 ms at a seeder after a publisher's return. | The pool copied a discarded segment ahead of them. | 004e901 makes those spare copies. It gained nothing measurable: 65 failing runs of 92 before and after. |
+
+### `recovery`: not kept
+
+Each row changes one parameter. The sets are failing hostile scenarios with two seeds each, so any change tends to lower
+the count a little. Set A has 92 runs with small seeders, and set B 216 of all kinds.
+
+| change | failing runs of A, from 65 | of B, from 139 |
+| --- | --- | --- |
+| Eight senders whenever they are small | 63 | |
+| Required headroom of 3 times the demand, not 1.2 | 62 | 125 |
+| Twice the rate from a sender's spare capacity | 66 | |
+| A fifth of the request budget reserved for repairs | 66 | |
+| A window's queue of 60 ms, not 150 | 66 | |
+| All copies between seeders after viewers, as a bound | 62 | |
+| Deadline order at seeders for 2.5 s, not 1; 63cb1ea has 2 s | 59 | |
+| A full pool's reserve of 320 ms, not 800 | | 137 |
+| No reserve before a segment is given up | | 136, with 12% more skips |
+| Twice the repair batch in a saturated pool | | 139 |
+| Repairs wait at most 40 ms for a burst, not 400 | | 133 |
+| Ranges of half the duration | | 132 |
+| Jobs of up to 24 packets pass a seeder's queue, not 8 | | 143 |
+| Jobs leave a queue that is 280 ms longer, not 700 | | 139 |
+
+On 450 fresh scenarios with small seeders, the larger headroom lowered the failures from 29 to 24, but raised the
+violations from 454 to 561.
+
+### What remains
+
+Hostile seeds 8,200,001 to 8,202,000. A scenario counts in the first class that fits its first violation, by its
+parameters and not by a trace. Each commit ran its own checker.
+
+| `recovery` fails | f2dcd1d | 472d100 |
+| --- | --- | --- |
+| around an outage of the only publisher | 22 | 34 |
+| around a period with under three seeders | 22 | 33 |
+| at a live delay of 2 or 3 s | 15 | 16 |
+| on a link under twice the stream's rate | 14 | 11 |
+| with a mean cap under 3.5 times the stream's rate | 5 | 10 |
+| otherwise | 4 | 8 |
+| in all | 82 | 112 |
+
+Both fail 60 of them. Of the 52 that only 472d100 fails, 32 still fail at e1b7886, so many are marginal. The checker
+now counts a sender as serving for 2.5 s, not 1.5, which explains only two of those 32. In two others f2dcd1d lost the
+same segment without a violation. The rest of the rise is unexplained, and counts as a regression.
+
+In `brief`, seeds 8,100,139 and 8,100,211 failed at 472d100: a job stayed at a sender with a growing backlog after a
+takeover. With other simulation seeds, the second failed 2 of 40 runs before 5b8e8f3, and 1 of 60 after.
+
+The aim of under 20 is out of reach while the first two rows stand, for the reason in catch-up.md. The checker requires
+a segment if half a round trip and its transfer fit. A viewer that keeps `live_edge` loses another half to its clock, and
+the pool needs its utilization times 1 s. The audit's `late_publisher_return` has the same bound, and had 5 violations in
+15 items (real processes, seed 811, 50e84df).
