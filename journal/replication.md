@@ -393,7 +393,9 @@ now counts a sender as serving for 2.5 s, not 1.5, which explains only two of th
 same segment without a violation. The rest of the rise is unexplained, and counts as a regression.
 
 In `brief`, seeds 8,100,139 and 8,100,211 failed at 472d100: a job stayed at a sender with a growing backlog after a
-takeover. With other simulation seeds, the second failed 2 of 40 runs before 5b8e8f3, and 1 of 60 after.
+takeover. With other simulation seeds, the second failed 2 of 40 runs before 5b8e8f3, and 1 of 60 after. In that one,
+the only sender that had announced the new epoch got the whole backlog, and then sent nothing for 1.5 s. Its jobs moved
+with 1 s left.
 
 The aim of under 20 is out of reach while the first two rows stand, for the reason in catch-up.md. The checker requires
 a segment if half a round trip and its transfer fit. A viewer that keeps `live_edge` loses another half to its clock, and
