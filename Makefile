@@ -34,7 +34,8 @@ package: build browser
 
 test: compile-release browser
 	$(CTEST) --test-dir build
-	/usr/bin/python3 -m pytest tests/e2e --numprocesses $(E2E_JOBS) --durations 10
+	/usr/bin/python3 -m pytest tests/e2e -m 'not exclusive' --numprocesses $(E2E_JOBS) --durations 10
+	/usr/bin/python3 -m pytest tests/e2e -m exclusive
 
 lint: compile-release browser
 	scripts/lint.sh

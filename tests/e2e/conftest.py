@@ -7,6 +7,10 @@ from players import Browser  # noqa: E402
 from streams import encode_sample  # noqa: E402
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "exclusive: needs most of two cores at times, so `make test` runs it alone")
+
+
 @pytest.fixture
 def deployment(tmp_path):
     """Fresh keys and no process. Processes that a test starts through it end with the test."""

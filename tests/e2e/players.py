@@ -112,6 +112,7 @@ class Browser(webdriver.Chrome):
         if os.geteuid() == 0:
             options.add_argument("--no-sandbox")
         super().__init__(service=Service(shutil.which("chromedriver")), options=options)
+        self.set_page_load_timeout(60)  # The default is 300 s.
 
     def open_page(self, url):
         self.get(url)

@@ -31,6 +31,7 @@ def assert_reports_match_publication(browser, publishers):
     return events
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("kind", BROWSERS)
 def test_worst_link_skips_nothing_through_kills_a_takeover_and_a_hidden_tab(deployment, site, long_sample_path, kind):
     feed_addresses = [allocate_address(), allocate_address()]
