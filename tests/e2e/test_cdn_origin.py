@@ -44,6 +44,11 @@ def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, b
     def start_origin(address):
         return start_server_viewer(deployment, "--cdn-origin", address, "--cdn-secret-file", secret_path)
 
+    def fetch_common_playlist():
+        """A segment may become due between the two requests."""
+        first, second = (fetch_from_origin(address, "stream.m3u8") for address in (first_address, second_address))
+        return first == second and first.decode()
+
     first_origin = start_origin(first_address)
     start_nginx(deployment, configuration, f"http://{cdn_address}/")
     browser.get(f"http://{first_address}/")  # Any page of another origin than the CDN's.
@@ -53,8 +58,8 @@ def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, b
     browser.execute_script(PLAY_SCRIPT, f"http://tv.test:{cdn_address.split(':')[1]}/stream.m3u8")
 
     start_origin(second_address).wait_for_events("played", 9)
-    playlist = fetch_from_origin(first_address, "stream.m3u8").decode()
-    for path in ("stream.m3u8", *re.findall(r"hls/\d+\.ts", playlist)):
+    playlist = wait_until(fetch_common_playlist, "the same playlist from both origins", timeout_s=2)
+    for path in re.findall(r"hls/\d+\.ts", playlist):
         assert fetch_from_origin(first_address, path) == fetch_from_origin(second_address, path)
     first_origin.send_signal(signal.SIGSTOP)  # Worse than an exit, since nginx must wait for a timeout.
     end_position_s = browser.read_video_property("buffered.end(0)") + 3
