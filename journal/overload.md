@@ -110,6 +110,38 @@ Six real seeders on one core stayed about 30 points apart after two returned. A 
 part of its utilization, so the threshold of 10 points was too coarse. With a fifth of the sender's utilization, at least
 4 points, they were 7 and 6 points apart after 30 s.
 
+## Real processes
+
+`bench/overload.py --send-delay-steps 1500`, six seeders on one core, C of about 2,000 (1,081 at f2dcd1d). The first three
+runs are of 1a0e35b. The machine's load average reached 160 during them, which slowed the seeders' core and at times
+starved the viewers. The fourth has b952604's change, and its viewers had three cores of their own.
+
+| case | figure | three runs | fourth |
+| --- | --- | --- | --- |
+| 1 C | playing / C; skips of about 43,000 of those watching | 0.90, 0.88, 0.70; 1,469, 0, 3,661 | 0.96; 0 |
+| 1.5 C | the same | 0.89, 0.89, 0.75; 0, 1, 872 | 0.95; 0 |
+| 3 C | the same | 0.99, 0.74, 0.89; 0, 2,114, 2 | 1.00; 0 |
+| 10 C | the same | 0.96, 0.44, 0.80; 0, 7,006, 0 | 0.82; 0 |
+| any demand | longest commit delay | 41, 60, 59 ms | 43 ms |
+| pause of 1 s | skips | 0 of 88,807 | |
+| pause of 5 s | last skip | 16 or more, 2.0, 3.0 s | 2.0 s |
+| hog | last skip | 16 or more, 6.8, 16 or more | 9.9 s |
+| loss | last skip | 13.0, 9.0, 10.9 s | 7.0 s |
+| restart | last skip | 9.9, 12.9, 16 or more | 16 or more |
+| rejoin | startup p99 | 12.0, 6.4, 8.7 s | |
+| 0.7 C in 1 s | startup p99 | 6.2, 5.5, 8.2 s | |
+| token flood | startup p99 of the other token | 5.5, 5.6, 8.2 s | |
+| half of the CPU | first waiting viewer; last skip after its return | before it, 1.6, 2.6 s; 5.4, 7.4, 11.5 s | |
+| rebalancing | points apart after 30 s | 10, 10, 11 | |
+
+f2dcd1d played nothing from 1 C on, in one run. The triggers aim for 85% CPU, but began at 83 to 100%. The first run at
+1 C skipped with no sign of starved viewers, and its cause is not known.
+
+Four seeders with a core each (`--send-delay-steps 4500`, C = 2,674) have one valid run of four cases, from shortly before
+9e4553b: 1.07 C played at 3 C with 0 of 57,920 skipped; a restart skipped 0 of 39,861; skips ended 4.0 s after the loss;
+and 0.7 C had a startup p99 of 5.1 s. A later series was ended after five cases, at a load average of 457: in four of them,
+viewers skipped before any trigger.
+
 ## What failed
 
 - **Spacing a viewer's requests** by the reported backlog helped after a loss episode on one seed, but delayed repairs:
