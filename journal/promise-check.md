@@ -15,20 +15,20 @@ All figures are of real processes on one machine, a 32-core AMD EPYC virtual mac
 | Caps on what is sent and on what is asked | `upload_cap` | Every sliding second of the capture, and the decoded jobs of `watch`'s requests. |
 | Nothing late, with wrong wall clocks | `live_edge` | The time at which the last byte left the pipe. Clocks are wrong by +3 h, -5 h and -1 h. |
 | At most two skips after a sender fails | `recovery` | Viewers that got media from the sender in the second before. |
-| No skip from a seeder failure, a rolling restart, an overload or random datagrams; a takeover costs 3 segments; delivery resumes by itself | `continuity`, `load_report` | Every gap in the source bytes played must lie in a period that its fault permits. |
+| No skip from a seeder failure, a rolling restart, an overload or random datagrams, or from a takeover; delivery resumes by itself | `continuity`, `load_report` | Every gap in the source bytes played must lie in a period that its fault permits. |
 | A seeder that corrupts, withholds, replays, or lies about time or capacity loses 90% of its traffic in 5 s | `corruption_response` | The capture, in periods of 5 s until the end. |
 | A replacement seeder catches up, and takes load within 5 s | `uptake` | The capture and its events, in a rolling restart. |
 | No media without a valid token or a validated address, none beyond a grant, and no effect on another's connection | `access` | The capture, and clients that ask for 100 Mbit/s, change their port, or close another's connection. |
 | Ciphertext on the wire, no key in a log | `confidentiality` | Sampled packets and all logs. |
 | No crash, exit status 0 on SIGTERM and at the end of a stream, `watch` under 30 MB | `processes` | Exit statuses and `VmHWM`. |
 
-The 23 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
-links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 38 mutations to
+The 62 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
+links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 49 mutations to
 copies of its records, at least one per check, and does not pass unless each is detected.
 
 Not checked: a full disk
-or a closed pipe; the HTTP outputs; a keyframe interval other than 1 s; loss between seeders; pools of more than 8.
-Home links use the product's own `--emulate-link`.
+or a closed pipe; the HTTP and CDN outputs; RTP; variable bit rates; CPU overload; loss between seeders; pools of more than 9.
+Native viewers' links use the product's own `--emulate-link`. source-byte-checks.md has the later checks and runs.
 
 ## Findings
 

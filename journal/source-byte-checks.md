@@ -97,3 +97,66 @@ neither that nor the first three.
 
 After a gap, the publisher repeats the PAT and PMT before the keyframe if the gap took them. The audit first reported
 that segment as not consecutive. It now accepts copies of the source's two tables there, and nowhere else.
+
+## Browsers as recorded viewers
+
+Chromium and Firefox replace two of the six recorded viewers, so ten existing scenarios and all checks apply to them.
+
+| question | options |
+| --- | --- |
+| What is a browser's output? | The `played` event's hash is the product's own statement. The recorder copies the bytes at the decoder's input instead. They lack tables and null packets, so their tracks are compared with the source range that has the hash. |
+| Which link? | The kernel had no netem, and a relay hides the seeders' addresses. Two TUN devices with a queue between them are independent of the product, and pass the router's capture and partitions. |
+| Which packets are media? | QUIC hides the type, so the size decides. A browser's requests cannot be checked against the caps. |
+
+The `pictures` check was added because Chromium got every byte right and decoded no frame.
+
+## Findings from 47fdd26 on
+
+| finding | scenario | state |
+| --- | --- | --- |
+| A feed loss of 3 to 135 ms was played as an unreported hole, although the standby had the bytes. | `short_failures_*`, `packet_loss` | Fixed. |
+| After an outage with a plausible continuity counter, a segment had one datagram from behind the gap. | `common_failures` | Fixed. |
+| Gap durations were wrong by up to 285 ms, where arrival times stood in for media time. | `publisher_faults`, `common_failures`, `tight_restoration` | Fixed, in two rounds. |
+| Chromium showed no picture with MPEG Layer II audio. | `browser_*` | Fixed. |
+| Firefox never reconnected to a restarted seeder, and Chromium not within 10 s of an outage of 25 s. | `browser_rolling_restart`, `browser_missed_takeovers` | Fixed. |
+| A stall of the pool for 1 s cost 2 of 9,005 viewer-segments. | `pool_stalls` | Repairs get more copies. No skip in the runs since, which are too few to prove it. |
+| A starting seeder or SRT listener waited up to 25 s for the RTNL lock. | several | Fixed for seeders. An SRT listener on a wildcard address still waits. |
+| After all servers restarted, one viewer skipped the first new segment 2.1 s before its deadline, and reported its number twice. | `clock_regression` | Seen once, with seed 602. |
+| Viewers skip segments that are published under about 1 s before their deadlines. | `late_publisher_return` | Open: the first known violation of `recovery`. |
+| `load` reports "later media" under a lower number when both feeds stall around a split. Both epochs may publish then, so this is probably a false report. | seed 601 | Open. |
+
+One limit changed. The 2 s in which a cut-off viewer must reconnect were written for UDP, and browsers at 10% loss and
+300 ms took 2.1 to 4.9 s. A browser now has the 10 s of docs/browser.md, and must report within 1 s of its first media.
+
+## All runs
+
+Real processes on 24 cores of one machine, with a load average of 25 to 145 from other work. Each run of all
+`takeovers_*` has 54 takeovers, six of them by a standby whose own site is split off.
+
+| commit | seed | passed | others |
+| --- | --- | --- | --- |
+| 47fdd26 | 501 | 41 of 45 | Short feed losses (2), a gap duration, `late_publisher_return`. |
+| 47fdd26 | 502 | 1 of 4 | `pool_stalls`, and two errors of the new harness. |
+| 47fdd26 | 503 | 1 of 11 | The browser findings, a gap duration, the SRT listener, and a pipe that the harness kept open. |
+| bf5e7e3 | 504 | 3 of 6 | `packet_loss`, Layer II audio, `late_publisher_return`. |
+| 28a39a5 | 505 | 7 of 8 | A gap duration. |
+| d4f93b4 | 506 | 55 of 62 | `common_failures`, a gap duration, seeders' starts (2), browsers' 2 s (2), `late_publisher_return`. |
+| 3bd1fa8 | 507 | 17 of 19 | Gap durations. |
+| e1ecddd | 508 | 12 of 21 | The RTNL lock (6), browsers' 2 s (2), `pool_stalls`. |
+| 19ef542 | 509 | 3 of 7 | Chromium's priority (2), browsers' 2 s (2). One passed when repeated for diagnosis. |
+| 1a0e35b | 511 | 4 of 4 | |
+| 472d100 | 601 | 33 of 62 | The harness's GIL (28), `late_publisher_return`. |
+| d01af2d | 602 | 59 of 62 | `clock_regression`, `late_publisher_return`. `takeovers_srt_1s` is inconclusive: `load` skipped 57 segments after a site's loss, while processes waited 227 ms for a CPU. |
+| d01af2d | 603 | 6 of 6 | |
+
+With seeds 602 and 603, recorded viewers skipped 0 of 8,190 segments in the 108 takeovers of `takeovers_*`, and `load`
+57 of 40,976.
+
+What went wrong in the harness:
+
+- Firefox stops all QUIC traffic while it waits for the RTNL lock. Five instances resumed within the same second, which
+  told it apart from a fault of the viewer. Each violation now names such a wait.
+- The first probe of that lock was `socket.if_nameindex`, which waits with the GIL. It stopped the encoder and the players
+  for up to 35 s in the run with seed 601. The SRT feeds then had holes, probably from a burst that overflowed
+  `srt-live-transmit`: 55 violations of `integrity`, with gap reports that did not add up. Those were not traced.
+- Chromium resets its nice value to 0 or 5. During builds it measured round trips of 1.3 s, and skipped for up to 13 s.
