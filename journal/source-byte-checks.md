@@ -122,6 +122,7 @@ The `pictures` check was added because Chromium got every byte right and decoded
 | A stall of the pool for 1 s cost 2 of 9,005 viewer-segments. | `pool_stalls` | Repairs get more copies. No skip in the runs since, which are too few to prove it. |
 | A starting seeder or SRT listener waited up to 25 s for the RTNL lock. | several | Fixed for seeders. An SRT listener on a wildcard address still waits. |
 | After all servers restarted, one viewer skipped the first new segment 2.1 s before its deadline, and reported its number twice. | `clock_regression` | Seen once, with seed 602. |
+| After the only publisher was cut off for 6 s, Chromium skipped 12 of the next 14 segments, with its events on time. Seeders sent media that it did not count as received. Its requests may wait for QUIC's congestion window; that was not traced. | `browser_publisher_faults` | Open: seen with seed 604. |
 | Viewers skip segments that are published under about 1 s before their deadlines. | `late_publisher_return` | Open: the first known violation of `recovery`. |
 | `load` reports "later media" under a lower number when both feeds stall around a split. Both epochs may publish then, so this is probably a false report. | seed 601 | Open. |
 
@@ -148,9 +149,10 @@ Real processes on 24 cores of one machine, with a load average of 25 to 145 from
 | 472d100 | 601 | 33 of 62 | The harness's GIL (28), `late_publisher_return`. |
 | d01af2d | 602 | 59 of 62 | `clock_regression`, `late_publisher_return`. `takeovers_srt_1s` is inconclusive: `load` skipped 57 segments after a site's loss, while processes waited 227 ms for a CPU. |
 | d01af2d | 603 | 6 of 6 | |
+| 7050bc4 | 604 | 60 of 62 | `late_publisher_return`, and Chromium in `browser_publisher_faults`. |
 
-With seeds 602 and 603, recorded viewers skipped 0 of 8,190 segments in the 108 takeovers of `takeovers_*`, and `load`
-57 of 40,976.
+With seeds 602 to 604, recorded viewers skipped 0 of 12,276 segments in the 162 takeovers of `takeovers_*`, and `load`
+57 of 61,406.
 
 What went wrong in the harness:
 
@@ -160,3 +162,4 @@ What went wrong in the harness:
   for up to 35 s in the run with seed 601. The SRT feeds then had holes, probably from a burst that overflowed
   `srt-live-transmit`: 55 violations of `integrity`, with gap reports that did not add up. Those were not traced.
 - Chromium resets its nice value to 0 or 5. During builds it measured round trips of 1.3 s, and skipped for up to 13 s.
+  Its events were late too, but the open Chromium finding looks similar and may have contributed.
