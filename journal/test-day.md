@@ -48,3 +48,52 @@ for 60 s, with a seeder killed every second and one publisher kill.
   machines, processes stood still for seconds: four skips were reported 1.2 s late, four viewers broke `recovery`, and one
   segment was handed over 408 ms late. The checker reads the clock again at the hand-over, so a preemption after the
   viewer's own check explains that one; it was not traced.
+
+## A whole match
+
+Commit 5007e46, for 90 minutes on ten machines of 1 or 2 cores: two publishers with feeds 200 ms apart, 12 seeders of
+80 Mbit/s in two sites, and 120 viewers. The network gave half of them 3% loss and 60 to 80 ms, and half 10% and 280 to
+300 ms. It had 90 seeder kills and 9 handovers. `load` skipped 0 of 604,352 segments, with no violation and 209 ms of
+stalls in all. Eight recorded viewers missed 0 of 43,216, compared with the source's bytes.
+
+| minutes | 0 to 10 | 20 to 30 | 40 to 50 | 60 to 70 | 80 to 90 |
+| --- | --- | --- | --- | --- | --- |
+| median delay, s | 3.807 | 3.811 | 3.814 | 3.817 | 3.819 |
+| `publish`, `seed`, `watch`, MiB | 46, 41, 20 | 46, 41, 20 | 46, 41, 20 | 46, 41, 20 | 46, 41, 20 |
+| `load` with its checker's records, MiB | 46 | 51 | 55 | 60 | 62 |
+| all seeders, cores | 0.69 | 0.68 | 0.66 | 0.65 | 0.69 |
+
+No seeder lived longer than 12 minutes and no publisher longer than 20, so only `watch` shows memory over the whole match.
+
+## 1,000 machines
+
+Commit e1b7886 and `scenarios/test_day_takeover.toml`, with `--poll-interval-ms 6`: two machines of 8 cores for the
+publishers, and 998 of 2 cores with three seeders each. All four runs, in their order:
+
+| viewers | skipped | violations | median machine's peak CPU | machines in the counts |
+| --- | --- | --- | --- | --- |
+| 40,000, started 36 s late | 174,368 of 867,033 | 0 | 100% | 985 |
+| 60,000 | 25,422 of 3,118,363 | 101 `recovery` | 93% | 1,000 |
+| 80,000 | 337,277 of 4,082,534 | 1,009 `recovery` | 99% | 985 |
+| 40,000 | 647 of 2,088,164 | 2 `recovery` | 70% | 1,000 |
+
+- **The first run was an operator's error.** The command took 85 s to reach the machines, where 50 s had been allowed, so
+  all seeders and viewers started at once, 36 s into the stream. 3,108 viewers had not started when it ended.
+- **The 15 missing machines were among the worst**: their records were too large to collect. At 80,000 viewers their logs
+  had about 26,000 further skips after 60 s.
+- **The machines' CPU limits the audience.** At 40,000 viewers they used about 990 cores on average, of which the seeders
+  took 175 and the viewers 151. From 60,000 on, the slower machines saturate, first at the takeover. At 60,000, the
+  skips rose from 76 to 4,269 a second and took about 20 s to return, which misses
+  the 3 s target for overload.
+- **At 40,000, 486 of the 647 skips are of viewers that started late or, ten of them, never.** About as many did not start
+  in the run of real_machines.md, on machines with missing tunnel links, and 63 machines had such links after this one. They
+  were not traced. Nearly all of the other 161 are the takeover's three segments: the successor's first commit took
+  551 ms, and a segment needed up to 1.6 s to reach 99% of the seeders, against 136 ms at the median. The first `recovery`
+  violation is such a skip within 10 s of a seeder's failure.
+- The mean traffic was 173 Gbit/s, and the two publishers' processes used 0.95 cores.
+
+What to try next: the simulator shows the same loss at a takeover in `test_day_faults`, so the time for the successor's
+backlog to cross a large pool is the thing to shorten.
+
+All runs on real machines and the large simulations used about 910 core-hours. The 1,000 machines took 741, of which 345
+were their start.
