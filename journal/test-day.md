@@ -92,8 +92,21 @@ publishers, and 998 of 2 cores with three seeders each. All four runs, in their 
   violation is such a skip within 10 s of a seeder's failure.
 - The mean traffic was 173 Gbit/s, and the two publishers' processes used 0.95 cores.
 
-What to try next: the simulator shows the same loss at a takeover in `test_day_faults`, so the time for the successor's
-backlog to cross a large pool is the thing to shorten.
+## Simulated at full size
+
+| scenario | commit | skipped | `recovery` violations |
+| --- | --- | --- | --- |
+| `test_day_faults` | 4e9f684 | 1,422 of 16,560,697 | 10 |
+| its first 60 s | c1e4b1a | 301 of 9,431,645 | 1 |
+| `test_day_faults` | ef02516 | 29 of 16,616,017 | 0 |
+| `match_200k_faults` | 4e9f684 | 1 of 20,565,218 | 0 |
+| `match_1m` | 31a0a6b | 9 of 42,188,524 | 0 |
+
+In the later runs of `test_day_faults`, and in `match_1m`, every skip is at the takeover, as on real machines. So the time
+that the successor's backlog needs to cross a large pool is the next thing to shorten. With a million viewers, the three
+bootstrap seeders averaged 45% of their CPU, against 23% for the others.
+
+## Cost
 
 All runs on real machines and the large simulations used about 910 core-hours. The 1,000 machines took 741, of which 345
 were their start.
