@@ -100,6 +100,7 @@ publishers, and 998 of 2 cores with three seeders each. All four runs, in their 
 | its first 60 s | c1e4b1a | 301 of 9,431,645 | 1 |
 | `test_day_faults` | ef02516 | 29 of 16,616,017 | 0 |
 | `match_200k_faults` | 4e9f684 | 1 of 20,565,218 | 0 |
+| `match_200k_faults` | 31a0a6b | 1 of 20,577,512 | 0 |
 | `match_1m` | 31a0a6b | 9 of 42,188,524 | 0 |
 
 In the later runs of `test_day_faults`, and in `match_1m`, every skip is at the takeover, as on real machines. So the time
