@@ -14,16 +14,16 @@ constexpr Duration kMaxTurnInterval = 550ms;
 
 }  // namespace
 
-bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue) {
+bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue, Paths& paths) {
   const SegmentNumber epoch = descriptor.epoch;
   if (epoch <= state_.newest_epoch) return true;
   const bool is_first_record = rival_time_ == kNever;
   rival_time_ = std::min(rival_time_, now);
   const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now, descriptor);
-  for (const auto& path : state_.paths) {
+  for (auto& path : paths) {
     if (state_.newest_epoch == 0 || !path->is_open()) continue;
     const bool is_behind = path->get_status().clock.epoch < epoch;
-    if (is_behind && (is_first_record || is_admitted)) path->schedule_poll();
+    if (is_behind && (is_first_record || is_admitted)) path->get_liveness().schedule_poll();
     // It may have failed with its publisher's site, and nothing was due from it since.
     if (is_admitted) path->set_lagging(is_behind);
   }
@@ -33,13 +33,13 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
   return true;
 }
 
-void EpochGate::classify_sender(TimePoint now, Path& path) {
+void EpochGate::classify_sender(TimePoint now, Path& path, Paths& paths) {
   const SegmentNumber epoch = path.get_status().clock.epoch;
   if (epoch == state_.newest_epoch && now - rival_time_ > kEpochSpreadDuration) remaining_senders_.set(path.get_id());
   if (is_other_side(epoch)) path.set_lagging(true);
   if (remaining_senders_.none()) return;
   // Their jobs wait for numbers that they will not get, so no further Status comes from them.
-  for (const auto& other : state_.paths) {
+  for (auto& other : paths) {
     if (other->get_status().clock.epoch > state_.newest_epoch) other->set_lagging(true);
   }
 }

@@ -14,9 +14,9 @@ class EpochGate {
 
   // Returns whether the viewer acts on a verified `descriptor`. If so, the caller adopts its epoch. It may poll senders
   // and mark them as lagging.
-  bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue);
+  bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue, Paths& paths);
   // For each Status, after its records. Marks a sender on the other side as lagging.
-  void classify_sender(TimePoint now, Path& path);
+  void classify_sender(TimePoint now, Path& path, Paths& paths);
   // Whether a seeder of `epoch` will not get the segments that the viewer fetches.
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
 

@@ -25,13 +25,17 @@ Duration compute_median(const Paths& paths, Projection projection) {
   return values[values.size() / 2];
 }
 
+Duration compute_median_margin(const Paths& paths) {
+  return compute_median(paths, [](const Path& path) { return path.get_estimates().get_timeout_margin(); });
+}
+
 // Lower is better. A path of a worse class gets jobs only while better ones are scarce.
 int classify_path(const Path& path, Duration max_rtt, Duration max_margin) {
   if (!path.has_connection() || path.is_suspected() || path.get_reputation().is_corrupt() || path.is_lagging() ||
       path.get_usable_rate() <= DataRate{}) {
     return 4;
   }
-  if (path.has_lost_request()) return 3;
+  if (path.get_liveness().has_lost_request()) return 3;
 
   if (path.is_retiring() || path.get_status().load.is_draining) return 2;
   if (path.get_rtt() > max_rtt || path.get_estimates().get_timeout_margin() > max_margin) return 2;
@@ -40,39 +44,47 @@ int classify_path(const Path& path, Duration max_rtt, Duration max_margin) {
 
 }  // namespace
 
-void FetchState::update_senders() {
-  pool_delay = is_replica ? Duration{} : compute_pool_delay(paths);
-  if (paths.empty()) return senders.clear();
+void FetchState::set_senders(const PathList& usable_paths) {
+  senders = usable_paths;
+  if (senders.empty()) return;
+  const auto [nearest, farthest] = std::ranges::minmax(senders, {}, &Path::get_rtt);
+  rtt = farthest->get_rtt();
+  shortest_rtt = nearest->get_rtt();
+  timeout_margin = compute_median_margin(paths);
+  round_duration = rtt + timeout_margin;
+}
+
+void select_healthy_senders(FetchState& state) {
+  PathList senders;
+  for (const auto& path : state.paths) {
+    if (classify_path(*path, Duration::max(), Duration::max()) == 0) senders.push_back(path.get());
+  }
+  state.set_senders(senders);
+}
+
+void select_usable_senders(FetchState& state) {
+  state.pool_delay = compute_pool_delay(state.paths);
+  if (state.paths.empty()) return state.senders.clear();
   // The time budgets are for all senders, so one that is distant or overloaded must not be able to stretch them.
-  const Duration margin =
-      compute_median(paths, [](const Path& path) { return path.get_estimates().get_timeout_margin(); });
-  const Duration max_margin = is_replica ? Duration::max() : 2 * margin + kMaxExcessMargin;
-  max_rtt = is_replica ? Duration::max() : compute_median(paths, &Path::get_rtt) + kMaxExcessRtt;
-  senders.clear();
+  const Duration max_margin = 2 * compute_median_margin(state.paths) + kMaxExcessMargin;
+  state.max_rtt = compute_median(state.paths, &Path::get_rtt) + kMaxExcessRtt;
+  const DataRate stream_rate = state.profile.get_rate();
+  PathList senders;
   DataRate usable_rate;
   DataRate granted_rate;
-  for (int path_class = 0; path_class < (is_replica ? 1 : 4); ++path_class) {
-    if (path_class == 3 && usable_rate > profile.get_rate() * 1.5) break;
-    if (senders.size() >= 3 && usable_rate > profile.get_rate() * 1.5 && granted_rate > profile.get_rate()) break;
-    for (const auto& path : paths) {
-      if (classify_path(*path, max_rtt, max_margin) != path_class) continue;
+  for (int path_class = 0; path_class < 4; ++path_class) {
+    if (usable_rate > stream_rate * 1.5 && (path_class == 3 || (senders.size() >= 3 && granted_rate > stream_rate)))
+      break;
+    for (const auto& path : state.paths) {
+      if (classify_path(*path, state.max_rtt, max_margin) != path_class) continue;
       senders.push_back(path.get());
       usable_rate += path->get_usable_rate();
       granted_rate += path->get_assured_rate();
     }
   }
-  if (senders.empty()) return;
-  rtt = {};
-  shortest_rtt = Duration::max();
-
-  for (const Path* path : senders) {
-    rtt = std::max(rtt, path->get_rtt());
-    shortest_rtt = std::min(shortest_rtt, path->get_rtt());
-  }
-  timeout_margin = margin;
-  const bool has_queued_senders =
-      !is_replica && 2 * std::ranges::count_if(paths, &Path::is_near_capacity) >= std::ssize(paths);
-  round_duration = rtt + (has_queued_senders ? std::min(margin, kRepairMargin) : margin);
+  state.set_senders(senders);
+  if (!senders.empty() && 2 * std::ranges::count_if(state.paths, &Path::is_near_capacity) >= std::ssize(state.paths))
+    state.round_duration = state.rtt + std::min(state.timeout_margin, kRepairMargin);
 }
 
 int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
@@ -81,8 +93,7 @@ int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
 }
 
 bool FetchState::is_pool_saturated() const {
-  return !is_replica &&
-         2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
+  return 2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
 }
 
 double FetchState::estimate_loss(const Path& path) const {

@@ -7,18 +7,18 @@
 
 namespace braidcast {
 
-using PathList = absl::InlinedVector<Path*, 12>;
+using PathList = absl::InlinedVector<const Path*, 12>;
 
 // The timeout margin of a repair at a sender near its capacity, which serves repairs ahead of its queue.
 inline constexpr Duration kRepairMargin = 60ms;
 
-// What the client knows. Only the Fetcher and its JobTable change it.
+// What the client knows. The Fetcher owns it, and all other classes read it through a const reference.
 struct FetchState {
-  FetchState(const FetchPolicy& fetch_policy, bool is_seeder, std::uint64_t random_seed)
-      : policy(fetch_policy), is_replica(is_seeder), link(fetch_policy.rate_control, random_seed) {}
+  FetchState(const FetchPolicy& fetch_policy, std::uint64_t random_seed)
+      : policy(fetch_policy), link(fetch_policy.rate_control, random_seed) {}
 
-  // Recomputes `senders`, `rtt`, `timeout_margin` and `round_duration`.
-  void update_senders();
+  // Also computes the round trips, `timeout_margin` and `round_duration`.
+  void set_senders(const PathList& usable_paths);
   // How many requests in succession can still be answered by `deadline`.
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
   // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
@@ -30,7 +30,6 @@ struct FetchState {
   void record_outcome(TimePoint now, const Download& download);
 
   FetchPolicy policy;
-  bool is_replica;  // The client is a seeder, which fetches without pacing.
   Paths paths;
   Downloads downloads;
   StreamProfile profile;
@@ -42,8 +41,6 @@ struct FetchState {
 
   bool has_played = false;
   bool has_skipped_last = false;  // The last segment that was removed was incomplete.
-  // Of the last two bursts. What both have in common is a queue on the home link, which delays every sender.
-  std::array<Duration, 2> recent_lateness{};
 
   PathList senders;                    // The paths that may get new jobs.
   Duration max_rtt = Duration::max();  // A path that takes longer is not waited for.
@@ -53,5 +50,10 @@ struct FetchState {
   Duration timeout_margin{};  // The median of the paths'.
   Duration round_duration{};  // From a request until the next can follow its failure.
 };
+
+// A seeder's senders: the open paths without any sign of failure.
+void select_healthy_senders(FetchState& state);
+// A viewer's senders: the healthy paths of normal delay, and worse ones as far as the stream needs them.
+void select_usable_senders(FetchState& state);
 
 }  // namespace braidcast

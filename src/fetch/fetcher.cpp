@@ -1,32 +1,19 @@
 #include "fetch/fetcher.h"
 
 #include <algorithm>
-#include <bit>
-
-#include "fetch/client_report.h"
-#include "fetch/job_timeouts.h"
 
 namespace braidcast {
 namespace {
 
 constexpr std::size_t kRecentCommitCount = 3;
-constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate usually moves.
-// Without bursts there is no Status to carry the next commit, so the senders are asked to announce it.
-constexpr Duration kIdleDuration = 1500ms;
-// A seeder that is several hops from the publisher has all parts this long after the commit.
-constexpr Duration kMaxReplicationDelay = 400ms;
 // A timeout that is overdue by this much means that the process was paused. Shorter delays are measured as jitter.
 constexpr Duration kPauseThreshold = 400ms;
 
-// A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
-constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
-constexpr Duration kRequestSpacing = 2500us;  // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
-
 }  // namespace
 
-Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
-    : state_(config.policy, config.credential.claims.role == Claims::Role::kSeeder,
-             derive_random_seed(config.entropy, "fetcher")),
+Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer,
+                 const PollIntervals& poll_intervals)
+    : state_(config.policy, derive_random_seed(config.entropy, "fetcher")),
       verifier_(config.verifier),
       output_(output),
       observer_(observer),
@@ -34,22 +21,14 @@ Fetcher::Fetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver&
       handshaker_(config.credential, config.entropy, output),
       former_senders_(output),
       jobs_(state_, output),
-      request_scheduler_(state_, jobs_, Random(derive_random_seed(config.entropy, "phase")).draw_fraction()) {}
-
-Path* Fetcher::find_path(const Endpoint& endpoint) const {
-  for (const auto& path : state_.paths) {
-    if (path->get_endpoint() == endpoint) return path.get();
-  }
-  return nullptr;
-}
+      poll_intervals_(poll_intervals) {}
 
 void Fetcher::add_sender(TimePoint now, const Endpoint& endpoint, DataRate desired_rate, bool is_origin) {
   if (find_path(endpoint) == nullptr) {
     const auto is_in_use = [&](const auto& path) { return path->get_id() == last_path_id_; };
     while (++last_path_id_ == 0 || std::ranges::any_of(state_.paths, is_in_use)) continue;
     const RequestBudget budget = former_senders_.get_budget(endpoint);
-    state_.paths.push_back(std::make_unique<Path>(now, last_path_id_, endpoint, is_origin, budget,
-                                                  state_.is_replica ? PollIntervals{} : kViewerPollIntervals));
+    state_.paths.push_back(std::make_unique<Path>(now, last_path_id_, endpoint, is_origin, budget, poll_intervals_));
     schedule_timeout(now);
   }
   find_path(endpoint)->get_grant().set_desired_rate(desired_rate);
@@ -74,63 +53,40 @@ void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
   jobs_.release_jobs(*path);
   former_senders_.add_sender(now, *path);
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
-  state_.update_senders();
+  update_senders();
   schedule_timeout(now);
 }
 
 void Fetcher::poll_sender(TimePoint now, const Endpoint& endpoint) {
-  find_path(endpoint)->schedule_poll();
+  find_path(endpoint)->get_liveness().schedule_poll();
   schedule_timeout(now);
 }
 
 void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const {
-  handshaker_.send_hello(now, endpoint, member_count, is_playing_);
+  handshaker_.send_hello(now, endpoint, member_count, is_playing());
 }
 
 const Download* Fetcher::find_segment(SegmentNumber segment) const { return find_download(state_.downloads, segment); }
 
-void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
+void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline) {
   auto download = std::ranges::lower_bound(state_.downloads, segment, {}, &Download::get_segment);
   if (download == state_.downloads.end() || download->get_segment() != segment) {
     download = state_.downloads.emplace(download, segment);
     for (const Commit& commit : recent_commits_) {
       if (commit.descriptor.segment == segment) download->apply_commit(now, commit);
     }
-    for (const auto& path : state_.paths) mark_announced_parts(now, *path, *download);
     schedule_timeout(now);
   }
   download->is_backfill = false;
   if (download->deadline <= now && deadline > now) schedule_timeout(now);
-  if (!state_.is_replica && download->first_request_time != kNever && download->get_known_time(0) == kNever &&
-      deadline - download->deadline > state_.profile.get_segment_duration() / 2) {
-    // The segment begins much later than predicted, so its jobs would expire before it exists.
-    jobs_.drop_jobs(now, segment);
-    *download = Download(segment);
-    schedule_timeout(now);
-  }
-  if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance && !state_.is_replica) schedule_timeout(now);
   download->deadline = deadline;
-  download->ingest_time = ingest_time;
-}
-
-void Fetcher::supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part) {
-  if (Download* download = find_download(state_.downloads, segment))
-    download->supply_part(now, part->get_manifest().header);
 }
 
 void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;
-  if (!state_.is_replica) state_.record_outcome(now, *download);
-  if (jobs_.drop_jobs(now, segment)) schedule_timeout(now);
+  if (jobs_.drop_jobs(now, segment, get_job_monitor())) schedule_timeout(now);
   state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
-}
-
-void Fetcher::report_segment(bool is_played) {
-  is_playing_ = is_playing_ || is_played;
-  state_.has_played = state_.has_played || is_played;
-  std::uint8_t& count = is_played ? unsent_report_.played_count : unsent_report_.skipped_count;
-  if (count < UINT8_MAX) ++count;
 }
 
 void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -160,7 +116,7 @@ void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Fetcher::detect_pause(TimePoint now) {
   if (now - std::max(next_timeout_, std::exchange(last_call_time_, now)) < kPauseThreshold) return;
   resume_time_ = now;
-  for (const auto& path : state_.paths) path->record_pause(now);
+  for (auto& path : state_.paths) path->record_pause(now);
 }
 
 void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram) {
@@ -179,16 +135,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
   }
   if (status.commit) receive_commit(now, *status.commit);
-  if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
-  for (Download& download : state_.downloads) mark_announced_parts(now, path, download);
-  if (state_.is_replica) return schedule_timeout(now);
-  // A sender that was cut off within a segment holds only its first parts.
-  const bool lacks_end = !status.edge.is_last_part && now - newest_commit_time_ > path.get_rtt() + kMaxReplicationDelay;
-  const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
-  if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
-  epoch_gate_.classify_sender(now, path);
-  // One pass after the burst's reordered packets then handles all of it.
-  schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));
+  apply_status(now, path);
 }
 
 // A sender that was removed for its delay may still be the only one to tell of a segment.
@@ -203,33 +150,10 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
   if (status) receive_edge(now, *status);
 }
 
-bool Fetcher::receive_edge(TimePoint now, const Status& status) {
-  if (state_.is_replica || status.edge.segment == 0) return true;
-  const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, verifier_);
-  if (descriptor && adopt_epoch(now, *descriptor)) observer_.handle_edge(now, *descriptor);
-  return descriptor.has_value();
-}
-
-bool Fetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
-  if (state_.is_replica) return true;
-  if (!epoch_gate_.admit_epoch(now, descriptor, now > get_commit_due_time())) return false;
-  state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
-  return true;
-}
-
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
   if (recent_commits_.empty() || (held_segment == 0 && recent_commits_.back().flags.is_end_of_stream)) return false;
   const SegmentNumber newest_segment = recent_commits_.back().descriptor.segment;
   return held_segment < newest_segment && (held_segment + 1 < newest_segment || now - newest_commit_time_ > rtt);
-}
-
-void Fetcher::mark_announced_parts(TimePoint now, const Path& path, Download& download) {
-  const std::optional<Holdings>& holdings = path.get_status().holdings;
-  if (!state_.is_replica || !holdings || download.has_commit() || path.get_reputation().is_corrupt()) return;
-  for (const Holdings::Partial& partial : holdings->partial) {
-    if (partial.segment != download.get_segment()) continue;
-    download.mark_known(now, static_cast<int>(std::bit_width(partial.part_mask)) - 1);
-  }
 }
 
 void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
@@ -239,8 +163,7 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   if (ticket && ticket->hello_time + kHelloTimeResolution >= resume_time_) {
     if (Path* path = find_path(datagram.source)) open_connection(now, *path, *ticket);
     const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
-    if (is_behind(now, held_segment, ticket->rtt) || epoch_gate_.is_other_side(ticket->clock.epoch))
-      ticket->available_rate = {};
+    if (is_behind(now, held_segment, ticket->rtt) || is_other_side(ticket->clock.epoch)) ticket->available_rate = {};
     observer_.handle_welcome(now, *ticket, *welcome);
   }
   // A Welcome that is too old for a connection still shows that its segment exists.
@@ -274,49 +197,13 @@ void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
 void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
   detect_pause(now);
-  is_playing_ = is_playing_ || (!state_.is_replica && has_granted_stream(state_));
+  next_timeout_ = kNever;
   state_.link.update_rates(now, state_.paths, state_.profile.get_rate());
-  next_timeout_ = state_.is_replica ? kNever : outage_detector_.check_senders(now, state_);
-  jobs_.finish_jobs(now);
-  schedule_timeout(schedule_jobs(now));
+  update_jobs(now);
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
-  schedule_timeout(find_next_job_timeout(state_));
+  schedule_timeout(get_job_monitor().find_next_timeout());
   next_timeout_ = std::max(next_timeout_, now + 1us);
-}
-
-void Fetcher::send_requests(TimePoint now) {
-  // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
-  // sender, the home link is the likelier cause.
-  const TimePoint announcement_time =
-      state_.senders.empty() ? kNever
-                             : std::min(packet_receiver_.get_last_packet_time() + kIdleDuration, get_commit_due_time());
-  const bool needs_announcements = state_.is_replica || now > announcement_time;
-  if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
-  // Jobs that wait for a part would otherwise leave together when it arrives.
-  const DataRate pacing_rate = state_.is_replica ? DataRate{} : state_.link.get_pacing_rate();
-  const bool has_exact_timing = state_.link.has_shallow_queue();
-  PathList paths;
-  for (const auto& path : state_.paths) {
-    if (needs_announcements && !path->has_announcements()) path->schedule_request();
-    if (now >= path->get_next_send_time() && now >= uplink_idle_time_) paths.push_back(path.get());
-  }
-  if (has_exact_timing && !paths.empty()) {
-    // The uplink's queue may be as shallow as the downlink's.
-    uplink_idle_time_ = now + kRequestSpacing;
-    paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
-  }
-  for (Path* path : paths) {
-    const ClientState client_state{.pacing_rate = pacing_rate,
-                                   .needs_announcements = needs_announcements,
-                                   .is_playing = is_playing_,
-                                   .has_exact_timing = has_exact_timing,
-                                   .report = make_client_report(*path, state_.senders, unsent_report_),
-                                   .known_segment = edge_verifier_.get_known_segment()};
-    if (path->has_connection()) unsent_report_ = {};
-    path->send_message(now, client_state, handshaker_, output_);
-  }
-  for (const auto& path : state_.paths) schedule_timeout(std::max(path->get_next_send_time(), uplink_idle_time_));
 }
 
 }  // namespace braidcast

@@ -246,12 +246,12 @@ void LinkModel::update_link_rate(TimePoint now) {
 }
 
 // A viewer whose rate fits no segment receives nothing, and so would never learn that the congestion has ended.
-void LinkModel::relax_idle_flows(TimePoint now, const Paths& paths) {
+void LinkModel::relax_idle_flows(TimePoint now, Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
   detector_.add_idle_period(kIdleDuration);
   breaker_.add_idle_second();
-  for (const auto& path : paths) {
+  for (auto& path : paths) {
     TfrcFlow& flow = path->get_flow();
     if (!flow.has_loss()) continue;
     const int packet_count =
@@ -280,13 +280,13 @@ DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) cons
   return path_count == 0 ? kUnlimitedRate : total_rate * share_count / path_count;
 }
 
-void LinkModel::update_rates(TimePoint now, const Paths& paths, DataRate stream_rate) {
+void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
   absl::InlinedVector<Duration, 12> queue_delays;
   LossEstimator uplink_loss(1);
   max_common_loss_ = 1;
-  for (const auto& path : paths) {
+  for (auto& path : paths) {
     // Senders take turns, so an overflow of the home link hits them unequally.
     if (now < own_loss_time_) path->get_estimates().limit_loss(get_random_loss());
     uplink_loss.merge_packets(path->get_estimates().get_uplink_loss());
@@ -299,7 +299,7 @@ void LinkModel::update_rates(TimePoint now, const Paths& paths, DataRate stream_
   if (!queue_delays.empty())
     detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);
   update_link_rate(now);
-  for (const auto& path : paths) path->set_allowed_rate(compute_path_rate(*path, paths));
+  for (auto& path : paths) path->set_allowed_rate(compute_path_rate(*path, paths));
 }
 
 }  // namespace braidcast

@@ -25,7 +25,7 @@ class LinkModel {
   void add_burst(TimePoint now, Path& path, const BurstSample& sample);
   // Reports whether a fetched segment arrived in time. `lateness` is how long its senders usually delay a burst.
   void add_segment(TimePoint now, bool is_complete, Duration lateness);
-  void update_rates(TimePoint now, const Paths& paths, DataRate stream_rate);
+  void update_rates(TimePoint now, Paths& paths, DataRate stream_rate);
 
   // The loss ratio over all paths. It errs high while there are few samples.
   [[nodiscard]] double get_loss() const { return link_loss_.get_loss(0.05, 20); }
@@ -67,7 +67,7 @@ class LinkModel {
   void clear_limits(TimePoint now);
   void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
   void update_link_rate(TimePoint now);
-  void relax_idle_flows(TimePoint now, const Paths& paths);
+  void relax_idle_flows(TimePoint now, Paths& paths);
   [[nodiscard]] DataRate compute_path_rate(const Path& path, const Paths& paths) const;
 
   FetchPolicy::RateControl algorithm_;

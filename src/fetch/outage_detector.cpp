@@ -20,7 +20,7 @@ TimePoint find_last_receive_time(const FetchState& state) {
 TimePoint find_first_due_time(const FetchState& state) {
   TimePoint time = kNever;
   for (const auto& path : state.paths) {
-    if (path->is_suspected() || path->has_lost_request()) return kDistantPast;
+    if (path->is_suspected() || path->get_liveness().has_lost_request()) return kDistantPast;
     for (const PendingJob& job : path->get_jobs()) {
       if (job.part_index != kCommitPartIndex)
         time = std::min(time, job.send_time + path->get_rtt() + path->get_backlog());
@@ -31,46 +31,51 @@ TimePoint find_first_due_time(const FetchState& state) {
 
 }  // namespace
 
-TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state) {
+TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state, Paths& paths) {
   const TimePoint receive_time = find_last_receive_time(state);
   if (receive_time == kDistantPast || !state.policy.fast_failover) return kNever;
   if (is_silent_ && now - receive_time < kMaxSilence) {
     is_silent_ = false;
-    for (const auto& path : state.paths) path->restart_polls(now);
+    // The silence of all senders says nothing about any one of them.
+    for (auto& path : paths) {
+      if (path->get_unanswered_time() == kNever) continue;
+      path->get_liveness().restart_timer(now);
+      path->get_liveness().schedule_poll();
+    }
   }
 
   const TimePoint poll_time =
       std::max(find_first_due_time(state) + kPartMargin, receive_time + kMaxSilence) + state.pool_delay;
   TimePoint next_time = now < poll_time ? poll_time : kNever;
-  for (const auto& path : state.paths) {
+  for (auto& path : paths) {
     if (path->is_suspected()) continue;
     const TimePoint answer_time = std::min(path->get_unanswered_time(), now) + path->get_rtt() + state.pool_delay;
-    if (receive_time > answer_time + kPollTimeout) path->mark_suspected(0);
+    if (receive_time > answer_time + kPollTimeout) path->get_liveness().mark_suspected();
     if (now < poll_time) continue;
-    if (path->get_unanswered_time() == kNever) path->schedule_poll();
+    if (path->get_unanswered_time() == kNever) path->get_liveness().schedule_poll();
     const TimePoint timeout =
         answer_time + (path->is_open() ? path->get_estimates().get_timeout_margin() : kPollTimeout);
     if (now < timeout) {
       next_time = std::min(next_time, timeout);
     } else {
-      path->mark_suspected(0);
+      path->get_liveness().mark_suspected();
     }
   }
   is_silent_ = is_silent_ || (now >= poll_time && std::ranges::all_of(state.paths, &Path::is_suspected));
-  return is_silent_ ? std::min(next_time, poll_before_deadline(now, state)) : next_time;
+  return is_silent_ ? std::min(next_time, poll_before_deadline(now, state, paths)) : next_time;
 }
 
 // The senders' own polls back off. Further ones are only worth their cost while an answer could just save a segment.
-TimePoint OutageDetector::poll_before_deadline(TimePoint now, const FetchState& state) {
+TimePoint OutageDetector::poll_before_deadline(TimePoint now, const FetchState& state, Paths& paths) {
   const auto download = std::ranges::find_if(state.downloads, [&](const Download& candidate) {
     return !candidate.has_all_parts() && candidate.get_known_part_count() > 0 &&
            now < candidate.deadline - 2 * state.rtt;
   });
   if (download == state.downloads.end()) return kNever;
   const Duration interval = std::max((download->deadline - 2 * state.rtt - now) / 5, kMinPollInterval);
-  const auto [oldest, newest] = std::ranges::minmax_element(state.paths, {}, &Path::get_last_send_time);
+  const auto [oldest, newest] = std::ranges::minmax_element(paths, {}, &Path::get_last_send_time);
   if (now < (*newest)->get_last_send_time() + interval) return (*newest)->get_last_send_time() + interval;
-  (*oldest)->schedule_poll();
+  (*oldest)->get_liveness().schedule_poll();
   return now + interval;
 }
 

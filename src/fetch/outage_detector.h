@@ -13,10 +13,10 @@ inline constexpr Duration kPollTimeout = 250ms;
 class OutageDetector {
  public:
   // Schedules polls and marks senders as suspected. Returns when to call again.
-  TimePoint check_senders(TimePoint now, const FetchState& state);
+  TimePoint check_senders(TimePoint now, const FetchState& state, Paths& paths);
 
  private:
-  TimePoint poll_before_deadline(TimePoint now, const FetchState& state);
+  TimePoint poll_before_deadline(TimePoint now, const FetchState& state, Paths& paths);
 
   bool is_silent_ = false;
 };

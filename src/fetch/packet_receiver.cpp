@@ -52,7 +52,7 @@ PacketReceiver::Result PacketReceiver::receive_packet(TimePoint now, Path& path,
 void PacketReceiver::record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets) {
   for (; corrupt_packets != 0; corrupt_packets &= corrupt_packets - 1) {
     ++counts_.corrupt;
-    for (const auto& path : paths_) {
+    for (auto& path : paths_) {
       if (path->get_id() == part.senders[std::countr_zero(corrupt_packets)])
         path->get_reputation().add_corrupt_packet(now);
     }

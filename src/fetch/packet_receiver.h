@@ -20,7 +20,7 @@ class PacketReceiver {
     const PartPointer* part = nullptr;   // Set if the packet completes a part.
   };
 
-  PacketReceiver(Downloads& downloads, const Paths& paths, const Verifier& verifier)
+  PacketReceiver(Downloads& downloads, Paths& paths, const Verifier& verifier)
       : downloads_(downloads), paths_(paths), verifier_(verifier) {}
 
   [[nodiscard]] Result receive_packet(TimePoint now, Path& path, const Datagram& datagram);
@@ -31,7 +31,7 @@ class PacketReceiver {
   void record_corruption(TimePoint now, const PartDownload& part, PacketMask corrupt_packets);
 
   Downloads& downloads_;
-  const Paths& paths_;
+  Paths& paths_;
   const Verifier& verifier_;
   PacketCounts counts_;
   TimePoint last_packet_time_ = kDistantPast;

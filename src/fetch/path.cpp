@@ -8,9 +8,7 @@ namespace {
 // Above this, the failover traffic of one other sender can exceed a sender's spare capacity.
 constexpr double kQueueingUtilization = 0.85;
 
-Duration compute_job_delay(TimePoint now, TimePoint time) {
-  return std::clamp<Duration>(std::chrono::round<std::chrono::milliseconds>(time - now), 0ms, 60s);
-}
+constexpr int kMaxKeptPacketCount = 8;  // A repair up to this size is not worth a cancellation.
 
 }  // namespace
 
@@ -19,11 +17,10 @@ Path::Path(TimePoint now, PathId id, const Endpoint& endpoint, bool is_origin, c
     : endpoint_(endpoint),
       id_(id),
       is_origin_(is_origin),
-      last_receive_time_(now),
+      liveness_(now, poll_intervals),
       creation_time_(now),
       budget_(budget),
-      rate_budget_(budget),
-      poll_intervals_(poll_intervals) {}
+      rate_budget_(budget) {}
 
 std::uint64_t Path::get_announced_parts(SegmentNumber segment) const {
   if (announces_segment(segment)) return UINT64_MAX;
@@ -49,6 +46,42 @@ DataRate Path::get_request_limit() const {
 
 DataRate Path::get_usable_rate() const { return get_request_limit() * RequestBudget::kEfficiency; }
 
+int Path::get_available_count(TimePoint send_time) const {
+  if (!connection_ || jobs_.is_full()) return 0;
+  return std::min(budget_.get_available_count(send_time, upload_cap_),
+                  rate_budget_.get_available_count(send_time, get_request_limit()));
+}
+
+void Path::add_job(const PendingJob& job, int request_copy_count) {
+  // The sender paces background jobs, many of which are canceled unsent.
+  if (!is_background(job.priority)) {
+    for (RequestBudget* budget : {&budget_, &rate_budget_})
+      budget->add_packets(job.send_time, std::popcount(job.packets));
+  }
+  jobs_.add_job(job, connection_->get_next_sequence());
+  request_copy_count_ = std::max(request_copy_count_, request_copy_count);
+}
+
+void Path::refund_job(const PendingJob& job) {
+  rate_budget_.remove_packets(job.send_time, std::popcount(job.packets));
+  refunded_count_ += std::popcount(job.packets);
+}
+
+void Path::cancel_job(const PendingJob& job) {
+  if (!connection_) return;
+  // A stalled sender answers it as soon as it continues, a round trip before it could answer a new request.
+  if (job.may_arrive_late && std::popcount(job.packets) <= kMaxKeptPacketCount && !is_near_capacity() &&
+      !status_.load.is_cpu_limited)
+    return;
+  jobs_.add_cancellation(job.id, connection_->get_next_sequence());
+}
+
+PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
+  PendingJob* job = jobs_.record_packet(now, header);
+  if (job != nullptr) liveness_.record_receipt(now);
+  return job;
+}
+
 void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential& credential) {
   connection_.emplace(ticket, credential);
   estimates_.add_rtt(ticket.rtt);
@@ -56,19 +89,10 @@ void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential
   grant_.reset_rates(ticket.available_rate);
   status_.holdings.reset();
   status_.load = ticket.load;
-  next_job_id_ = 0;
-  canceled_jobs_.clear();
+  jobs_.reset_ids();
   // A sender that welcomes and then resets every connection must not count as answering.
-  if (!has_failed_opening_) record_receipt(now);
+  if (!has_failed_opening_) liveness_.record_receipt(now);
   request_copy_count_ = 2;
-}
-
-void Path::record_receipt(TimePoint now) {
-  last_receive_time_ = now;
-  unanswered_time_ = kNever;
-  silent_packet_count_ = 0;
-  lost_request_sequence_ = 0;
-  is_suspected_ = false;
 }
 
 bool Path::receive_status(TimePoint now, ByteView payload) {
@@ -77,18 +101,20 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   if (!status->holdings) status->holdings = std::move(status_.holdings);
   if (status->omits_edge) status->edge = status_.edge;
   status_ = std::move(*status);
-  record_receipt(now);
+  liveness_.record_receipt(now);
   grant_.receive_status(status_, upload_cap_);
-  if (status_.request_sequence >= cancellation_sequence_) canceled_jobs_.clear();
   if (const std::optional<TimePoint> request_time = find_answered_request_time()) {
-    acknowledged_request_time_ = *request_time;
+    liveness_.record_acknowledgment(*request_time);
     status_.request_age = std::min(status_.request_age, now - *request_time);
     if (*request_time >= resume_time_) estimates_.add_rtt(now - *request_time - status_.request_age);
   }
-  if (jobs_.empty()) estimates_.decay_lateness();
+  if (get_jobs().empty()) estimates_.decay_lateness();
   estimates_.add_acknowledgment(status_.request_sequence, status_.request_mask);
-  acknowledge_jobs(now);
-  record_sent_jobs(now);
+  // If the sender wrote this Status after the last request should have arrived, that request was lost.
+  if (!jobs_.acknowledge_jobs(status_, connection_.value()) &&
+      now - get_last_send_time() > get_rtt() + estimates_.get_timeout_margin())
+    request_copy_count_ = 2;
+  jobs_.record_sent_jobs(now, status_, estimates_);
   return true;
 }
 
@@ -98,7 +124,7 @@ std::optional<TimePoint> Path::find_answered_request_time() const {
 
 void Path::receive_challenge(TimePoint now, ByteView payload) {
   if (!connection_ || !connection_->accept_challenge(payload)) return;
-  unanswered_time_ = now;
+  liveness_.restart_timer(now);
   request_copy_count_ = 2;
 }
 
@@ -107,36 +133,13 @@ void Path::receive_reset(ByteView payload) {
   has_failed_opening_ = !is_open();
   connection_.reset();
   grant_.reset_rates({});
-  if (!has_failed_opening_) last_send_time_ = kDistantPast;
-}
-
-void Path::restart_polls(TimePoint now) {
-  overdue_count_ = 0;
-  if (unanswered_time_ == kNever) return;
-  unanswered_time_ = now;
-  needs_poll_ = true;
+  if (!has_failed_opening_) liveness_.schedule_poll();
 }
 
 void Path::record_pause(TimePoint now) {
   resume_time_ = now;
-  if (unanswered_time_ != kNever) unanswered_time_ = now;
-  for (PendingJob& job : jobs_) job.spans_pause = true;
-}
-
-TimePoint Path::get_poll_time() const {
-  if (needs_poll_) return kDistantPast;
-  if (unanswered_time_ != kNever) {
-    return last_send_time_ +
-           std::clamp(scale_duration(last_send_time_ - unanswered_time_, poll_intervals_.silence_fraction),
-                      poll_intervals_.min_retry, poll_intervals_.max_retry) +
-           (is_suspected_ ? 0ms : scale_duration(get_rtt(), poll_intervals_.silence_fraction));
-  }
-  if (is_suspected_ || !is_open()) return kDistantPast;
-  // The sender closes an idle connection, so a request that it has not acknowledged does not count.
-  const TimePoint unconfirmed_time =
-      acknowledged_request_time_ + poll_intervals_.keep_alive + get_rtt() + poll_intervals_.max_retry;
-  return std::min(last_send_time_ + (is_lagging_ ? poll_intervals_.max_retry : poll_intervals_.keep_alive),
-                  std::max(unconfirmed_time, last_send_time_ + poll_intervals_.min_retry));
+  if (get_unanswered_time() != kNever) liveness_.restart_timer(now);
+  for (PendingJob& job : get_jobs()) job.spans_pause = true;
 }
 
 TimePoint Path::get_next_send_time() const {
@@ -144,10 +147,8 @@ TimePoint Path::get_next_send_time() const {
 }
 
 void Path::send_message(TimePoint now, const ClientState& state, const Handshaker& handshaker, NodeOutput& output) {
-  const bool is_poll = unanswered_time_ != kNever || now >= get_poll_time();
-  if (is_poll) unanswered_time_ = std::min(unanswered_time_, now);
-  last_send_time_ = now;
-  needs_poll_ = false;
+  const bool is_poll = get_unanswered_time() != kNever || now >= get_poll_time();
+  liveness_.record_send(now, is_poll);
   if (!connection_) {
     handshaker.send_hello(now, endpoint_, 0, state.is_playing);
     return;
@@ -159,26 +160,13 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .needs_announcements = state.needs_announcements,
                   .is_playing = state.is_playing,
                   .report = state.report,
-                  .canceled_jobs = canceled_jobs_,
                   .known_segment = state.known_segment,
                   .session_age = handshaker.get_session_age(now)};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   if (state.has_exact_timing)
     request.timing = RequestTiming{.origin_time_us = estimates_.predict_request_arrival_us(now)};
-  for (PendingJob& job : jobs_) {
-    if (job.is_acknowledged) continue;
-    if (job.repeat_time <= job.send_time) job.repeat_time = now;
-    if (request.timing && job.train_interval > 0us) request.timing->train_interval = job.train_interval;
-    request.jobs.push_back({.id = job.id,
-                            .segment = job.segment,
-                            .part_index = job.part_index,
-                            .packets = job.packets,
-                            .send_delay = compute_job_delay(now, job.send_time),
-                            .deadline_delay = compute_job_delay(now, job.deadline - transit_time),
-                            .is_train = job.train_interval > 0us,
-                            .priority = job.priority});
-  }
+  jobs_.fill_request(now, transit_time, request);
   const int copy_count = state.has_exact_timing ? 1 : std::max(request_copy_count_, 1);
   for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
     connection_->send_request(now, request, output);

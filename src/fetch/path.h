@@ -1,11 +1,12 @@
 #pragma once
 
+#include <experimental/propagate_const>
 #include <memory>
 #include <utility>
 #include <vector>
 
-#include "fetch/client_connection.h"
-#include "fetch/path_estimates.h"
+#include "fetch/liveness_monitor.h"
+#include "fetch/pending_job_list.h"
 #include "fetch/request_budget.h"
 #include "fetch/sender_grant.h"
 #include "fetch/sender_reputation.h"
@@ -16,6 +17,9 @@ namespace braidcast {
 // Identifies a path among those of the last few seconds. Never 0.
 using PathId = std::uint8_t;
 
+// A busy sender's queue varies by this much without growing.
+inline constexpr Duration kTolerableBacklog = 100ms;
+
 // What the fetcher tells all of its senders.
 struct ClientState {
   DataRate pacing_rate;
@@ -24,14 +28,6 @@ struct ClientState {
   bool has_exact_timing = false;  // Requests carry a RequestTiming, and their copies are sent one per call.
   ClientReport report;
   SegmentNumber known_segment = 0;
-};
-
-// An unanswered poll is repeated at an interval that grows with the silence. The defaults are a seeder's.
-struct PollIntervals {
-  Duration keep_alive = 1300ms;
-  Duration min_retry = 60ms;
-  Duration max_retry = 300ms;
-  double silence_fraction = 0.25;
 };
 
 // One sender: its connection, its pending jobs, its measurements and the limits on what it may be asked.
@@ -60,8 +56,8 @@ class Path {
   // Whether the sender lacks the newest published segment, as when it follows a superseded publisher.
   [[nodiscard]] bool is_lagging() const { return is_lagging_; }
   void set_lagging(bool is_lagging) { is_lagging_ = is_lagging; }
-  [[nodiscard]] Duration get_silence(TimePoint now) const { return now - last_receive_time_; }
-  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] Duration get_silence(TimePoint now) const { return now - get_last_receive_time(); }
+  [[nodiscard]] TimePoint get_last_receive_time() const { return liveness_.get_last_receive_time(); }
   // Whether the sender has no spare capacity at present, and how long this client's jobs wait in its queue.
   [[nodiscard]] bool is_saturated() const { return status_.load.is_saturated; }
   [[nodiscard]] Duration get_backlog() const { return status_.backlog; }
@@ -69,13 +65,14 @@ class Path {
   [[nodiscard]] bool is_full() const;
   // Whether that is so, or this client's jobs wait in its queue.
   [[nodiscard]] bool is_near_capacity() const { return is_full() || get_backlog() > kMinBacklog; }
-  [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
-  // Since when the sender has owed an answer, or kNever.
-  [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
-  [[nodiscard]] bool is_suspected() const { return is_suspected_; }
+  [[nodiscard]] TimePoint get_last_send_time() const { return liveness_.get_last_send_time(); }
+  [[nodiscard]] TimePoint get_unanswered_time() const { return liveness_.get_unanswered_time(); }
+  [[nodiscard]] bool is_suspected() const { return liveness_.is_suspected(); }
   [[nodiscard]] bool is_retiring() const { return is_retiring_; }
   [[nodiscard]] Duration get_rtt() const { return estimates_.get_rtt(); }
   [[nodiscard]] double get_loss() const { return estimates_.get_long_term_loss().get_loss(); }
+  [[nodiscard]] const LivenessMonitor& get_liveness() const { return liveness_; }
+  LivenessMonitor& get_liveness() { return liveness_; }
   [[nodiscard]] const PathEstimates& get_estimates() const { return estimates_; }
   PathEstimates& get_estimates() { return estimates_; }
   [[nodiscard]] const SenderGrant& get_grant() const { return grant_; }
@@ -84,8 +81,8 @@ class Path {
   SenderReputation& get_reputation() { return reputation_; }
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
-  [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_; }
-  std::vector<PendingJob>& get_jobs() { return jobs_; }
+  [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_.get_jobs(); }
+  std::vector<PendingJob>& get_jobs() { return jobs_.get_jobs(); }
 
   // As far as the sender's link carries it.
   [[nodiscard]] DataRate get_upload_cap() const { return upload_cap_ * status_.load.capacity_fraction; }
@@ -107,23 +104,24 @@ class Path {
   // How many packets a job at `send_time` may request.
   [[nodiscard]] int get_available_count(TimePoint send_time) const;
   // Queues a job for the next request, which is then sent at least `request_copy_count` times.
-  void add_job(PendingJob job, int request_copy_count);
+  void add_job(const PendingJob& job, int request_copy_count);
   // For a job whose packets do not exist. They still count against the upload cap.
   void refund_job(const PendingJob& job);
-  // Returns the packets that were refunded since the last call.
-  int take_refunded_count() { return std::exchange(refunded_count_, 0); }
+  // The packets of all refunded jobs.
+  [[nodiscard]] std::int64_t get_refunded_count() const { return refunded_count_; }
   // Tells the sender to discard a job that the caller removes from get_jobs().
   void cancel_job(const PendingJob& job);
   // Removes the jobs for which `predicate` holds, and tells the sender at once.
   template <typename Predicate>
   void cancel_jobs(const Predicate& predicate) {
-    for (std::size_t index = jobs_.size(); index-- > 0;) {
-      if (!predicate(jobs_[index])) continue;
-      if (jobs_[index].received != jobs_[index].packets && jobs_[index].sent_report_time == kNever) {
-        cancel_job(jobs_[index]);
+    std::vector<PendingJob>& jobs = get_jobs();
+    for (std::size_t index = jobs.size(); index-- > 0;) {
+      if (!predicate(jobs[index])) continue;
+      if (jobs[index].received != jobs[index].packets && jobs[index].sent_report_time == kNever) {
+        cancel_job(jobs[index]);
         schedule_request();
       }
-      jobs_.erase(jobs_.begin() + static_cast<std::ptrdiff_t>(index));
+      jobs.erase(jobs.begin() + static_cast<std::ptrdiff_t>(index));
     }
   }
 
@@ -137,27 +135,6 @@ class Path {
   // When the request that the newest Status answers was sent.
   [[nodiscard]] std::optional<TimePoint> find_answered_request_time() const;
 
-  // Counts packets that were due while nothing arrived from the sender, and returns how many there are in a row.
-  int add_silent_packets(int packet_count) { return silent_packet_count_ += packet_count; }
-  // `overdue_count` is how many packets the sender had acknowledged and not sent.
-  void mark_suspected(int overdue_count) {
-    is_suspected_ = true;
-    overdue_count_ += overdue_count;
-  }
-  // Records that the request for `job` may not have arrived. That lasts until the sender is heard.
-  void record_lost_request(const PendingJob& job) {
-    lost_request_sequence_ = std::max(lost_request_sequence_, job.request_sequence);
-    needs_poll_ = needs_poll_ || unanswered_time_ == kNever;
-  }
-  [[nodiscard]] bool has_lost_request() const { return lost_request_sequence_ > 0; }
-  [[nodiscard]] bool is_in_lost_request(const PendingJob& job) const {
-    return !job.is_acknowledged && job.received == 0 && job.repeat_time <= job.send_time &&
-           job.request_sequence <= lost_request_sequence_;
-  }
-  // After a silence of all senders, which says nothing about this one.
-  void restart_polls(TimePoint now);
-  // Returns the overdue packets of a sender that has answered since, and forgets them.
-  int take_late_count() { return is_suspected_ ? 0 : std::exchange(overdue_count_, 0); }
   // Records that the client has not run for some time, and that what it reads next has waited in its socket.
   void record_pause(TimePoint now);
   void mark_retiring() { is_retiring_ = true; }
@@ -167,48 +144,27 @@ class Path {
   void send_message(TimePoint now, const ClientState& state, const Handshaker& handshaker, NodeOutput& output);
 
   [[nodiscard]] bool has_announcements() const { return has_announcements_; }
-  // Asks for a Status now, or repeats the Hello.
-  void schedule_poll() { needs_poll_ = true; }
   void schedule_request() { request_copy_count_ = std::max(request_copy_count_, 1); }
 
  private:
-  static constexpr int kArrivalTimeCount = 4;
-
-  void record_receipt(TimePoint now);
-  void acknowledge_jobs(TimePoint now);
-  void record_sent_jobs(TimePoint now);
-  // Sets `job.last_burst_rate` and returns when that burst began to arrive, each if known. `earlier_count` packets of
-  // the job left before it.
-  std::optional<TimePoint> measure_last_burst(PendingJob& job, int earlier_count) const;
   [[nodiscard]] DataRate get_request_limit() const;
-  [[nodiscard]] TimePoint get_poll_time() const;
+  [[nodiscard]] TimePoint get_poll_time() const {
+    return liveness_.compute_poll_time(get_rtt(), is_open(), is_lagging());
+  }
 
   Endpoint endpoint_;
   PathId id_;
   bool is_origin_;
-  bool is_suspected_ = false;
   bool is_retiring_ = false;
   bool is_lagging_ = false;
   bool has_failed_opening_ = false;
   bool has_announcements_ = false;
-  bool needs_poll_ = false;
-  int silent_packet_count_ = 0;
-  std::uint32_t lost_request_sequence_ = 0;
-  int overdue_count_ = 0;
-  int refunded_count_ = 0;
   int request_copy_count_ = 0;
-  TimePoint last_receive_time_;
-  TimePoint unanswered_time_ = kNever;
-  std::vector<PendingJob> jobs_;
-  std::array<TimePoint, kArrivalTimeCount> arrival_times_{};  // Of the latest packets, newest first.
-
+  std::int64_t refunded_count_ = 0;
+  LivenessMonitor liveness_;
+  PendingJobList jobs_;
   TimePoint creation_time_;
-  TimePoint last_send_time_ = kDistantPast;
-  TimePoint acknowledged_request_time_ = kDistantPast;
   TimePoint resume_time_ = kDistantPast;
-  JobId next_job_id_ = 0;
-  absl::InlinedVector<JobId, 8> canceled_jobs_;
-  std::uint32_t cancellation_sequence_ = 0;
   DataRate upload_cap_;
   DataRate allowed_rate_;
   SenderGrant grant_;
@@ -217,11 +173,17 @@ class Path {
   TfrcFlow flow_;
   RequestBudget budget_;       // All requested packets, which must be within the upload cap.
   RequestBudget rate_budget_;  // Those that may be sent, which must be within the request limit.
-  PollIntervals poll_intervals_;
   Status status_;
   std::optional<ClientConnection> connection_;
 };
 
-using Paths = std::vector<std::unique_ptr<Path>>;
+using Paths = std::vector<std::experimental::propagate_const<std::unique_ptr<Path>>>;
+
+// `PathVector` is Paths or const Paths. Returns null if `endpoint` is absent.
+template <typename PathVector>
+auto find_path(PathVector& paths, const Endpoint& endpoint) {
+  const auto path = std::ranges::find(paths, endpoint, &Path::get_endpoint);
+  return path == paths.end() ? nullptr : path->get();
+}
 
 }  // namespace braidcast

@@ -90,14 +90,14 @@ DataRate sum_committed_rates(const FetchState& state) {
 }  // namespace
 
 RateAllocation allocate_rates(const FetchState& state) {
-  absl::InlinedVector<std::pair<double, Path*>, 12> order;
+  absl::InlinedVector<std::pair<double, const Path*>, 12> order;
   DataRate established_rate;
-  for (Path* path : state.senders) {
+  for (const Path* path : state.senders) {
     const double weight = compute_weight(state, *path);
     order.emplace_back(path->is_open() ? compute_loss_per_bandwidth(state, *path) / weight : HUGE_VAL, path);
     if (weight >= 1) established_rate += compute_max_path_rate(state, *path);
   }
-  std::ranges::stable_sort(order, {}, &std::pair<double, Path*>::first);
+  std::ranges::stable_sort(order, {}, &std::pair<double, const Path*>::first);
 
   const DataRate demand = compute_wire_rate(state);
   RateAllocation senders;

@@ -5,9 +5,6 @@
 
 namespace braidcast {
 
-// A busy sender's queue varies by this much without growing.
-inline constexpr Duration kTolerableBacklog = 100ms;
-
 // Of the required rate. Smaller changes of a desired rate are not sent.
 inline constexpr double kSufficientGrantRatio = 0.97;
 
@@ -15,7 +12,7 @@ using SenderRates = absl::InlinedVector<DataRate, 12>;
 
 // What a viewer takes from one sender, repairs included.
 struct SenderRate {
-  Path* path = nullptr;
+  const Path* path = nullptr;
   DataRate share_rate;     // Its part of the demand.
   DataRate max_rate;       // While there is a backlog.
   int max_range_size = 0;  // The most packets that it is given at once.

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "fetch/job_timeouts.h"
+#include "fetch/job_monitor.h"
 #include "replicate/backfill_sources.h"
 #include "replicate/origin_preference.h"
 
@@ -59,7 +59,8 @@ void poll_silent_sender(TimePoint now, Path& path) {
   const auto job =
       std::ranges::find_if(path.get_jobs(), [](const PendingJob& each) { return is_background(each.priority); });
   if (job == path.get_jobs().end() || path.get_unanswered_time() != kNever) return;
-  if (now - std::max(job->send_time + path.get_rtt(), path.get_last_receive_time()) > kPollDelay) path.schedule_poll();
+  if (now - std::max(job->send_time + path.get_rtt(), path.get_last_receive_time()) > kPollDelay)
+    path.get_liveness().schedule_poll();
 }
 
 int compute_copy_count(const Path& path, PacketMask packets) {
@@ -99,7 +100,7 @@ TimePoint BackfillScheduler::update_jobs(TimePoint now) {
   if (now < update_time_ + kMinUpdateInterval) return update_time_ + kMinUpdateInterval;
   update_time_ = now;
   absl::flat_hash_set<std::pair<SegmentNumber, int>> queued_parts;
-  for (const auto& path : state_.paths) {
+  for (auto& path : paths_) {
     infer_sent_jobs(*path);
     jobs_.cancel_jobs(*path, [&](const PendingJob& job) { return try_finish_job(now, *path, job); });
     poll_silent_sender(now, *path);
@@ -167,9 +168,9 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
                                      1;
     const int packet_count =
         has_size ? download->get_packet_count() : std::min(predicted_part_count * kPacketsPerPart, kMaxPacketCount);
-    absl::InlinedVector<std::pair<Path*, std::uint64_t>, 12> announcements;
+    absl::InlinedVector<std::pair<const Path*, std::uint64_t>, 12> announcements;
     int holder_count = 0;  // Of the whole segment: a count for each part would leave many segments incomplete.
-    for (Path* path : senders) {
+    for (const Path* path : senders) {
       holder_count += path->announces_segment(segment.segment);
       if (const std::uint64_t parts = path->get_announced_parts(segment.segment))
         announcements.emplace_back(path, parts);
@@ -219,7 +220,7 @@ void BackfillScheduler::cancel_obsolete_jobs(TimePoint now, const Candidate& can
                            estimate_job_duration(now, *source, candidate.priority) < now - job.send_time;
     return is_slower || !has_priority(job, candidate.priority);
   };
-  for (const auto& path : state_.paths) {
+  for (auto& path : paths_) {
     jobs_.cancel_jobs(*path, [&](const PendingJob& job) {
       return job.segment == candidate.segment && job.part_index == candidate.part_index && is_obsolete(*path, job);
     });
@@ -232,7 +233,7 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
       candidate.packets & ~(download == nullptr ? 0 : download->get_part(candidate.part_index).pending);
   const auto has_room = [&](const Path* source) { return can_add_job(now, *source, candidate.priority); };
   if (packets == 0 || std::ranges::none_of(candidate.sources, has_room)) return;
-  Path* path = select_source(now, candidate.sources, candidate.priority);
+  const Path* path = select_source(now, candidate.sources, candidate.priority);
   if (path == nullptr) return;
   const PartDownload& part = add_download(candidate.segment).get_part(candidate.part_index);
   const bool is_repair = part.assembler.get_stored_mask() != 0;

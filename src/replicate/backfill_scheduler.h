@@ -11,8 +11,8 @@ namespace braidcast {
 
 class BackfillScheduler {
  public:
-  BackfillScheduler(const FetchState& state, Downloads& downloads, JobTable& jobs)
-      : state_(state), downloads_(downloads), jobs_(jobs) {}
+  BackfillScheduler(const FetchState& state, Paths& paths, Downloads& downloads, JobTable& jobs)
+      : state_(state), paths_(paths), downloads_(downloads), jobs_(jobs) {}
 
   // Replaces the segments to fetch, which are newest first and have no other download.
   void set_segments(std::vector<BackfillSegment> segments);
@@ -42,6 +42,7 @@ class BackfillScheduler {
   void request_part(TimePoint now, const Candidate& candidate, int missing_count);
 
   const FetchState& state_;
+  Paths& paths_;
   Downloads& downloads_;
   JobTable& jobs_;
   std::vector<BackfillSegment> segments_;

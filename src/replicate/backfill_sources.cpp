@@ -85,11 +85,11 @@ Duration estimate_job_duration(TimePoint now, const Path& path, JobPriority prio
          from_seconds(path.get_estimates().get_recent_loss().get_loss());
 }
 
-Path* select_source(TimePoint now, const PathList& sources, JobPriority priority) {
-  Path* best_path = nullptr;
+const Path* select_source(TimePoint now, const PathList& sources, JobPriority priority) {
+  const Path* best_path = nullptr;
   Duration best_duration = Duration::max();
   Duration min_duration = Duration::max();
-  for (Path* path : sources) {
+  for (const Path* path : sources) {
     const Duration duration =
         estimate_job_duration(now, *path, priority) - (path->is_origin() ? 2 * kMaxExtraDuration : 0ms);
     min_duration = std::min(min_duration, duration);

@@ -19,6 +19,6 @@ constexpr bool is_urgent(JobPriority priority) { return priority < JobPriority::
 // How long a new job would take.
 [[nodiscard]] Duration estimate_job_duration(TimePoint now, const Path& path, JobPriority priority);
 // Returns null if no good source has room for a job.
-[[nodiscard]] Path* select_source(TimePoint now, const PathList& sources, JobPriority priority);
+[[nodiscard]] const Path* select_source(TimePoint now, const PathList& sources, JobPriority priority);
 
 }  // namespace braidcast

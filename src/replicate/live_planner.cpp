@@ -46,7 +46,7 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owne
 void LivePlanner::cancel_fetches(TimePoint now, SegmentNumber end_segment) {
   while (!fetches_.empty() && fetches_.begin()->first < end_segment) {
     const SegmentNumber segment = fetches_.extract(fetches_.begin()).key();
-    for (const auto& path : fetcher_.get_paths()) {
+    for (auto& path : fetcher_.get_paths()) {
       path->cancel_jobs([&](const PendingJob& job) { return job.segment == segment; });
     }
     fetcher_.remove_segment(now, segment);

@@ -43,21 +43,21 @@ TimePoint LiveScheduler::schedule_jobs(TimePoint now) {
 
 PathList LiveScheduler::rank_sources(TimePoint now, const Download& download) {
   const bool is_urgent = state_.compute_round_count(now, download.deadline) <= kUrgentRoundCount;
-  absl::InlinedVector<std::pair<double, Path*>, 12> costs;
-  for (Path* path : state_.senders) {
+  absl::InlinedVector<std::pair<double, const Path*>, 12> costs;
+  for (const Path* path : state_.senders) {
     if (now + path->get_rtt() * 9 / 10 > download.deadline) continue;
     const Duration delay =
         path->get_estimates().get_timeout_margin() + path->get_backlog() + path->get_rtt() / (is_urgent ? 1 : 10);
     const double job_count = static_cast<double>(path->get_jobs().size()) + random_.draw_fraction();
     costs.emplace_back(state_.estimate_loss(*path) + to_seconds(delay) + kCostPerJob * job_count, path);
   }
-  std::ranges::sort(costs, {}, &std::pair<double, Path*>::first);
+  std::ranges::sort(costs, {}, &std::pair<double, const Path*>::first);
   PathList sources;
   for (const auto& [cost, path] : costs) sources.push_back(path);
   return sources;
 }
 
-void LiveScheduler::request_standing_jobs(TimePoint now, Path& origin, const Download& download) {
+void LiveScheduler::request_standing_jobs(TimePoint now, const Path& origin, const Download& download) {
   const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
   if (download.has_end() || download.get_segment() < newest_segment) return;
   const auto is_pending = [&](int index) {
@@ -105,7 +105,7 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
                               });
   const int request_copy_count = compute_request_copy_count(state_, state_.compute_round_count(now, download.deadline));
   for (const bool accepts_any_source : {false, true}) {
-    for (Path* path : sources) {
+    for (const Path* path : sources) {
       if (!path->holds_part(segment, part_index) || is_reserved_for_origin(state_, *path, segment, part_index))
         continue;
       if (prefers_origin && !accepts_any_source && !path->is_origin()) continue;
@@ -135,7 +135,7 @@ TimePoint LiveScheduler::request_commit(TimePoint now, const Download& download)
                             });
   if (now < request_time && !is_announced) return request_time;
   int copy_count = compute_repair_copy_count(kPresumedLoss, round_count - 1, true);
-  for (Path* path : rank_sources(now, download)) {
+  for (const Path* path : rank_sources(now, download)) {
     if (!path->holds_part(segment, kCommitPartIndex) || path->get_available_count(now) == 0) continue;
     jobs_.add_commit_job(now, *path, segment, now + retry_interval + path->get_rtt(), kCommitRequestCopyCount);
     if (--copy_count == 0) break;
@@ -143,7 +143,7 @@ TimePoint LiveScheduler::request_commit(TimePoint now, const Download& download)
   return now + retry_interval;
 }
 
-void LiveScheduler::request_packets(TimePoint now, Path& path, const Download& download, int part_index,
+void LiveScheduler::request_packets(TimePoint now, const Path& path, const Download& download, int part_index,
                                     PacketMask packets, int request_copy_count) {
   jobs_.add_job(now, path,
                 {download.get_segment(), static_cast<std::uint8_t>(part_index), packets, now, download.deadline},

@@ -3,7 +3,6 @@
 #include "fetch/fetcher.h"
 #include "replicate/backfill_scheduler.h"
 #include "replicate/live_scheduler.h"
-#include "replicate/origin_preference.h"
 
 namespace braidcast {
 
@@ -12,9 +11,10 @@ namespace braidcast {
 class ReplicaFetcher final : public Fetcher {
  public:
   ReplicaFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
-      : Fetcher(config, output, observer),
+      : Fetcher(config, output, observer, {}),
         live_scheduler_(get_state(), get_job_table(), derive_random_seed(config.entropy, "sources")) {}
 
+  void add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline) override;
   // Replaces the segments to fetch in the background. They are newest first, and none was passed to add_segment.
   void set_backfill_segments(TimePoint now, std::vector<BackfillSegment> segments) {
     if (!segments.empty()) schedule_timeout(now);
@@ -22,20 +22,15 @@ class ReplicaFetcher final : public Fetcher {
   }
 
  private:
-  TimePoint schedule_jobs(TimePoint now) override {
-    // The origin may have returned after an outage.
-    for (const auto& path : get_paths()) {
-      get_job_table().cancel_jobs(*path, [&](const PendingJob& job) {
-        return job.part_index != kCommitPartIndex &&
-               is_reserved_for_origin(get_state(), *path, job.segment, job.part_index);
-      });
-    }
-    const TimePoint backfill_time = backfill_scheduler_.update_jobs(now);
-    return std::min(backfill_time, live_scheduler_.schedule_jobs(now));
-  }
+  void update_senders() override { select_healthy_senders(get_mutable_state()); }
+  JobMonitor& get_job_monitor() override { return job_monitor_; }
+  void update_jobs(TimePoint now) override;
+  void send_requests(TimePoint now) override;
+  void apply_status(TimePoint now, Path& path) override;
 
+  JobMonitor job_monitor_{get_state()};
   LiveScheduler live_scheduler_;
-  BackfillScheduler backfill_scheduler_{get_state(), get_downloads(), get_job_table()};
+  BackfillScheduler backfill_scheduler_{get_state(), get_paths(), get_mutable_state().downloads, get_job_table()};
 };
 
 }  // namespace braidcast

@@ -115,7 +115,7 @@ void SourceSelector::poll_origin(TimePoint now) {
   if (!origin_) return;
   // It sends the parts of its standing jobs into the outage, and a Status lists only the last few as sent.
   Path& path = *fetcher_.find_path(*origin_);
-  if (path.get_silence(now) > kFastHeartbeatInterval) path.mark_suspected(0);
+  if (path.get_silence(now) > kFastHeartbeatInterval) path.get_liveness().mark_suspected();
   fetcher_.poll_sender(now, *origin_);
 }
 

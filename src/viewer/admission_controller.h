@@ -8,7 +8,8 @@ namespace braidcast {
 // returns them and waits, with one Hello per retry delay. See journal/overload.md.
 class AdmissionController {
  public:
-  AdmissionController(SenderSet& senders, Fetcher& fetcher, ProbeScheduler& probes, Random& random, NodeOutput& output)
+  AdmissionController(SenderSet& senders, ViewerFetcher& fetcher, ProbeScheduler& probes, Random& random,
+                      NodeOutput& output)
       : senders_(senders), fetcher_(fetcher), probes_(probes), random_(random), output_(output) {}
 
   void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
@@ -30,7 +31,7 @@ class AdmissionController {
   [[nodiscard]] DataRate compute_available_rate(TimePoint now) const;
 
   SenderSet& senders_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   ProbeScheduler& probes_;
   Random& random_;
   NodeOutput& output_;

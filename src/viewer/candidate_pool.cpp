@@ -79,7 +79,7 @@ bool CandidatePool::has_unanswered_probe(TimePoint time) const {
   });
 }
 
-void CandidatePool::send_probes(TimePoint now, const Fetcher& fetcher, int count, Shortage shortage) {
+void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage) {
   int member_count =
       candidates_.size() < kSmallCandidateCount && count > 1 ? kMaxWelcomeMemberCount : kRefreshMemberCount;
   // A viewer whose only live candidates are its senders learns of others from them. Otherwise a routine probe goes to

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 
 namespace braidcast {
 
@@ -42,7 +42,7 @@ class CandidatePool {
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   void add_welcome(const Ticket& ticket, const Welcome& welcome);
   // Probes up to `count` candidates that are not senders: those probed longest ago first.
-  void send_probes(TimePoint now, const Fetcher& fetcher, int count, Shortage shortage = Shortage::kNone);
+  void send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage = Shortage::kNone);
   // Whether a probe from after `time` is still unanswered.
   [[nodiscard]] bool has_unanswered_probe(TimePoint time) const;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 
 namespace braidcast {
 
@@ -9,13 +9,13 @@ namespace braidcast {
 // makes that publisher begin a higher epoch.
 class EpochReminder {
  public:
-  EpochReminder(const Fetcher& fetcher, NodeOutput& output) : fetcher_(fetcher), output_(output) {}
+  EpochReminder(const ViewerFetcher& fetcher, NodeOutput& output) : fetcher_(fetcher), output_(output) {}
 
   // `edge` is a sender's newest segment.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);
 
  private:
-  const Fetcher& fetcher_;
+  const ViewerFetcher& fetcher_;
   NodeOutput& output_;
   TimePoint next_send_time_ = kDistantPast;
 };

@@ -21,8 +21,8 @@ double compute_min_difference(const Ticket& ticket, double utilization) {
 
 }  // namespace
 
-Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidate& candidate,
-                               const SenderRanking& ranking, Random& random) {
+const Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidate& candidate,
+                                     const SenderRanking& ranking, Random& random) {
   const Paths& paths = senders.get_state().paths;
   const auto is_settled = [&](const auto& path) {
     return path->is_open() && !path->is_retiring() && !is_doubtful(now, *path) &&
@@ -31,7 +31,7 @@ Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Candidat
   };
   if (paths.empty() || !std::ranges::all_of(paths, is_settled)) return nullptr;
   const auto get_utilization = [](const auto& path) { return path->get_status().load.utilization; };
-  Path* path = std::ranges::max_element(paths, {}, get_utilization)->get();
+  const Path* path = std::ranges::max_element(paths, {}, get_utilization)->get();
 
   const Ticket& ticket = candidate.ticket;
   const DataRate rate = path->get_grant().get_committed_rate();

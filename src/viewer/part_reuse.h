@@ -10,7 +10,7 @@ namespace braidcast {
 // segment is played only if its parts have the digest that its commit names.
 class PartReuse {
  public:
-  PartReuse(PlayoutTimeline& timeline, Fetcher& fetcher) : timeline_(timeline), fetcher_(fetcher) {}
+  PartReuse(PlayoutTimeline& timeline, ViewerFetcher& fetcher) : timeline_(timeline), fetcher_(fetcher) {}
 
   // Removes the download of `entry` if it relies on wrong parts.
   void revoke_wrong_parts(TimePoint now, TimelineEntry& entry);
@@ -21,7 +21,7 @@ class PartReuse {
   [[nodiscard]] bool has_same_start(const TimelineEntry& source, const TimelineEntry& entry) const;
 
   PlayoutTimeline& timeline_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
 };
 
 }  // namespace braidcast

@@ -73,7 +73,7 @@ void Playout::update_downloads(TimePoint now) {
     if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;
     part_reuse_.revoke_wrong_parts(now, entry);
     const bool is_new = !fetcher_.has_segment(entry.segment);
-    fetcher_.add_segment(now, entry.segment, deadline, entry.local_ingest_time);
+    fetcher_.schedule_segment(now, entry.segment, deadline, entry.local_ingest_time);
     for (const PartPointer& part : entry.parts) {
       if (is_new && part) fetcher_.supply_part(now, entry.segment, part);
     }

@@ -10,7 +10,7 @@ namespace braidcast {
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  Playout(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
+  Playout(Duration live_delay, ViewerFetcher& fetcher, NodeOutput& output)
       : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
@@ -45,7 +45,7 @@ class Playout {
   void skip_first_entry(TimePoint now, SkipReason reason);
 
   Duration live_delay_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   NodeOutput& output_;
   StartSelector start_selector_{live_delay_, fetcher_};
   PlayoutTimeline timeline_{live_delay_, fetcher_};

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 
 namespace braidcast {
 
@@ -27,7 +27,7 @@ struct TimelineEntry {
 // The segments ahead of a viewer, of all epochs, in the order of their numbers and with their times on its clock.
 class PlayoutTimeline {
  public:
-  PlayoutTimeline(Duration live_delay, Fetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
+  PlayoutTimeline(Duration live_delay, ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
 
   // A descriptor also shows that the earlier segments of its epoch exist. Returns whether it changes the timeline.
   bool add_descriptor(TimePoint now, const SegmentDescriptor& descriptor);
@@ -56,7 +56,7 @@ class PlayoutTimeline {
   [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now) const;
 
   Duration live_delay_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   std::vector<TimelineEntry> entries_;
   SegmentNumber first_segment_ = 0;  // 0 until the timeline starts.
   SegmentNumber min_segment_ = 0;    // Above all that were removed.

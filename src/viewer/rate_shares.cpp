@@ -60,7 +60,8 @@ SenderCapacity compute_capacity(const FetchState& state, const PathList& paths) 
   return capacity;
 }
 
-DataRate assign_desired_rates(const FetchState& state, const PathList& paths, const SenderRanking& ranking) {
+DataRate assign_desired_rates(Fetcher& fetcher, const PathList& paths, const SenderRanking& ranking) {
+  const FetchState& state = fetcher.get_state();
   const DataRate demand = compute_demand(state);
   const auto get_ceiling = [&](const Path& path) {
     const bool is_lossy = ranking.get_excess_loss(path) > kSevereExcessLoss;
@@ -77,11 +78,13 @@ DataRate assign_desired_rates(const FetchState& state, const PathList& paths, co
   const DataRate share_rate = compute_share_rate(demand, ceilings);
   // In a full pool another viewer takes a released grant at once, so none is released for a sender that may refuse.
   const DataRate max_kept_rate = std::max(share_rate, compute_share_rate(demand, open_ceilings));
-  for (Path* path : paths) {
+  for (const Path* path : paths) {
     if (path->is_suspected()) continue;
     const DataRate rate =
         std::clamp(path->get_grant().get_desired_rate(), share_rate, path->is_open() ? max_kept_rate : share_rate);
-    path->get_grant().set_desired_rate(state.policy.grants ? std::min(rate, get_ceiling(*path)) : kTokenRate);
+    fetcher.find_path(path->get_endpoint())
+        ->get_grant()
+        .set_desired_rate(state.policy.grants ? std::min(rate, get_ceiling(*path)) : kTokenRate);
   }
   return std::min(share_rate, demand / kMinSenderCount);
 }

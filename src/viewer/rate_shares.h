@@ -25,6 +25,6 @@ struct SenderCapacity {
 [[nodiscard]] DataRate compute_headroom(const Path& path);
 [[nodiscard]] SenderCapacity compute_capacity(const FetchState& state, const PathList& paths);
 // Divides the demand among `paths`, and returns the share to ask of a further sender.
-DataRate assign_desired_rates(const FetchState& state, const PathList& paths, const SenderRanking& ranking);
+DataRate assign_desired_rates(Fetcher& fetcher, const PathList& paths, const SenderRanking& ranking);
 
 }  // namespace braidcast

@@ -54,8 +54,8 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   for (const auto& path : senders_.get_state().paths) {
     if (path->get_status().clock.epoch > epoch_) rival_time_ = std::min(rival_time_, now);
   }
-  PathList paths;
-  for (const auto& path : senders_.get_state().paths) paths.push_back(path.get());
+  absl::InlinedVector<Path*, 12> paths;
+  for (const auto& path : senders_.get_state().paths) paths.push_back(&senders_.get_path(*path));
   Path* lossy_path = nullptr;
   for (Path* path : paths) {
     Candidate* candidate = senders_.get_pool().find_candidate(path->get_endpoint());

@@ -32,7 +32,8 @@ std::size_t compute_min_sender_count(const FetchState& state) {
 
 }  // namespace
 
-SenderSelector::SenderSelector(CandidatePool pool, Fetcher& fetcher, NodeOutput& output, std::uint64_t random_seed)
+SenderSelector::SenderSelector(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output,
+                               std::uint64_t random_seed)
     : fetcher_(fetcher),
       state_(fetcher.get_state()),
       random_(random_seed),
@@ -87,7 +88,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
     return path->is_suspected() && !senders_.get_contact().is_silent(*path);
   };
   if (state_.pool_delay == 0ms || std::ranges::none_of(state_.paths, is_late))
-    share_rate_ = assign_desired_rates(state_, senders_.list_active_paths(), ranking);
+    share_rate_ = assign_desired_rates(fetcher_, senders_.list_active_paths(), ranking);
 
   for (const auto& path : state_.paths) {
     if (path->has_urgent_rate_change()) fetcher_.poll_sender(now, path->get_endpoint());
@@ -139,7 +140,7 @@ void SenderSelector::replace_smallest_sender(TimePoint now, const SenderRanking&
   const PathList paths = senders_.list_active_paths();
   const bool is_settled = state_.paths.size() == paths.size() && std::ranges::all_of(paths, &Path::is_open);
   if (!has_new_ticket_ || paths.size() < kMaxSenderCount || !is_settled) return;
-  Path& smallest_path = *std::ranges::min(paths, {}, [](const Path* path) { return compute_headroom(*path); });
+  const Path& smallest_path = *std::ranges::min(paths, {}, [](const Path* path) { return compute_headroom(*path); });
   Candidate* candidate = senders_.find_best_candidate(now, ranking);
   if (candidate == nullptr || !has_fresh_offer(now, *candidate) ||
       candidate->ticket.available_rate < compute_headroom(smallest_path) * kMinOfferRatio) {
@@ -168,7 +169,8 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
   for (std::size_t count = 0; count < (has_hysteresis ? 1 : kMaxSenderCount); ++count) {
     const PathList paths = senders_.list_active_paths();
     if (paths.empty()) return;
-    Path* worst_path = std::ranges::max(paths, {}, [&](const Path* path) { return compute_score(*path, ranking); });
+    const Path* worst_path =
+        std::ranges::max(paths, {}, [&](const Path* path) { return compute_score(*path, ranking); });
     const SenderCapacity remainder = senders_.compute_capacity(worst_path);
     const bool is_surplus = paths.size() > compute_min_sender_count(state_) && remainder.granted_rate > demand * 1.5 &&
                             remainder.failover_rate > demand * 2;
@@ -190,7 +192,7 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
 void SenderSelector::balance_load(TimePoint now, const SenderRanking& ranking) {
   Candidate* candidate = has_new_ticket_ ? senders_.get_pool().find_candidate(ticket_source_) : nullptr;
   if (candidate == nullptr || !state_.policy.hysteresis || !state_.policy.grants) return;
-  if (Path* path = choose_sender_to_relieve(now, senders_, *candidate, ranking, random_)) {
+  if (const Path* path = choose_sender_to_relieve(now, senders_, *candidate, ranking, random_)) {
     senders_.retire_sender(*path, ranking);
     senders_.add_sender(now, *candidate, share_rate_);
   }

@@ -8,7 +8,7 @@ namespace braidcast {
 // Keeps 4 to 8 senders whose grants cover the stream even if one of them fails, and replaces those that go bad.
 class SenderSelector {
  public:
-  SenderSelector(CandidatePool pool, Fetcher& fetcher, NodeOutput& output, std::uint64_t random_seed);
+  SenderSelector(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output, std::uint64_t random_seed);
   SenderSelector(const SenderSelector&) = delete;
   SenderSelector& operator=(const SenderSelector&) = delete;
 
@@ -32,7 +32,7 @@ class SenderSelector {
   void balance_load(TimePoint now, const SenderRanking& ranking);
   [[nodiscard]] double compute_score(const Path& path, const SenderRanking& ranking);
 
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   const FetchState& state_;
   Random random_;
   SenderSet senders_;

@@ -34,7 +34,7 @@ bool has_fresh_offer(TimePoint now, const Candidate& candidate) {
   return now - candidate.ticket.hello_time <= candidate.ticket.rtt + kOfferLifetime;
 }
 
-SenderSet::SenderSet(CandidatePool pool, Fetcher& fetcher, NodeOutput& output)
+SenderSet::SenderSet(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output)
     : pool_(std::move(pool)), fetcher_(fetcher), output_(output), contact_(fetcher.get_state()) {}
 
 PathList SenderSet::list_active_paths() const {
@@ -47,7 +47,7 @@ PathList SenderSet::list_active_paths() const {
 
 SenderCapacity SenderSet::compute_capacity(const Path* excluded_path) const {
   PathList paths;
-  for (Path* path : list_active_paths()) {
+  for (const Path* path : list_active_paths()) {
     if (path != excluded_path && !contact_.is_silent(*path)) paths.push_back(path);
   }
   return braidcast::compute_capacity(get_state(), paths);
@@ -138,11 +138,11 @@ void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_r
   output_.emit_event(SenderEvent{candidate.get_endpoint(), true});
 }
 
-void SenderSet::retire_sender(Path& path, const SenderRanking& ranking) {
+void SenderSet::retire_sender(const Path& path, const SenderRanking& ranking) {
   if (Candidate* candidate = pool_.find_candidate(path.get_endpoint())) {
     candidate->excess_loss = static_cast<float>(ranking.get_excess_loss(path));
   }
-  path.mark_retiring();
+  get_path(path).mark_retiring();
   output_.emit_event(SenderEvent{path.get_endpoint(), false});
 }
 
@@ -163,7 +163,7 @@ void SenderSet::remove_sender(TimePoint now, const Path& path) {
   if (!is_corrupt) return;
   corruption_times_ = {now, corruption_times_.front()};
   if (!is_corruption_widespread(now)) return;
-  for (const auto& other : get_state().paths) other->get_reputation().mark_last_resort();
+  for (auto& other : fetcher_.get_paths()) other->get_reputation().mark_last_resort();
 }
 
 }  // namespace braidcast

@@ -17,14 +17,15 @@ namespace braidcast {
 // leaves the decisions to its users.
 class SenderSet {
  public:
-  SenderSet(CandidatePool pool, Fetcher& fetcher, NodeOutput& output);
+  SenderSet(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output);
 
   [[nodiscard]] const FetchState& get_state() const { return fetcher_.get_state(); }
-  [[nodiscard]] const Fetcher& get_fetcher() const { return fetcher_; }
+  [[nodiscard]] const ViewerFetcher& get_fetcher() const { return fetcher_; }
   [[nodiscard]] const CandidatePool& get_pool() const { return pool_; }
   CandidatePool& get_pool() { return pool_; }
   [[nodiscard]] const ContactMonitor& get_contact() const { return contact_; }
   ContactMonitor& get_contact() { return contact_; }
+  Path& get_path(const Path& path) { return *fetcher_.find_path(path.get_endpoint()); }
 
   // The senders that are not retiring.
   [[nodiscard]] PathList list_active_paths() const;
@@ -44,7 +45,7 @@ class SenderSet {
 
   void add_sender(TimePoint now, Candidate& candidate, DataRate share_rate);
   // The sender gets no new jobs, and finishes those that it has.
-  void retire_sender(Path& path, const SenderRanking& ranking);
+  void retire_sender(const Path& path, const SenderRanking& ranking);
   void remove_sender(TimePoint now, const Path& path);
   // Keeps the seeder of `path` from becoming a sender again for `duration`, except in a shortage.
   void avoid_seeder(TimePoint now, const Path& path, Duration duration);
@@ -54,7 +55,7 @@ class SenderSet {
   [[nodiscard]] bool is_corruption_widespread(TimePoint now) const;
 
   CandidatePool pool_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   NodeOutput& output_;
   ContactMonitor contact_;
   std::array<TimePoint, 2> corruption_times_{kDistantPast, kDistantPast};  // When the last two corrupt senders left.

@@ -10,7 +10,7 @@ class SkipReporter {
  public:
   using Entries = std::span<const TimelineEntry>;
 
-  SkipReporter(Duration live_delay, Fetcher& fetcher, NodeOutput& output)
+  SkipReporter(Duration live_delay, ViewerFetcher& fetcher, NodeOutput& output)
       : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
 
   // Accounts for `timeline` from its first byte. Otherwise that begins with the first played segment.
@@ -46,7 +46,7 @@ class SkipReporter {
   void report_skip(SegmentNumber segment, SkipReason reason, Duration duration);
 
   Duration live_delay_;
-  Fetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   NodeOutput& output_;
   TimePoint run_time_ = kNever;  // Of the latest call of detect_pause.
   TimePoint resume_time_ = kDistantPast;

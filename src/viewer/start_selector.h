@@ -1,13 +1,13 @@
 #pragma once
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 
 namespace braidcast {
 
 // Chooses the segment with which a viewer starts.
 class StartSelector {
  public:
-  StartSelector(Duration live_delay, const Fetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
+  StartSelector(Duration live_delay, const ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
 
   // `newest_commit` is that of a Welcome.
   void add_welcome(TimePoint now, const std::optional<Commit>& newest_commit);
@@ -23,7 +23,7 @@ class StartSelector {
 
  private:
   Duration live_delay_;
-  const Fetcher& fetcher_;
+  const ViewerFetcher& fetcher_;
   SegmentDescriptor published_;                  // Of the newest commit.
   TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.

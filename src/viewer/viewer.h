@@ -88,7 +88,7 @@ class Viewer : public Node, private FetchObserver {
   bool is_finished_ = false;
   TimePoint last_call_time_ = kDistantPast;
   RefusalMonitor refusals_;
-  Fetcher fetcher_;
+  ViewerFetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
   EpochReminder epoch_reminder_{fetcher_, output_};

@@ -60,7 +60,7 @@ TimePoint BurstPlanner::find_send_time(TimePoint earliest_time) const {
          rtt;
 }
 
-int BurstPlanner::request_burst(TimePoint now, Path& path, const BurstRequest& burst) {
+int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequest& burst) {
   const DataRate rate = state_.link.get_pacing_rate();
   // Queueing and jitter disturb the smoothed round trip by more than a shallow queue absorbs.
   const Duration rtt = path.get_estimates().get_base_rtt();

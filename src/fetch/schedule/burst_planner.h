@@ -37,7 +37,7 @@ class BurstPlanner {
   // The most packets in the next burst.
   [[nodiscard]] int get_max_packet_count() const;
   // Creates the jobs of `burst`, as far as the sender's limit allows. Returns their packet count.
-  int request_burst(TimePoint now, Path& path, const BurstRequest& burst);
+  int request_burst(TimePoint now, const Path& path, const BurstRequest& burst);
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
 
  private:

@@ -33,7 +33,7 @@ TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllo
                                            kMaxCopyCountPerSender * std::ssize(senders));
       request_time = add_grace_period(now + state.round_duration);
       for (int index = 0; index < copy_count; ++index) {
-        Path& path = *senders[(download.commit_request_count) % senders.size()].path;
+        const Path& path = *senders[(download.commit_request_count) % senders.size()].path;
         // The job waits at the sender until the next request has arrived there.
         jobs.add_commit_job(now, path, download.get_segment(), request_time + path.get_rtt(),
                             compute_request_copy_count(state, std::max(round_count, kCommitRoundCount)));

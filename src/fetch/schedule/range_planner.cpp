@@ -61,7 +61,7 @@ Duration RangePlanner::compute_lag(const SegmentForecast& segment) const {
 }
 
 bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
-  Path& path = *turn.sender->path;
+  const Path& path = *turn.sender->path;
   const double headroom = compute_link_headroom(state_);
   // On a narrow link, a long range would also delay the last repairs of an earlier segment.
   const SegmentForecast& first =
@@ -127,7 +127,7 @@ int RangePlanner::add_next_packets(TimePoint now, const RangeStart& start, Burst
   return unlikely_count;
 }
 
-void RangePlanner::request_standing_burst(const SchedulingPass& pass, Path& path, const SegmentForecast& segment,
+void RangePlanner::request_standing_burst(const SchedulingPass& pass, const Path& path, const SegmentForecast& segment,
                                           const BurstRequest& burst) {
   // Only at the live edge: a backlog goes to whichever sender is free then.
   const SegmentForecast& next = pass.segments.back();

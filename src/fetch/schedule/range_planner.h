@@ -40,7 +40,7 @@ class RangePlanner {
   // Fills `burst` from `start` on. Returns how many of those packets are unlikely to exist.
   int add_next_packets(TimePoint now, const RangeStart& start, BurstRequest& burst) const;
   // Requests the same packets of the segment after `segment`.
-  void request_standing_burst(const SchedulingPass& pass, Path& path, const SegmentForecast& segment,
+  void request_standing_burst(const SchedulingPass& pass, const Path& path, const SegmentForecast& segment,
                               const BurstRequest& burst);
 
   const FetchState& state_;

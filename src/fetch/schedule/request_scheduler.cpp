@@ -65,7 +65,7 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
   // The first cycle over the senders honors who lost a packet; the second takes anyone.
   for (std::size_t step = 0; step < 2 * pass.senders.size(); ++step) {
     const SenderRate& sender = pass.senders[(first_index + step) % pass.senders.size()];
-    Path& path = *sender.path;
+    const Path& path = *sender.path;
     const Duration slack = download.deadline - now - path.get_rtt();
     if (slack < -path.get_rtt() / 10) continue;
     // A job with a send delay would wait in the sender's queue instead of passing it.

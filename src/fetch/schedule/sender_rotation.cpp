@@ -44,7 +44,8 @@ Turn SenderRotation::select_turn(const FetchState& state, const RateAllocation& 
   for (const SenderRate& sender : senders) {
     if (state.policy.sender_windows && is_window_full(start_time, state, sender)) continue;
     Account& account = get_account(*sender.path);
-    account.unsent_size -= kMaxIpPacketSize * sender.path->take_refunded_count();
+    account.unsent_size -= kMaxIpPacketSize * (sender.path->get_refunded_count() - account.refunded_count);
+    account.refunded_count = sender.path->get_refunded_count();
     TimePoint time = std::max(start_time, account.charge_time + account.unsent_size / sender.max_rate - kRateTolerance);
     if (turn.sender != nullptr && std::pair{time, account.virtual_time} >= std::pair{turn.start_time, virtual_time})
       continue;

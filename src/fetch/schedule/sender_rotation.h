@@ -28,6 +28,7 @@ class SenderRotation {
     // What it had yet to send at `charge_time`. A size, because its maximum rate may rise a hundredfold.
     DataSize unsent_size;
     TimePoint charge_time = kDistantPast;
+    std::int64_t refunded_count = 0;
   };
 
   Account& get_account(const Path& path);

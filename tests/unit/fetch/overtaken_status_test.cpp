@@ -13,7 +13,7 @@ class OvertakenStatusTest : public ViewerFixture {
 
 TEST_F(OvertakenStatusTest, StillAnnouncesItsEdge) {
   const Signer signer = derive_signer(sample::kPublisherKey);
-  Fetcher viewer_fetcher({.verifier = Verifier(signer.get_public_key())}, output, *this);
+  ViewerFetcher viewer_fetcher({.verifier = Verifier(signer.get_public_key())}, output, *this);
   const Ticket ticket = make_ticket(kStartTime, 1);
   viewer_fetcher.add_sender(kStartTime, ticket, DataRate::from_mbps(1));
   const MacKey key = derive_connection_key(Credential{}.secret, ticket.nonce, ticket.connection_id);

@@ -41,7 +41,7 @@ class ScheduleTest : public testing::Test {
     path.open_connection(kNow, {.rtt = 100ms, .upload_cap = cap, .available_rate = cap, .load = {utilization}}, {});
     state.has_played = true;
     state.link.update_rates(kNow, state.paths, state.profile.get_rate());
-    state.update_senders();
+    select_usable_senders(state);
     return path;
   }
 
@@ -60,7 +60,7 @@ class ScheduleTest : public testing::Test {
     return segments;
   }
 
-  FetchState state{{}, false, 1};
+  FetchState state{{}, 1};
 };
 
 TEST_F(ScheduleTest, SelectsAWholeBacklogFromIdleSenders) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 #include "support/control_output.h"
 #include "support/sample_segment.h"
 
@@ -26,7 +26,7 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
   int commit_count = 0;
   SegmentNumber edge_segment = 0;
   ControlOutput output;
-  Fetcher fetcher{{.verifier = Verifier(derive_signer(sample::kPublisherKey).get_public_key())}, output, *this};
+  ViewerFetcher fetcher{{.verifier = Verifier(derive_signer(sample::kPublisherKey).get_public_key())}, output, *this};
 };
 
 TEST_F(StaleWelcomeTest, DeliversItsCommitOnlyWithAValidMac) {

@@ -88,7 +88,7 @@ TEST_F(SenderSetTest, StarvedViewerPrefersATicketFromAfterTheFailure) {
   Candidate& fresh_candidate = receive_ticket(kStartTime + 2s, 3);
   fresh_candidate.ticket.load.utilization = 0.8;
   EXPECT_EQ(find_best_candidate(kStartTime + 2s), &stale_candidate);
-  path.mark_suspected(0);
+  path.get_liveness().mark_suspected();
   EXPECT_EQ(find_best_candidate(kStartTime + 2s), &fresh_candidate);
 }
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "fetch/fetcher.h"
+#include "fetch/viewer_fetcher.h"
 #include "support/control_output.h"
 
 namespace braidcast {
@@ -26,7 +26,7 @@ class ViewerFixture : public testing::Test, public FetchObserver {
 
   ControlOutput output;
   Verifier verifier{PublicKey{}};
-  Fetcher fetcher{{.verifier = verifier}, output, *this};
+  ViewerFetcher fetcher{{.verifier = verifier}, output, *this};
 };
 
 }  // namespace braidcast

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+
+#include "fetch/pending_job.h"
+
+namespace braidcast {
+
+// An unanswered poll is repeated at an interval that grows with the silence. The defaults are a seeder's.
+struct PollIntervals {
+  Duration keep_alive = 1300ms;
+  Duration min_retry = 60ms;
+  Duration max_retry = 300ms;
+  double silence_fraction = 0.25;
+};
+
+// Whether one sender answers, and when to poll it.
+class LivenessMonitor {
+ public:
+  LivenessMonitor(TimePoint now, const PollIntervals& intervals) : intervals_(intervals), last_receive_time_(now) {}
+
+  [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
+  // Since when the sender has owed an answer, or kNever.
+  [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }
+  [[nodiscard]] bool is_suspected() const { return is_suspected_; }
+  [[nodiscard]] bool has_lost_request() const { return lost_request_sequence_ > 0; }
+  [[nodiscard]] bool is_in_lost_request(const PendingJob& job) const;
+  [[nodiscard]] TimePoint compute_poll_time(Duration rtt, bool is_open, bool is_lagging) const;
+
+  void record_send(TimePoint now, bool needs_answer);
+  // Ends a suspicion, and the effect of record_lost_request.
+  void record_receipt(TimePoint now);
+  void record_acknowledgment(TimePoint request_time) { acknowledged_request_time_ = request_time; }
+  // Records that the request for `job` may not have arrived.
+  void record_lost_request(const PendingJob& job);
+  // Counts packets that were due while nothing arrived from the sender, and returns how many there are in a row.
+  int add_silent_packets(int packet_count) { return silent_packet_count_ += packet_count; }
+  void mark_suspected() { is_suspected_ = true; }
+  // The sender owes an answer from `now` on, whatever it owed before.
+  void restart_timer(TimePoint now) { unanswered_time_ = now; }
+  // Asks for a Status now, or repeats the Hello.
+  void schedule_poll() { needs_poll_ = true; }
+
+ private:
+  PollIntervals intervals_;
+  TimePoint last_receive_time_;
+  TimePoint last_send_time_ = kDistantPast;
+  TimePoint unanswered_time_ = kNever;
+  TimePoint acknowledged_request_time_ = kDistantPast;
+  int silent_packet_count_ = 0;
+  std::uint32_t lost_request_sequence_ = 0;
+  bool is_suspected_ = false;
+  bool needs_poll_ = false;
+};
+
+}  // namespace braidcast

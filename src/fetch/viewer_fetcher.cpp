@@ -1,0 +1,124 @@
+#include "fetch/viewer_fetcher.h"
+
+#include <algorithm>
+
+#include "fetch/client_report.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate usually moves.
+// Without bursts there is no Status to carry the next commit, so the senders are asked to announce it.
+constexpr Duration kIdleDuration = 1500ms;
+// A seeder that is several hops from the publisher has all parts this long after the commit.
+constexpr Duration kMaxReplicationDelay = 400ms;
+// A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
+constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
+constexpr Duration kRequestSpacing = 2500us;  // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
+
+}  // namespace
+
+ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
+    : Fetcher(config, output, observer, kViewerPollIntervals),
+      scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()) {}
+
+void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
+  if (Download* download = find_download(state_.downloads, segment)) {
+    if (download->first_request_time != kNever && download->get_known_time(0) == kNever &&
+        deadline - download->deadline > state_.profile.get_segment_duration() / 2) {
+      // The segment begins much later than predicted, so its jobs would expire before it exists.
+      get_job_table().drop_jobs(now, segment, job_monitor_);
+      *download = Download(segment);
+    }
+    if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance) schedule_timeout(now);
+  }
+  add_segment(now, segment, deadline);
+  find_download(state_.downloads, segment)->ingest_time = ingest_time;
+}
+
+void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
+  if (const Download* download = find_segment(segment)) state_.record_outcome(now, *download);
+  Fetcher::remove_segment(now, segment);
+}
+
+void ViewerFetcher::supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part) {
+  if (Download* download = find_download(state_.downloads, segment))
+    download->supply_part(now, part->get_manifest().header);
+}
+
+void ViewerFetcher::report_segment(bool is_played) {
+  is_playing_ = is_playing_ || is_played;
+  state_.has_played = state_.has_played || is_played;
+  std::uint8_t& count = is_played ? unsent_report_.played_count : unsent_report_.skipped_count;
+  if (count < UINT8_MAX) ++count;
+}
+
+void ViewerFetcher::apply_status(TimePoint now, Path& path) {
+  const Status& status = path.get_status();
+  if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
+  // A sender that was cut off within a segment holds only its first parts.
+  const bool lacks_end =
+      !status.edge.is_last_part && now - get_newest_commit_time() > path.get_rtt() + kMaxReplicationDelay;
+  const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
+  if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
+  epoch_gate_.classify_sender(now, path, state_.paths);
+  // One pass after the burst's reordered packets then handles all of it.
+  schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));
+}
+
+bool ViewerFetcher::receive_edge(TimePoint now, const Status& status) {
+  if (status.edge.segment == 0) return true;
+  const std::optional<SegmentDescriptor> descriptor = edge_verifier_.verify_edge(status, get_verifier());
+  if (descriptor && adopt_epoch(now, *descriptor)) get_observer().handle_edge(now, *descriptor);
+  return descriptor.has_value();
+}
+
+bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
+  if (!epoch_gate_.admit_epoch(now, descriptor, now > get_commit_due_time(), state_.paths)) return false;
+  state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
+  return true;
+}
+
+void ViewerFetcher::update_jobs(TimePoint now) {
+  is_playing_ = is_playing_ || has_granted_stream(state_);
+  schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
+  get_job_table().finish_jobs(now, job_monitor_);
+  update_senders();
+  if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);
+  schedule_timeout(scheduler_.schedule_jobs(now));
+}
+
+void ViewerFetcher::send_requests(TimePoint now) {
+  // While commits are overdue, only announcements show the segments that can be fetched ahead of them. Without any
+  // sender, the home link is the likelier cause.
+  const TimePoint announcement_time =
+      state_.senders.empty() ? kNever : std::min(get_last_packet_time() + kIdleDuration, get_commit_due_time());
+  const bool needs_announcements = now > announcement_time;
+  if (!needs_announcements) schedule_timeout(announcement_time + 1ms);
+  // Jobs that wait for a part would otherwise leave together when it arrives.
+  const DataRate pacing_rate = state_.link.get_pacing_rate();
+  const bool has_exact_timing = state_.link.has_shallow_queue();
+  absl::InlinedVector<Path*, 12> paths;
+  for (auto& path : state_.paths) {
+    if (needs_announcements && !path->has_announcements()) path->schedule_request();
+    if (now >= path->get_next_send_time() && now >= uplink_idle_time_) paths.push_back(path.get());
+  }
+  if (has_exact_timing && !paths.empty()) {
+    // The uplink's queue may be as shallow as the downlink's.
+    uplink_idle_time_ = now + kRequestSpacing;
+    paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
+  }
+  for (Path* path : paths) {
+    const ClientState client_state{.pacing_rate = pacing_rate,
+                                   .needs_announcements = needs_announcements,
+                                   .is_playing = is_playing_,
+                                   .has_exact_timing = has_exact_timing,
+                                   .report = make_client_report(*path, state_.senders, unsent_report_),
+                                   .known_segment = edge_verifier_.get_known_segment()};
+    if (path->has_connection()) unsent_report_ = {};
+    send_message(now, *path, client_state);
+  }
+  for (const auto& path : state_.paths) schedule_timeout(std::max(path->get_next_send_time(), uplink_idle_time_));
+}
+
+}  // namespace braidcast

@@ -1,0 +1,59 @@
+#pragma once
+
+#include "fetch/edge_verifier.h"
+#include "fetch/epoch_gate.h"
+#include "fetch/fetcher.h"
+#include "fetch/outage_detector.h"
+#include "fetch/schedule/request_scheduler.h"
+#include "fetch/viewer_job_monitor.h"
+
+namespace braidcast {
+
+// The Fetcher of a viewer. It paces its jobs to the home link, follows one epoch, and avoids senders that lag.
+class ViewerFetcher final : public Fetcher {
+ public:
+  ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer);
+
+  // Like add_segment. The ingest time of the first byte, which may be a prediction, schedules the early fetch.
+  void schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time);
+  void remove_segment(TimePoint now, SegmentNumber segment) override;
+  // Treats the part of an added `segment` at the index of `part` as complete. `part` may have another segment number.
+  void supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part);
+  // After this, the next commit is overdue.
+  [[nodiscard]] TimePoint get_commit_due_time() const {
+    return get_newest_commit_time() + get_state().profile.get_segment_duration() * 3 / 2;
+  }
+
+  // Counts a segment for the next report to a sender.
+  void report_segment(bool is_played);
+  // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
+  // away.
+  [[nodiscard]] bool is_playing() const override { return is_playing_; }
+  // Makes the viewer a new one, to seeders too.
+  void start_session(TimePoint now) {
+    is_playing_ = false;
+    get_handshaker().start_session(now);
+  }
+
+ private:
+  void update_senders() override { select_usable_senders(state_); }
+  JobMonitor& get_job_monitor() override { return job_monitor_; }
+  void update_jobs(TimePoint now) override;
+  void send_requests(TimePoint now) override;
+  void apply_status(TimePoint now, Path& path) override;
+  bool receive_edge(TimePoint now, const Status& status) override;
+  bool adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) override;
+  [[nodiscard]] bool is_other_side(SegmentNumber epoch) const override { return epoch_gate_.is_other_side(epoch); }
+
+  FetchState& state_ = get_mutable_state();
+  EdgeVerifier edge_verifier_;
+  EpochGate epoch_gate_{state_};
+  OutageDetector outage_detector_;
+  ViewerJobMonitor job_monitor_{state_, state_.link};
+  RequestScheduler scheduler_;
+  ClientReport unsent_report_;
+  TimePoint uplink_idle_time_ = kDistantPast;
+  bool is_playing_ = false;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,89 @@
+#include "fetch/viewer_job_monitor.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace braidcast {
+namespace {
+
+constexpr int kRepeatedJobRoundCount = 6;     // With fewer left, the time is worth more than the duplicates.
+constexpr Duration kCpuBacklogError = 150ms;  // A sender that lacks CPU time reports the mean of its viewers' backlogs.
+constexpr Duration kSenderBurstDuration = 5ms;  // What a sender's cap lets leave back to back.
+constexpr int kConclusiveRoundCount = 4;
+constexpr double kConclusiveProbability = 0.002;  // That random loss takes a whole job and its Status.
+constexpr double kHeavyLoss = 0.15;
+// A full seeder's delay counts against it only once the other senders have had capacity to replace it for this long.
+constexpr Duration kShortageMemory = 1s;
+
+}  // namespace
+
+TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJob& job,
+                                                TimePoint expected_time) const {
+  const FetchState& state = get_state();
+  TimePoint timeout = kDistantPast;
+  // A job counts as queued until a Status shows that its request was lost.
+  if (job.is_acknowledged || path.get_last_receive_time() < job.send_time + path.get_rtt()) {
+    const TimePoint notice_timeout =
+        job.is_acknowledged ? kNever : expected_time + path.get_backlog() + kFirstNoticeTimeout;
+    timeout = std::min(compute_queue_timeout(path, job, expected_time), notice_timeout);
+  }
+  // If its first request was lost, the repetition is answered sooner than another sender could, which would duplicate
+  // it.
+  if (!job.is_acknowledged && job.received == 0 && job.repeat_time > job.send_time &&
+      state.compute_round_count(job.repeat_time, job.deadline) >= kRepeatedJobRoundCount) {
+    timeout = std::max(timeout, job.repeat_time + get_expected_rtt(path) + path.get_estimates().get_timeout_margin());
+  }
+  const auto is_much_faster = [&](const Path* other) {
+    return other->get_backlog() + kMaxBacklogDifference < path.get_backlog();
+  };
+  if (state.pool_delay > 0ms && job.received == 0 &&
+      2 * std::ranges::count_if(state.senders, is_much_faster) <= std::ssize(state.senders)) {
+    const Duration backlog = path.get_backlog() + (path.is_saturated() ? kCpuBacklogError : 0ms);
+    const TimePoint latest_time =
+        std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + backlog);
+    timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));
+  }
+  return timeout;
+}
+
+void ViewerJobMonitor::record_sent_job(TimePoint now, Path& path, const PendingJob& job) {
+  JobMonitor::record_sent_job(now, path, job);
+  const int packet_count = std::popcount(job.packets);
+  BurstSample sample{job.send_time, job.packets, job.received, job.burst_offset, job.queue_delay};
+  const int received_count = std::popcount(job.received);
+  sample.is_train = job.train_interval > 0us;
+  sample.is_probe = job.is_probe;
+  DataRate arrival_rate = job.last_burst_rate;
+  // An overflow takes the Status that tells whether the sender split the burst.
+  const bool is_whole =
+      job.queue_delay ? !job.is_split : path.get_packet_interval() * packet_count < kSenderBurstDuration;
+  sample.is_split = !is_whole;
+  if (is_whole && !job.is_ambiguous && received_count >= BurstSizer::kMinBurstSize) {
+    const Duration duration = std::max(job.last_arrival_time - job.first_arrival_time, Duration{1});
+    arrival_rate = kMaxIpPacketSize * (received_count - 1) / duration;
+  }
+  if (arrival_rate > DataRate{}) {
+    const bool is_home_rate = arrival_rate < path.get_upload_cap() * kMeasurableCapFraction;
+    sample.arrival_rate = is_home_rate ? arrival_rate : kUnlimitedRate;
+  }
+  link_.add_burst(now, path, sample);
+}
+
+void ViewerJobMonitor::record_late_job(TimePoint now, Path& path, const PendingJob& job) {
+  // A full queue drops small bursts whole. Under heavy loss that is likelier than a dead sender or a lost request.
+  if (!path.is_near_capacity() && std::popcount(job.packets) < 2 * kSuspicionPacketCount &&
+      link_.get_loss() > kHeavyLoss)
+    link_.add_burst(now, path, {.send_time = job.send_time, .requested = job.packets});
+  if (!path.is_near_capacity() || now - shortage_time_ >= kShortageMemory) JobMonitor::record_late_job(now, path, job);
+}
+
+void ViewerJobMonitor::record_silent_job(TimePoint now, Path& path, const PendingJob& job) {
+  if (job.is_acknowledged || !get_state().policy.fast_failover) return JobMonitor::record_silent_job(now, path, job);
+  // A request is far likelier to be lost than all packets of a burst, and a poll shows which it was. Near the deadline,
+  // the request was sent often enough, and there is no time for the poll.
+  const bool is_conclusive = get_state().compute_round_count(job.send_time, job.deadline) <= kConclusiveRoundCount &&
+                             std::pow(link_.get_loss(), std::popcount(job.packets) + 1) < kConclusiveProbability;
+  return is_conclusive ? path.get_liveness().mark_suspected() : path.get_liveness().record_lost_request(job);
+}
+
+}  // namespace braidcast
