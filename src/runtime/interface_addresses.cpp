@@ -1,5 +1,6 @@
 #include "runtime/interface_addresses.h"
 
+#include <arpa/inet.h>
 #include <ifaddrs.h>
 #include <net/if.h>
 
@@ -42,6 +43,19 @@ std::vector<InterfaceAddress> list_interface_addresses() {
     addresses.push_back({{to_endpoint(address).address}, default_interfaces.contains(entry->ifa_name)});
   }
   freeifaddrs(entries);
+  return addresses;
+}
+
+// Each "|-- ADDRESS" line of /proc/net/fib_trie precedes the routes with that prefix.
+std::vector<InterfaceAddress> list_local_ipv4_addresses() {
+  std::vector<InterfaceAddress> addresses;
+  SocketAddress address{};
+  address.ipv4.sin_family = AF_INET;
+  std::ifstream routes("/proc/net/fib_trie");
+  for (std::string line; std::getline(routes >> std::ws, line);) {
+    if (line.starts_with("|-- ")) inet_pton(AF_INET, line.substr(4).c_str(), &address.ipv4.sin_addr);
+    if (line.starts_with("/32 host LOCAL")) addresses.push_back({{to_endpoint(address).address}});
+  }
   return addresses;
 }
 

@@ -18,6 +18,9 @@ struct InterfaceAddress {
 // removal of containers hold for seconds.
 std::vector<InterfaceAddress> list_interface_addresses();
 
+// The IPv4 addresses alone, with port 0, from the routing table. Takes no lock.
+std::vector<InterfaceAddress> list_local_ipv4_addresses();
+
 // The address that other machines most likely reach: neither loopback nor link-local, preferably IPv4, and then
 // preferably on an interface with a default route.
 std::optional<Endpoint> select_external_address(std::span<const InterfaceAddress> addresses, bool allows_ipv6);

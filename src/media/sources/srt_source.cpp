@@ -33,10 +33,10 @@ constexpr Duration kHandshakeTimeout = 1s;
 
 // libsrt 1.5.1 answers from whichever address the routing table prefers, and a caller ignores an answer from another
 // address than it called. A wildcard therefore stands for one listener on each address.
-std::set<std::string> list_listener_hosts(const InputUrl& url) {
+std::set<std::string> list_listener_hosts(const InputUrl& url, std::vector<InterfaceAddress> (*list_addresses)()) {
   if (!url.has_wildcard_host()) return {url.host};
   std::set<std::string> hosts;
-  for (const InterfaceAddress& address : list_interface_addresses()) {
+  for (const InterfaceAddress& address : list_addresses()) {
     const std::string text = format_endpoint(address.endpoint);
     if (address.endpoint.is_ipv4()) {
       hosts.insert(text.substr(0, text.find(':')));
@@ -99,7 +99,8 @@ class SrtSource : public NetworkSource {
         settings_(parse_srt_settings(url)),
         address_(url.resolve_address()) {
     if (settings_.is_listener) {
-      update_listeners(list_listener_hosts(url_));
+      // The first scan adds the IPv6 addresses.
+      update_listeners(list_listener_hosts(url_, list_local_ipv4_addresses));
     } else {
       start_connection();
     }
@@ -173,7 +174,8 @@ class SrtSource : public NetworkSource {
         update_listeners(scanned_hosts_.get());
       } else if (settings_.is_listener && !scanned_hosts_.valid()) {
         // The scan waits for the kernel's RTNL lock, which the removal of any network namespace can hold for seconds.
-        scanned_hosts_ = start_detached_task([url = url_] { return list_listener_hosts(url); });
+        scanned_hosts_ =
+            start_detached_task([url = url_] { return list_listener_hosts(url, list_interface_addresses); });
       }
       if (should_connect) address_ = url_.resolve_address();
     } catch (const UserError& error) {

@@ -104,5 +104,15 @@ TEST_F(HostResolverTest, BlockedResolutionDelaysNeitherTimersNorTheDestructor) {
   release.set_value();
 }
 
+TEST(InterfaceAddressTest, RoutingTableListsTheIpv4AddressesOfAllInterfaces) {
+  std::vector<Endpoint> endpoints;
+  for (const InterfaceAddress& address : list_local_ipv4_addresses()) endpoints.push_back(address.endpoint);
+  EXPECT_THAT(endpoints, testing::Contains(parse_endpoint("127.0.0.1:0")));
+  EXPECT_THAT(endpoints, testing::Not(testing::Contains(parse_endpoint("127.255.255.255:0"))));
+  for (const InterfaceAddress& address : list_interface_addresses()) {
+    EXPECT_EQ(std::ranges::count(endpoints, address.endpoint) > 0, address.endpoint.is_ipv4());
+  }
+}
+
 }  // namespace
 }  // namespace braidcast
