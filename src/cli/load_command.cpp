@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "runtime/core_count.h"
 #include "runtime/log.h"
+#include "runtime/output_check.h"
 #include "runtime/signal_watcher.h"
 #include "runtime/viewer_pool.h"
 #include "testbed/check/promise_checker.h"
@@ -162,6 +163,7 @@ int run_load_command(const LoadOptions& options) {
   }
   ViewerConfig viewer = make_viewer_config(options.viewer);
   viewer.has_sessions = options.host.make_tunnel != nullptr;
+  check_output_format("--report", options.report_path, kJsonReportFormat);
   // Fails now rather than after the run.
   if (!std::ofstream(options.report_path, std::ios::app)) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());

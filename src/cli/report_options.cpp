@@ -3,15 +3,17 @@
 #include <CLI/CLI.hpp>
 
 #include "common/error.h"
+#include "runtime/output_check.h"
 
 namespace braidcast {
 namespace {
 
-void check_output_path(std::string_view option, const std::filesystem::path& path) {
+void check_output_path(std::string_view option, const std::filesystem::path& path, const OutputFormat& format) {
   if (path.empty()) return;
   if (std::filesystem::is_directory(path) || !is_directory(absolute(path).parent_path())) {
     throw UserError("{} is {}; expected a file in a directory that exists", option, path.string());
   }
+  check_output_format(option, path, format);
 }
 
 }  // namespace
@@ -22,8 +24,15 @@ void ReportOptions::add_options(CLI::App& parser) {
 }
 
 void ReportOptions::check_report_paths() const {
-  check_output_path("--report", report_path_);
-  check_output_path("--html", html_path_);
+  check_output_path("--report", report_path_, kJsonReportFormat);
+  check_output_path("--html", html_path_, kHtmlReportFormat);
+  check_distinct_outputs("--report", report_path_, "--html", html_path_);
+}
+
+void ReportOptions::check_events_path(const std::string& path) const {
+  check_output_format("--events", path, kEventLogFormat);
+  check_distinct_outputs("--report", report_path_, "--events", path);
+  check_distinct_outputs("--html", html_path_, "--events", path);
 }
 
 int ReportOptions::write_results(const Report& report) const {

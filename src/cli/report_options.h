@@ -12,8 +12,9 @@ class ReportOptions {
   void add_options(CLI::App& parser);
 
   [[nodiscard]] bool has_report_path() const { return !report_path_.empty() || !html_path_.empty(); }
-  // Throws UserError if the directory of a report file does not exist, so that no run is lost at its end.
+  // Throws UserError if a report file holds other data, or if its directory does not exist, so that no run is lost.
   void check_report_paths() const;
+  void check_events_path(const std::string& path) const;
   // Writes the report files, prints the summary, and returns the exit status.
   [[nodiscard]] int write_results(const Report& report) const;
 

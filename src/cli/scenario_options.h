@@ -11,7 +11,7 @@ class ScenarioOptions : public ReportOptions {
   // Binds the options to this object.
   void add_options(CLI::App& parser);
 
-  // Throws UserError, also if the directory of a report file does not exist, so that no run is lost at its end.
+  // Throws UserError, also from check_report_paths.
   [[nodiscard]] Scenario load_scenario() const;
 
   [[nodiscard]] const std::string& get_scenario_path() const { return scenario_path_; }

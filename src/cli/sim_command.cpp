@@ -30,6 +30,7 @@ int run_sim_command(const SimOptions& arguments) {
                             .measures_process = true};
   std::optional<EventWriter> events;
   if (!arguments.events_path.empty()) {
+    arguments.scenario.check_events_path(arguments.events_path);
     events.emplace(world, arguments.events_path);
     options.handle_event = [&](const NodeEvent& event) { events->write_event(event); };
     options.handle_fault = [&](const FaultChange& change) { events->write_fault(change); };

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "runtime/log.h"
+#include "runtime/output_check.h"
 #include "runtime/role_metrics.h"
 
 namespace braidcast {
@@ -37,9 +38,7 @@ WatchSession::WatchSession(const WatchConfig& config)
     cdn_origin_.emplace(*config.cdn_origin);
     log_info("serving a CDN at {}", cdn_origin_->get_playlist_url());
   }
-  if (std::error_code error; std::filesystem::equivalent(config.output_path, config.role.events_path, error)) {
-    throw UserError("--output and --events are both {}; expected two files", config.output_path);
-  }
+  check_distinct_outputs("--output", config.output_path, "--events", config.role.events_path);
   // Last, so that no other usage error creates the file.
   if (!config.output_path.empty()) open_file_output(config.output_path);
   update_status();

@@ -4,6 +4,7 @@
 
 #include "common/error.h"
 #include "runtime/log.h"
+#include "runtime/output_check.h"
 
 namespace braidcast {
 namespace {
@@ -13,6 +14,7 @@ constexpr std::size_t kMaxQueuedSize = 4 << 20;
 constexpr Duration kFlushTimeout = 5s;
 
 FileDescriptor open_for_append(const std::string& path) {
+  check_output_format("--events", path, kEventLogFormat);
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
   if (!file.is_open()) throw UserError("--events {}: cannot open the file: {}", path, format_errno());
   return file;

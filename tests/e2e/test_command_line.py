@@ -72,6 +72,29 @@ def test_usage_error_leaves_the_output_file_unchanged(deployment, tmp_path):
     assert (tmp_path / "recording.ts").read_text() == "original"
 
 
+SIM = ["sim", REPOSITORY / "scenarios" / "match.toml"]
+
+
+@pytest.mark.parametrize("arguments", [
+    [*SIM, "--report"], [*SIM, "--html"], [*SIM, "--events"], ["lab", SIM[1], "--report"],
+    ["merge-reports", ".", "--report"], ["load", *ACCESS, "--viewers", "1", "--duration-s", "1", "--report"],
+    ["watch", *ACCESS, "--events"]])
+def test_output_option_refuses_a_file_with_other_data(deployment, arguments):
+    key = deployment.publisher_key_path.read_bytes()
+    result = run_braidcast(*arguments, deployment.publisher_key_path, cwd=deployment.directory)
+    assert result.returncode == 2 and "holds other data" in result.stderr
+    assert deployment.publisher_key_path.read_bytes() == key
+
+
+def test_reports_replace_earlier_reports_but_not_each_other(tmp_path):
+    (tmp_path / "scenario.toml").write_text('duration_s = 2\nviewers = [{name = "home", count = 1}]\n'
+                                            'seeders = [{name = "edge", count = 4, upload_cap_mbps = 50}]')
+    arguments = ["sim", "scenario.toml", "--report", "report.json", "--events", "events.jsonl", "--html"]
+    statuses = [run_braidcast(*arguments, html_path, cwd=tmp_path).returncode
+                for html_path in ("./report.json", "report.html", "report.html")]
+    assert statuses == [2, 0, 0]
+
+
 def test_options_come_from_a_toml_file_unless_the_command_line_has_them(deployment):
     (deployment.directory / "token.toml").write_bytes(
         b'\xef\xbb\xbfkey = "keys/publisher.key"  # comment\r\nexpires_in_s = 3_600\r\n'
