@@ -65,6 +65,51 @@ the next PAT, whose counter a short outage cannot wrap. That feed arrives byte-i
 Of 552 outages of 130 to 600 ms, all chosen to leave the video's counter plausible, 551 became gaps with the exact
 duration. The other took two frames and no PAT.
 
+## Losses that no counter shows
+
+That one outage stood for a large class, which the 552 had missed by lasting 130 ms or more. An offline run of the input's
+classes in virtual time removed 9,000 random ranges of datagrams, each with a multiple of 16 video and audio packets. It
+used five sample streams in three framings: 1,316 bytes in bursts or paced, and ffmpeg's 1,472.
+
+| the loss takes | cases | gap, named, silent before | after |
+| --- | --- | --- | --- |
+| frames, over 100 ms between the survivors | 3,607 | 2,713, 126, 768 | 3,322, 285, 0 |
+| fewer frames | 3,683 | 0, 858, 2,825 | 0, 3,683, 0 |
+| only audio | 82 | 0, 28, 54 | 0, 82, 0 |
+| part of one frame | 1,628 | 0, 1,207, 421 | 0, 1,375, 253 |
+
+| evidence | decision |
+| --- | --- |
+| H.264's `frame_num` | Proves a loss. Its first version reported each loop of `ffmpeg -stream_loop -c copy`, which really omits the file's first IDR picture. A gap would discard bytes that the encoder did send, so the number 1 is exempt. |
+| The PCR of a constant-rate multiplex, and PES lengths | Prove a loss once they have held eight times. They find all losses within a frame of the stream with null packets. |
+| One step in constant video or audio timestamps | Only named. The step must be whole frames, with the same rate for 0.4 s after it and for 8 s before. ffmpeg's audio PES packets have about 16 transport packets, so the loss of one was often silent. |
+| Stuffing that ends a frame | Not built: one frame in 184 ends without it, and a loss from within one frame to within another keeps the structure. |
+| HEVC's reference picture sets | Not built. 188 of the 285 long losses without a gap are HEVC. |
+
+Of 35 intact streams, with variable frame rates, splices, interlacing and filler, none changed a byte or gained a gap. One,
+whose encoder dropped 1% of its frames and used B pictures, got three warnings in 60 s.
+
+The 253 cannot be found in the transport stream. A PES packet without a length that lacks 16 whole packets has the same
+headers, counters and timestamps as a smaller frame, and a variable-rate PCR promises no byte count. Only decoding the
+slice data would show it. Likewise, the last frames before an IDR picture leave the bytes of an encoder that skipped them.
+
+## Duplicated datagrams
+
+Dropping every repeated datagram would damage intact streams: x264's filler data repeats after 16 datagrams.
+
+| rule | result |
+| --- | --- |
+| A repeat that breaks the counters, the packet alignment or the PCR is dropped. One that fits waits for the next datagram. | Single duplicates are removed. Of a complete second copy, up to 12,240 of 27,035 packets passed, in runs of 16. |
+| Also, after four consecutive duplicates, the next datagram in the original's order is dropped. | Chosen. No packet of a complete copy passed in two ordinary streams, 0 to 400 ms late. Of 1,947 single duplicates, 43 packets did, which show as counter errors. |
+
+In streams that repeat themselves, duplicates still pass, and the wrong copy of filler can be dropped. The log names the
+duplicates.
+
+## A loss that both feeds share
+
+Waiting for the standby's flag would take 0.55 s. Instead the active publisher waits 0.3 s, the largest offset between
+feeds, and names its successor on the condition that it has lost nothing. The standby knows that without a heartbeat.
+
 ## Null packets
 
 They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's

@@ -10,7 +10,7 @@
 #include "media/sources/srt_source.h"
 #include "media/sources/udp_source.h"
 #include "media/ts/filler_gate.h"
-#include "media/ts/outage_detector.h"
+#include "media/ts/input_loss_detector.h"
 #include "media/ts/segmenter.h"
 
 namespace braidcast {
@@ -73,11 +73,11 @@ class Input::Reader {
     SourceData data = source_->read_data(timeout);
     report_discarded_bytes(data);
     if (kind_ != InputKind::kFile) {
-      for (PacketRun& run : data.runs) outage_detector_.add_run(std::move(run));
-      data.runs = outage_detector_.take_runs(data.is_end ? kNever : data.horizon);
+      for (PacketRun& run : data.runs) loss_detector_.add_run(std::move(run));
+      data.runs = loss_detector_.take_runs(data.is_end ? kNever : data.horizon);
     }
     for (PacketRun& run : data.runs) forward_run(std::move(run));
-    input_time_ = std::max(input_time_, std::min(data.horizon, outage_detector_.get_hold_time()));
+    input_time_ = std::max(input_time_, std::min(data.horizon, loss_detector_.get_hold_time()));
     if (data.is_end) {
       segmenter_.finish_stream(input_time_);
       return false;
@@ -139,7 +139,7 @@ class Input::Reader {
   SourceContext context_;
   std::unique_ptr<Source> source_;
   InputKind kind_;
-  OutageDetector outage_detector_;
+  InputLossDetector loss_detector_;
   FillerGate gate_;
   Segmenter segmenter_;
   TimePoint input_time_ = kDistantPast;  // All input up to this time has been processed.

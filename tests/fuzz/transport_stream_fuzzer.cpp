@@ -8,7 +8,9 @@
 
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/stream_hub.h"
+#include "media/sources/duplicate_filter.h"
 #include "media/ts/format_check.h"
+#include "media/ts/length_checker.h"
 #include "media/ts/packet_framer.h"
 #include "media/ts/segmenter.h"
 
@@ -128,9 +130,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     segmenter.append_packets(now, result.packets, continuity);
   };
   PacketGenerator generator(input);
+  DuplicateFilter filter;
   PacketFramer framer;
   while (input.remaining_bytes() > 0) {
-    append_packets(framer.append_data(generator.generate_data()));
+    const Bytes datagram = generator.generate_data();
+    for (int count = input.ConsumeIntegralInRange(1, 2); count > 0; --count) filter.add_datagram({now, datagram});
+    while (const std::optional<PacketRun> run = filter.take_datagram(now))
+      append_packets(framer.append_data(run->packets));
     now += input.ConsumeIntegral<std::uint8_t>() * 10ms;
     segmenter.process_timeouts(now);
     assert_invariant(segmenter.get_next_timeout() > now, "no timeout is due after process_timeouts");
@@ -138,6 +144,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   append_packets(framer.finish_stream());
   segmenter.finish_stream(now);
   assert_invariant(kind == InputKind::kNetwork || segmented == framed, "segmenting changes no byte of a file or pipe");
+  LengthChecker length_checker;
+  visit_packets(framed, [&](TsPacket packet) { length_checker.read_packet(packet); });
   std::set<std::size_t> packet_hashes;
   visit_packets(framed, [&](TsPacket packet) { packet_hashes.insert(hash_bytes(packet.get_bytes())); });
   visit_packets(segmented, [&](TsPacket packet) {

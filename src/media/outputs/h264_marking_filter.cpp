@@ -7,19 +7,9 @@
 namespace braidcast {
 namespace {
 
-constexpr std::uint32_t kMaxFrameNumberBitCount = 16;
 constexpr std::uint32_t kReleaseShortTermPicture = 1;
 // By memory_management_control_operation (Section 7.3.3.3).
 constexpr std::array<std::uint32_t, 7> kOperandCounts{0, 1, 1, 2, 1, 0, 1};
-constexpr std::array<std::uint32_t, 3> kProfilesWithoutChromaFormat{66, 77, 88};
-
-// Section 7.3.2.1.1.1.
-void skip_scaling_list(NalBits& unit, int size) {
-  for (std::uint8_t scale = 8; size > 0 && scale != 0; --size) {
-    const std::uint32_t code = unit.read_code();
-    scale += code % 2 == 1 ? (code + 1) / 2 : -(code / 2);
-  }
-}
 
 // Removes the bits from `start` to the position, which moves back there.
 void erase_read_bits(NalBits& unit, std::size_t start) {
@@ -34,39 +24,13 @@ Bytes H264MarkingFilter::filter_unit(ByteView unit) {
   if (unit.empty() || h264nalst_get_ref(unit[0]) == 0) return {unit.begin(), unit.end()};
   NalBits bits(unit);
   const std::uint8_t type = h264nalst_get_type(bits.read_bits(8));
-  if (type == H264NAL_TYPE_SPS) read_sequence_parameters(bits);
+  if (type == H264NAL_TYPE_SPS) {
+    const H264Sequence sequence = read_h264_sequence(bits);
+    sequences_[sequence.id] = sequence;
+  }
   if (type == H264NAL_TYPE_PPS) read_picture_parameters(bits);
   const std::optional<Slice> slice = type == H264NAL_TYPE_NONIDR ? read_slice_start(bits) : std::nullopt;
   return slice && filter_marking(bits, *slice) ? bits.encode_unit() : Bytes(unit.begin(), unit.end());
-}
-
-// Section 7.3.2.1.1.
-void H264MarkingFilter::read_sequence_parameters(NalBits& unit) {
-  const std::uint32_t profile = unit.read_bits(24) >> 16;
-  SequenceParameters& sequence = sequences_[unit.read_code()] = {};
-  if (std::ranges::count(kProfilesWithoutChromaFormat, profile) == 0) {
-    const std::uint32_t chroma_format = unit.read_code();
-    sequence.has_separate_planes = chroma_format == 3 && unit.read_flag();
-    sequence.has_chroma = chroma_format != 0 && !sequence.has_separate_planes;
-    unit.skip_codes(2);  // The bit depths.
-    unit.read_flag();
-    const int list_count = chroma_format == 3 ? 12 : 8;
-    for (int index = unit.read_flag() ? 0 : list_count; index < list_count; ++index) {
-      if (unit.read_flag()) skip_scaling_list(unit, index < 6 ? 16 : 64);
-    }
-  }
-  sequence.frame_number_bit_count = std::min(unit.read_code() + 4, kMaxFrameNumberBitCount);
-  sequence.order_count_type = unit.read_code();
-  if (sequence.order_count_type == 0) sequence.order_count_bit_count = unit.read_code() + 4;
-  if (sequence.order_count_type == 1) {
-    sequence.has_order_count_deltas = !unit.read_flag();
-    unit.skip_codes(2);
-    unit.skip_codes(unit.read_code());
-  }
-  unit.read_code();    // max_num_ref_frames.
-  unit.read_flag();    // gaps_in_frame_num_value_allowed_flag.
-  unit.skip_codes(2);  // The picture's size.
-  sequence.has_fields = !unit.read_flag();
 }
 
 // Section 7.3.2.2.
@@ -92,10 +56,9 @@ std::optional<H264MarkingFilter::Slice> H264MarkingFilter::read_slice_start(NalB
   if (slice_type > 2 || picture == pictures_.end() || !sequences_.contains(picture->second.sequence_id)) {
     return std::nullopt;
   }
-  const SequenceParameters& sequence = sequences_.at(picture->second.sequence_id);
+  const H264Sequence& sequence = sequences_.at(picture->second.sequence_id);
   Slice slice{sequence, picture->second, static_cast<int>((slice_type + 1) % 3)};
-  if (sequence.has_separate_planes) unit.read_bits(2);
-  const std::uint32_t frame_number = unit.read_bits(sequence.frame_number_bit_count);
+  const std::uint32_t frame_number = sequence.read_frame_number(unit);
   keyframe_distance_ += (frame_number - frame_number_.value_or(frame_number)) % (1U << sequence.frame_number_bit_count);
   frame_number_ = frame_number;
   slice.is_field = sequence.has_fields && unit.read_flag();

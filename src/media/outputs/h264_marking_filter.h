@@ -3,7 +3,7 @@
 #include <map>
 #include <optional>
 
-#include "media/outputs/h264_bits.h"
+#include "media/ts/h264_sequence.h"
 
 namespace braidcast {
 
@@ -16,15 +16,6 @@ class H264MarkingFilter {
   Bytes filter_unit(ByteView unit);
 
  private:
-  struct SequenceParameters {
-    bool has_chroma = true;
-    bool has_separate_planes = false;
-    std::uint32_t frame_number_bit_count = 0;
-    std::uint32_t order_count_type = 0;
-    std::uint32_t order_count_bit_count = 0;
-    bool has_order_count_deltas = false;
-    bool has_fields = false;
-  };
   struct PictureParameters {
     std::uint32_t sequence_id = 0;
     bool uses_cabac = false;
@@ -36,13 +27,12 @@ class H264MarkingFilter {
     bool has_redundant_count = false;
   };
   struct Slice {
-    SequenceParameters sequence;
+    H264Sequence sequence;
     PictureParameters picture;
     int list_count = 0;  // Of reference pictures: 0 for I, 1 for P and 2 for B.
     bool is_field = false;
   };
 
-  void read_sequence_parameters(NalBits& unit);
   void read_picture_parameters(NalBits& unit);
   // Reads up to dec_ref_pic_marking.
   std::optional<Slice> read_slice_start(NalBits& unit);
@@ -51,7 +41,7 @@ class H264MarkingFilter {
   // Returns whether it removed a command.
   bool filter_marking(NalBits& unit, const Slice& slice) const;
 
-  std::map<std::uint32_t, SequenceParameters> sequences_;
+  std::map<std::uint32_t, H264Sequence> sequences_;
   std::map<std::uint32_t, PictureParameters> pictures_;
   std::optional<std::uint32_t> frame_number_;
   std::uint32_t keyframe_distance_ = 0;  // Of `frame_number_`, without its wrap.

@@ -12,14 +12,6 @@ namespace {
 constexpr ByteArray<3> kStartCode{0, 0, 1};
 constexpr std::size_t kMinUnitSize = 3;  // The most bytes that a decision reads.
 
-// Removes the next start code and unit from `rest`, and returns the unit, which may be incomplete.
-ByteView take_unit(ByteView& rest) {
-  rest = ByteView(std::ranges::search(rest, kStartCode).end(), rest.end());
-  const ByteView unit(rest.begin(), std::ranges::search(rest, kStartCode).begin());
-  rest = rest.subspan(unit.size());
-  return unit;
-}
-
 // Walks the sei_message list of H.264, Section 7.3.2.3.1, which HEVC shares.
 bool has_recovery_point(ByteView messages) {
   std::size_t offset = 0;
@@ -45,6 +37,13 @@ bool has_recovery_point(ByteView messages) {
 bool is_h264_intra_slice(std::uint8_t first_byte) { return first_byte >> 4 == 0b1'011 || first_byte == 0b1'0001000; }
 
 }  // namespace
+
+ByteView take_unit(ByteView& rest) {
+  rest = ByteView(std::ranges::search(rest, kStartCode).end(), rest.end());
+  const ByteView unit(rest.begin(), std::ranges::search(rest, kStartCode).begin());
+  rest = rest.subspan(unit.size());
+  return unit;
+}
 
 std::optional<bool> detect_keyframe(StreamKind kind, ByteView prefix, bool has_random_access_indicator) {
   if (kind == StreamKind::kAudio || kind == StreamKind::kOther) return true;

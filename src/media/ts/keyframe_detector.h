@@ -4,6 +4,9 @@
 
 namespace braidcast {
 
+// Removes the next start code and unit from `rest`, and returns the unit, which may be incomplete.
+ByteView take_unit(ByteView& rest);
+
 // Returns whether a decoder can start at the access unit whose first bytes are `prefix`, or std::nullopt if that takes
 // more bytes. IDR pictures qualify, and so do open-GOP I pictures and intra-refresh recovery points that come with
 // their parameter sets. For a video codec that is not parsed, `has_random_access_indicator` decides.

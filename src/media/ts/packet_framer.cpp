@@ -7,12 +7,6 @@ namespace {
 
 constexpr std::size_t kSyncSpan = (kSyncByteCount - 1) * kTsPacketSize + 1;
 
-// Returns the first offset that is consistent with a packet start, or the size of `data`.
-std::size_t find_sync_candidate(ByteView data, std::size_t offset) {
-  while (offset < data.size() && !has_sync_bytes(data.subspan(offset))) ++offset;
-  return offset;
-}
-
 }  // namespace
 
 bool has_sync_bytes(ByteView data, std::size_t stride) {
@@ -20,6 +14,11 @@ bool has_sync_bytes(ByteView data, std::size_t stride) {
     if (data[offset] != kTsSyncByte) return false;
   }
   return true;
+}
+
+std::size_t find_sync_candidate(ByteView data, std::size_t offset) {
+  while (offset < data.size() && !has_sync_bytes(data.subspan(offset))) ++offset;
+  return offset;
 }
 
 PacketFramer::Result PacketFramer::append_data(ByteView data) {

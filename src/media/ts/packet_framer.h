@@ -10,6 +10,9 @@ inline constexpr std::size_t kSyncByteCount = 5;
 // Whether `data` has a sync byte at every multiple of `stride` that it covers, up to kSyncByteCount of them.
 [[nodiscard]] bool has_sync_bytes(ByteView data, std::size_t stride = kTsPacketSize);
 
+// Returns the first offset from `offset` on that is consistent with a packet start, or is not within `data`.
+[[nodiscard]] std::size_t find_sync_candidate(ByteView data, std::size_t offset);
+
 // Finds packet boundaries in a byte stream that may start, end or break off within a packet.
 class PacketFramer {
  public:

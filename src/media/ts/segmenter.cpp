@@ -76,7 +76,7 @@ void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
   // It precedes the cut at this packet, which would complete the damaged segment.
-  if (analysis.follows_packet_loss && kind_ != InputKind::kFile) writer_.report_loss();
+  if ((analysis.follows_packet_loss || analysis.follows_frame_loss) && kind_ != InputKind::kFile) writer_.report_loss();
   update_candidate(now, packet, analysis.has_boundary_payload);
   if (held_packets_.empty()) hold_time_ = now;
   append_bytes(held_packets_, packet.get_bytes());

@@ -13,6 +13,8 @@ constexpr Duration kMaxKeyframeInterval = 20s;
 constexpr int kMaxFrameCountBetweenKeyframes = 400;
 // After this many frames at one rate, a pause is more likely a loss than a still picture.
 constexpr int kMinSteadyFrameCount = 50;
+// Under 16 packets at any common bitrate, so a loss would show in the counter.
+constexpr Duration kMinAudioDropout = 45ms;
 constexpr Duration kRateWindow = 8s;
 constexpr double kReportedRateChange = 0.5;
 constexpr Duration kMaxTimeWithoutTables = 3s;
@@ -36,6 +38,7 @@ void StreamMonitor::observe_packet(const PacketAnalysis& analysis, const Program
   if (analysis.follows_packet_loss) ++window_loss_count_;
   has_counter_error_ |= analysis.follows_packet_loss;
   if (analysis.frame) observe_frame(*analysis.frame);
+  if (analysis.audio_dropout_duration > kMinAudioDropout) report_dropout(analysis.audio_dropout_duration, "audio");
   if (analysis.clock) observe_clock(*analysis.clock);
   window_size_ += DataSize{kTsPacketSize};
 }
@@ -92,18 +95,27 @@ void StreamMonitor::observe_frame_interval(const Frame& frame) {
   const bool has_jump =
       excess > kMaxConcealedLoss && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
   steady_frame_count_ = abs(excess) < frame.interval / 2 ? steady_frame_count_ + 1 : 0;
-  if (!std::exchange(has_counter_error_, false) && (frame.follows_loss || has_jump)) {
-    missing_frames_position_ = frame.position;
-    report_problem(
-        Problem::kMissingFrames,
-        frame.follows_loss
-            ? "input lacks packets: they are lost before the publisher"
-            : fmt::format(
-                  "input lacks {:.2f} s of frames: packets are lost before the publisher, or the encoder drops frames",
-                  to_seconds(excess)));
-  } else if (frame.position - missing_frames_position_ > kRateWindow) {
-    problems_.erase(Problem::kMissingFrames);
-  }
+  position_ = frame.position;
+  if (position_ - missing_frames_position_ > kRateWindow) problems_.erase(Problem::kMissingFrames);
+  if (std::exchange(has_counter_error_, false)) return;
+  if (frame.follows_loss) return report_missing_media("input lacks packets: they are lost before the publisher");
+  if (has_jump) return report_dropout(excess, "frames");
+  const Duration duration = dropout_detector_.add_interval(frame.interval);
+  if (duration > 0s) report_dropout(duration, "frames");
+  const bool is_still_picture = !frame.may_follow_loss || (excess > kMaxConcealedLoss && !frame.follows_silence);
+  if (is_still_picture && excess > frame.interval / 4 && excess < frame.interval)
+    dropout_detector_.record_irregularity();
+}
+
+void StreamMonitor::report_dropout(Duration duration, std::string_view media_name) {
+  report_missing_media(
+      fmt::format("input lacks {0:.2f} s of {1}: packets are lost before the publisher, or the encoder drops {1}",
+                  to_seconds(duration), media_name));
+}
+
+void StreamMonitor::report_missing_media(const std::string& message) {
+  missing_frames_position_ = position_;
+  report_problem(Problem::kMissingFrames, message);
 }
 
 void StreamMonitor::observe_keyframe(const Frame& frame) {

@@ -40,6 +40,8 @@ class StreamMonitor {
   void observe_keyframe(const Frame& frame);
   void observe_frame(const Frame& frame);
   void observe_frame_interval(const Frame& frame);
+  void report_dropout(Duration duration, std::string_view media_name);
+  void report_missing_media(const std::string& message);
   void observe_clock(const ClockSample& clock);
   void log_warning(std::string message) const;
 
@@ -55,6 +57,8 @@ class StreamMonitor {
   Duration time_without_frames_{};  // Excludes stalls.
   Duration frame_interval_{};
   int steady_frame_count_ = 0;  // Consecutive frames with `frame_interval_`.
+  DropoutDetector dropout_detector_;
+  Duration position_{};  // Of the last frame.
   Duration missing_frames_position_{};
   bool has_counter_error_ = false;  // Since the last frame.
   std::optional<Duration> window_start_;

@@ -29,6 +29,11 @@ std::optional<std::uint64_t> parse_decoding_timestamp(ByteView header) {
   return std::nullopt;
 }
 
+// Of the PES packet that `packet` starts.
+std::optional<std::uint64_t> parse_decoding_timestamp(TsPacket packet) {
+  return packet.starts_unit() && !packet.is_scrambled() ? parse_decoding_timestamp(packet.get_payload()) : std::nullopt;
+}
+
 }  // namespace
 
 PacketAnalysis StreamParser::read_packet(TsPacket packet) {
@@ -59,12 +64,18 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
     frame_timeline_.suspect_discontinuity();
     clock_timeline_.suspect_discontinuity();
   }
+  if (const auto entry = audio_dropout_detectors_.find(pid); entry != audio_dropout_detectors_.end()) {
+    if (has_counter_jump) entry->second = {};
+    analysis.audio_dropout_duration = entry->second.read_packet(packet, parse_decoding_timestamp(packet));
+  }
 
   std::optional<std::uint64_t> clock_timestamp = pid == program.pcr_pid ? packet.get_pcr() : std::nullopt;
   if (clock_timestamp) last_pcr_ = clock_timestamp;
   if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt) {
     if (!last_pcr_) clock_timestamp = partial_frame_->timestamp;
+    const bool had_loss = has_loss_;
     analysis.frame = finish_frame(*is_keyframe, packet.is_scrambled());
+    analysis.follows_frame_loss = analysis.frame->follows_loss && !had_loss;
   }
   analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && !has_loss_ && packet.has_stuffing();
   if (clock_timestamp) {
@@ -89,7 +100,7 @@ void StreamParser::restart_stream() {
 bool StreamParser::track_activity(TsPacket packet) {
   const std::uint16_t pid = packet.get_pid();
   if (pid == tables_.get_program().boundary_stream.pid) return false;
-  const auto timestamp = packet.is_scrambled() ? std::nullopt : parse_decoding_timestamp(packet.get_payload());
+  const auto timestamp = parse_decoding_timestamp(packet);
   if (!timestamp && !packet.is_scrambled()) return false;
 
   const Ticks silence = timestamp ? silence_detector_.add_timestamp(pid, *timestamp) : Ticks{};
@@ -106,6 +117,7 @@ bool StreamParser::track_activity(TsPacket packet) {
 
 void StreamParser::reset_boundary_stream() {
   partial_frame_.reset();
+  frame_number_tracker_ = {};
   continuity_counters_.clear();
   reset_continuity_counters();
   silence_detector_.end_silence();
@@ -116,7 +128,11 @@ void StreamParser::reset_boundary_stream() {
 void StreamParser::reset_continuity_counters() {
   const Program& program = tables_.get_program();
   continuity_counters_ = {{program.boundary_stream.pid, continuity_counters_[program.boundary_stream.pid]}};
-  for (const ElementaryStream& stream : program.streams) continuity_counters_.try_emplace(stream.pid);
+  audio_dropout_detectors_.clear();
+  for (const ElementaryStream& stream : program.streams) {
+    continuity_counters_.try_emplace(stream.pid);
+    if (stream.kind == StreamKind::kAudio) audio_dropout_detectors_.try_emplace(stream.pid);
+  }
 }
 
 // One outage in 16 leaves a plausible continuity counter. Unlike a still picture, it also takes the audio.
@@ -130,9 +146,18 @@ bool StreamParser::is_outage(std::uint64_t frame_timestamp) const {
   return has_audio && silence_detector_.get_elapsed_time() < step / 2;
 }
 
+PictureLoss StreamParser::find_picture_loss(const PartialFrame& frame) {
+  const ElementaryStream& stream = tables_.get_program().boundary_stream;
+  if (stream.kind != StreamKind::kH264Video) return stream.is_video() ? PictureLoss::kUnknown : PictureLoss::kNone;
+  const Ticks step = frame.timestamp ? subtract_timestamps(*frame.timestamp, frame_timeline_.get_timestamp()) : Ticks{};
+  if (step > 0s) min_frame_step_ = std::min(min_frame_step_, step);
+  return frame_number_tracker_.read_frame(frame.prefix, (step - min_frame_step_ / 2) / min_frame_step_);
+}
+
 Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   const PartialFrame frame = std::exchange(partial_frame_, std::nullopt).value();
-  if (frame.timestamp && is_outage(*frame.timestamp)) record_loss();
+  const PictureLoss picture_loss = find_picture_loss(frame);
+  if (picture_loss == PictureLoss::kCertain || (frame.timestamp && is_outage(*frame.timestamp))) record_loss();
   const Ticks other_stream_progress = silence_detector_.get_elapsed_time();
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
@@ -147,6 +172,7 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
           .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
           .timestamp = frame_timeline_.get_timestamp(),
           .follows_loss = std::exchange(has_loss_, false),
+          .may_follow_loss = picture_loss != PictureLoss::kNone,
           .follows_silence = other_stream_progress < frame_timeline_.get_last_step() / 2,
           .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
 }

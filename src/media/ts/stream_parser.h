@@ -1,5 +1,7 @@
 #pragma once
 
+#include "media/ts/dropout_detector.h"
+#include "media/ts/frame_number_tracker.h"
 #include "media/ts/program_tracker.h"
 #include "media/ts/silence_detector.h"
 
@@ -13,6 +15,7 @@ struct Frame {
   bool is_discontinuity = false;
   std::uint64_t timestamp = 0;        // The stream's own value at `position`, in 90 kHz ticks.
   bool follows_loss = false;          // Packets are missing since the previous frame's start.
+  bool may_follow_loss = false;       // The coded video does not rule that out.
   bool follows_silence = false;       // No other stream continued during `interval`.
   bool lacks_parameter_sets = false;  // Set only for a keyframe.
 };
@@ -27,9 +30,11 @@ struct PacketAnalysis {
   bool changes_program = false;
   bool has_boundary_payload = false;  // It carries new data of the boundary stream.
   bool follows_packet_loss = false;   // By the continuity counter of one of the program's streams.
+  bool follows_frame_loss = false;    // By `frame` alone.
   bool ends_frame = false;            // It visibly ends an undamaged frame. One frame end in 184 is not visible.
   std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
   std::optional<ClockSample> clock;
+  Duration audio_dropout_duration{};  // Set a few PES packets after the dropout.
 };
 
 // Extracts the frames and the clock of the selected program from a sequence of packets.
@@ -63,6 +68,7 @@ class StreamParser {
   void reset_boundary_stream();
   void reset_continuity_counters();
   [[nodiscard]] bool is_outage(std::uint64_t frame_timestamp) const;
+  PictureLoss find_picture_loss(const PartialFrame& frame);
   Frame finish_frame(bool is_keyframe, bool is_scrambled);
   [[nodiscard]] bool is_duplicate(TsPacket packet) const;
   bool advance_continuity_counter(TsPacket packet);
@@ -73,6 +79,9 @@ class StreamParser {
   Timeline clock_timeline_;
   std::optional<PartialFrame> partial_frame_;
   std::map<std::uint16_t, ContinuityCounter> continuity_counters_;  // For each PID of the program.
+  std::map<std::uint16_t, AudioDropoutDetector> audio_dropout_detectors_;
+  FrameNumberTracker frame_number_tracker_;
+  Ticks min_frame_step_ = 1s;
   SilenceDetector silence_detector_;
   std::optional<std::uint64_t> last_pcr_;
   bool has_frame_timestamps_ = false;  // In the current boundary stream.

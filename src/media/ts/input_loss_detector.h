@@ -6,13 +6,14 @@
 #include <deque>
 #include <vector>
 
-#include "media/ts/packet.h"
+#include "media/ts/length_checker.h"
 #include "media/ts/packet_run.h"
 
 namespace braidcast {
 
 // Holds the runs after a silence until the next PAT, and marks the first with kAfterLoss if any counter has jumped.
-class OutageDetector {
+// Without a silence, it marks the run in which a LengthChecker finds a loss.
+class InputLossDetector {
  public:
   static constexpr Duration kMaxHoldDuration = 250ms;
 
@@ -33,6 +34,7 @@ class OutageDetector {
   bool advance_counter(TsPacket packet);
 
   std::array<std::optional<std::uint8_t>, kPidCount> counters_;
+  LengthChecker length_checker_;
   std::deque<Entry> entries_;
   TimePoint last_ingest_time_ = kNever;
 };

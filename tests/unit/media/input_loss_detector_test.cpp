@@ -1,0 +1,166 @@
+#include "media/ts/input_loss_detector.h"
+
+#include <bitstream/mpeg/aac.h>
+
+#include "segmenter_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+class InputLossDetectorTest : public SegmenterTest {
+ protected:
+  // Sends 3 s with tables every 120 ms, and nothing from 1.2 s to `resume_time`. The video's counter has no jump.
+  void send_stream(Duration resume_time, bool loses_tables) {
+    for (Duration time{}; time < 3s; time += 40ms) {
+      const bool is_missing = time >= 1200ms && time < resume_time;
+      const bool has_tables = (time % 120ms == 0s || time % 1s == 0s) && (!is_missing || loses_tables);
+      Bytes packets = has_tables ? builder.build_tables() : Bytes{};
+      if (is_missing) continue;
+      append_bytes(packets, builder.build_frame(time, time % 1s == 0s));
+      append_bytes(packets, builder.build_pes(builder.audio_pid, time, Bytes(100)));
+      detector.add_run({TimePoint{time}, packets});
+      for (const PacketRun& run : detector.take_runs(TimePoint{time})) {
+        send_packets(run.ingest_time.time_since_epoch(), run.packets, run.continuity);
+      }
+    }
+  }
+
+  InputLossDetector detector;
+};
+
+TEST_F(InputLossDetectorTest, OutageThatOnlyALaterPatShowsIsAGap) {
+  send_stream(1280ms, true);
+  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
+}
+
+TEST_F(InputLossDetectorTest, OutageBeforeAPipeIsAGapAndAllBytesPass) {
+  segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
+  send_stream(1600ms, true);
+  finish_stream();
+  EXPECT_THAT(recorder.gaps, ElementsAre(400ms));
+}
+
+TEST_F(InputLossDetectorTest, FramesThatTheEncoderDroppedCostNothing) {
+  send_stream(1600ms, false);
+  finish_stream();
+  EXPECT_TRUE(recorder.gaps.empty() && recorder.damaged_indexes.empty());
+}
+
+// Losses that leave every continuity counter intact.
+class HiddenLossTest : public InputLossDetectorTest {
+ protected:
+  void send_run(Duration time, Bytes packets) {
+    detector.add_run({TimePoint{time}, std::move(packets)});
+    for (const PacketRun& run : detector.take_runs(kNever)) send_packets(time, run.packets, run.continuity);
+  }
+
+  // Sends 5 s of H.264 with a keyframe every second, without the frames of `missing_indexes`.
+  void send_video(const std::set<int>& missing_indexes, bool are_coded) {
+    const Bytes sps{0, 0, 0, 1, 0x67, 0x42, 0xC0, 0x0B, 0xDA, 0x08, 0x2F, 0xE5, 0x84};  // frame_num has 4 bits.
+    for (int index = 0, frame_number = 0; index < 125; ++index) {
+      const bool is_missing = missing_indexes.contains(index);
+      frame_number = index % 25 == 0 ? 0 : (frame_number + (is_missing && !are_coded ? 0 : 1)) % 16;
+      if (is_missing) continue;
+      const Duration time = index * 40ms;
+      const auto header = static_cast<std::uint8_t>(0b1'1'1'0000'1 | frame_number << 1);
+      if (index % 25 == 0) send_run(time, builder.build_tables());
+      const Bytes frame = index % 25 == 0 ? join_bytes({sps, kPps, Bytes{0, 0, 1, 0x65, 0x88, 0x84, 0x55}})
+                                          : Bytes{0, 0, 1, 0x41, header, 0x55, 0x55};
+      send_run(time, builder.build_pes(builder.video_pid, time, frame));
+    }
+  }
+
+  // Sends 4 s of video, with 160 ms of AAC in each PES packet of 16 transport packets. Loses 16 audio packets.
+  void send_audio(std::size_t first_lost_index) {
+    Bytes audio;
+    for (Duration time{}; time < 4s; time += 160ms) {
+      Bytes frame{0xFF, 0xF1, 0x4C, 0x80, 0, 0, 0xFC};
+      frame.resize(1440 + time / 160ms % 7);
+      adts_set_length(frame.data(), frame.size());
+      Bytes packets = builder.build_pes(builder.audio_pid, time, join_bytes({frame, frame}));
+      pes_set_length(&packets[TS_HEADER_SIZE], PES_HEADER_SIZE_PTS - PES_HEADER_SIZE + 2 * frame.size());
+      append_bytes(audio, packets);
+    }
+    for (std::size_t index = 0; index < audio.size() / kTsPacketSize; ++index) {
+      const Duration time = index * 10ms;
+      if (index % 4 == 0) send_run(time, join_bytes({builder.build_tables(), builder.build_frame(time, true)}));
+      if (index >= first_lost_index && index < first_lost_index + 16) continue;
+      send_run(time, join_bytes({ByteView(audio).subspan(index * kTsPacketSize, kTsPacketSize)}));
+    }
+  }
+
+  // Sends 2 s with a PCR before each frame. The frame at 1 s is 16 packets shorter.
+  void send_multiplex(bool has_null_packets) {
+    for (Duration time{}; time < 2s; time += 40ms) {
+      Bytes pcr_packet = builder.build_packets(0x50, Bytes(1), false);
+      tsaf_set_pcr(pcr_packet.data(), time / 1ms * 90);
+      send_run(time, join_bytes({pcr_packet, builder.build_tables(),
+                                 builder.build_frame(time, true, time == 1s ? 5000 - 16 * 184 : 5000),
+                                 builder.build_packets(kNullPid, Bytes(has_null_packets ? 184 : 0), false)}));
+    }
+  }
+};
+
+TEST_F(HiddenLossTest, LostReferencePicturesAreAGap) {
+  send_video({55, 56}, true);
+  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
+}
+
+TEST_F(HiddenLossTest, OneLostReferencePictureDamagesItsSegment) {
+  send_video({55}, true);
+  finish_stream();
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(2));
+  EXPECT_THAT(segmenter.get_problem(), HasSubstr("lacks packets"));
+}
+
+TEST_F(HiddenLossTest, FramesThatWereNeverCodedAreNoLoss) {
+  send_video({55, 56}, false);
+  finish_stream();
+  EXPECT_THAT(recorder.log, Not(HasSubstr("warning")));
+}
+
+TEST_F(HiddenLossTest, FramesMissingBeforeAKeyframeAreNamed) {
+  send_video({73, 74}, true);
+  finish_stream();
+  EXPECT_THAT(segmenter.get_problem(), HasSubstr("lacks 0.08 s of frames"));
+}
+
+TEST_F(HiddenLossTest, VariableFrameRateIsNotNamed) {
+  send_video({10, 49, 74, 99}, false);
+  EXPECT_THAT(recorder.log, Not(HasSubstr("warning")));
+}
+
+TEST_F(HiddenLossTest, AudioTimestampsShowALostPesPacket) {
+  send_audio(160);
+  EXPECT_THAT(segmenter.get_problem(), HasSubstr("lacks 0.16 s of audio"));
+}
+
+TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
+  send_audio(165);
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1));
+}
+
+TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {
+  send_multiplex(true);
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1));
+}
+
+TEST_F(HiddenLossTest, SmallerFrameOfAVariableRateMultiplexIsNoLoss) {
+  send_multiplex(false);
+  EXPECT_THAT(recorder.log, Not(HasSubstr("warning")));
+}
+
+TEST_F(InputLossDetectorTest, HoldEndsWithoutAPat) {
+  for (const Duration time : {0s, 1s}) detector.add_run({TimePoint{time}, builder.build_frame(time, true)});
+  const TimePoint end_time = TimePoint{1s} + InputLossDetector::kMaxHoldDuration;
+  EXPECT_EQ(detector.take_runs(end_time - 1us).size(), 1);
+  EXPECT_EQ(detector.get_hold_time(), TimePoint{1s});
+  EXPECT_EQ(detector.take_runs(end_time).at(0).ingest_time, TimePoint{1s});
+}
+
+}  // namespace
+}  // namespace braidcast
