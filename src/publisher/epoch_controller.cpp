@@ -68,7 +68,10 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
   const Duration contact_duration = now - contact_start_time_;
   if (contact_duration < kLearningDelay) return false;
-  if (registry_.count_standby_reports(config_.standby_id) >= kMinHolderCount) return true;
+  const auto is_named = [&](StandbyId flags) {
+    return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
+  };
+  if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now))) return true;
   // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
   // precede the standby nor displace it while the seeders still report the new epoch as idle.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;

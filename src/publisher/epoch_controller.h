@@ -16,6 +16,7 @@ struct EpochConfig {
 struct InputState {
   TimePoint first_arrival_time = kNever;
   TimePoint last_arrival_time = kDistantPast;
+  TimePoint last_loss_time = kDistantPast;
   TimePoint resume_time = kNever;  // The end of the latest stall.
   bool has_ended = false;
 
@@ -25,6 +26,8 @@ struct InputState {
   }
   // An encoder writes at least once a second, even at the lowest frame rates.
   [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }
+  // After this time the damaged segment has been published, also if it timed out or this feed is the earlier one.
+  [[nodiscard]] bool has_recent_loss(TimePoint now) const { return now - last_loss_time <= 2500ms; }
 };
 
 // Decides when a publisher becomes active and when it steps down. It follows the majority of the seeders for whether

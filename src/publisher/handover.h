@@ -9,21 +9,22 @@ namespace braidcast {
 // them apart. After a loss of single packets, it does so only if the standby has an intact copy of the same feed.
 class Handover {
  public:
-  // Set in the ID that a standby offers if its feed is another encoder's, or has lost packets lately.
-  static constexpr StandbyId kInexactFeedFlag = 2;
+  struct PendingWork {
+    bool has_open_segment = false;
+    bool awaits_quorum = false;
+  };
 
   explicit Handover(StandbyId random_id) : own_id_((random_id | 1) & ~kInexactFeedFlag) {}
 
   void record_input_end(TimePoint now) { input_end_time_ = now; }
-  void record_input_gap(TimePoint now, bool is_active);
-  void record_input_loss(TimePoint now, bool is_active);
+  void record_input_gap(TimePoint now) { gap_time_ = std::min(gap_time_, now); }
+  void record_input_loss(TimePoint now) { damage_time_ = std::min(damage_time_, now); }
   void end_epoch();
   void begin_shutdown() { is_shutting_down_ = true; }
-  // For the active publisher. `is_drained` says that it will commit nothing but a damaged or last segment.
-  void update_state(TimePoint now, const SeederRegistry& registry, bool is_drained);
+  // For the active publisher.
+  void update_state(TimePoint now, const SeederRegistry& registry, PendingWork work);
 
   [[nodiscard]] StandbyId get_own_id() const { return own_id_; }
-  [[nodiscard]] StandbyId get_flagged_id(TimePoint now, bool has_same_feed) const;
   [[nodiscard]] StandbyId get_successor_id() const { return successor_id_; }
   [[nodiscard]] TimePoint get_input_end_time() const { return input_end_time_; }
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
@@ -39,7 +40,6 @@ class Handover {
   TimePoint input_end_time_ = kNever;
   TimePoint gap_time_ = kNever;     // Set while the media after a gap is held back, because a standby may have none.
   TimePoint damage_time_ = kNever;  // The same, for a segment that lacks packets.
-  TimePoint last_loss_time_ = kDistantPast;
   bool is_shutting_down_ = false;
   bool may_end_stream_ = false;
 };

@@ -23,28 +23,32 @@ void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration durat
 }
 
 void Publisher::add_input_gap(TimePoint now, Duration duration) {
-  handover_.record_input_gap(now, sequencer_.has_resumed());
+  input_.last_loss_time = now;
+  if (sequencer_.has_resumed()) handover_.record_input_gap(now);
   sequencer_.get_buffer().add_gap(duration);
 }
 
 void Publisher::add_input_loss(TimePoint now) {
-  const bool was_holding = handover_.holds_damaged_segment();
-  handover_.record_input_loss(now, sequencer_.has_resumed());
+  input_.last_loss_time = now;
+  if (sequencer_.has_resumed()) handover_.record_input_loss(now);
   feed_pipeline(now);
-  if (was_holding || !handover_.holds_damaged_segment()) return;
-  output_.emit_event(LogEvent{LogEvent::Level::kWarning, "input has lost packets; passing the stream to the standby"});
 }
 
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
   if (!input_.is_flowing(now) || handover_.is_leaving()) return 0;
-  return handover_.get_flagged_id(now, sequencer_.get_locator().has_same_feed());
+  const bool is_exact = sequencer_.get_locator().has_same_feed() && !input_.has_recent_loss(now);
+  return handover_.get_own_id() | (is_exact ? 0 : kInexactFeedFlag);
 }
 
 void Publisher::feed_pipeline(TimePoint now) {
   if (get_epoch() != 0) {
-    const bool is_drained = !pipeline_.get_segment_awaiting_quorum() &&
-                            (input_.has_ended || handover_.holds_damaged_segment() || !pipeline_.has_open_segment());
-    handover_.update_state(now, registry_, is_drained);
+    const bool had_successor = handover_.get_successor_id() != 0;
+    handover_.update_state(now, registry_,
+                           {pipeline_.has_open_segment(), static_cast<bool>(pipeline_.get_segment_awaiting_quorum())});
+    if (!had_successor && (handover_.get_successor_id() & kInexactFeedFlag) != 0) {
+      output_.emit_event(LogEvent{LogEvent::Level::kWarning,
+                                  "input has lost packets; passing the stream to the standby if it has them"});
+    }
     sequencer_.withdraw_stale_segments(now);
     if (!handover_.holds_damaged_segment()) {
       sequencer_.feed_pipeline(now, handover_.may_open_segment(), handover_.may_end_stream());

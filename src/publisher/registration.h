@@ -9,6 +9,9 @@ namespace braidcast {
 
 // One feed may reach two publishers this far apart without either taking over when it stalls or ends.
 inline constexpr Duration kMaxFeedOffset = 300ms;
+// Set in the ID that a standby offers if its feed is another encoder's, or has lost packets lately. In the ID of a
+// successor, it asks that standby to take over only if it has lost none.
+inline constexpr StandbyId kInexactFeedFlag = 2;
 
 // What a publisher knows of one seeder.
 struct Registration {

@@ -242,7 +242,7 @@ TEST_F(TakeoverTest, ContinuesWithoutAKeyframeAfterASegmentThatLacksPackets) {
 }
 
 TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
-  const auto is_flagged = [&] { return (send_heartbeat(0).standby_id & Handover::kInexactFeedFlag) != 0; };
+  const auto is_flagged = [&] { return (send_heartbeat(0).standby_id & kInexactFeedFlag) != 0; };
   ingest_source_segment(0);
   EXPECT_TRUE(is_flagged());
   report_source_commit(0, 1000);
@@ -250,6 +250,17 @@ TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
   EXPECT_FALSE(is_flagged());
   publisher_.add_input_loss(now_);
   EXPECT_TRUE(is_flagged());
+}
+
+TEST_F(TakeoverTest, StandbyDeclinesAHandoverForALossThatItShares) {
+  ingest_source_segment(0);
+  const StandbyId id = send_heartbeat(0).standby_id;
+  publisher_.add_input_loss(now_);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.standby_id = id | kInexactFeedFlag;
+  advance_time(2400ms);
+  EXPECT_EQ(send_heartbeat(0).clock.epoch, 0);
+  advance_time(200ms);
+  EXPECT_NE(send_heartbeat(0).clock.epoch, 0);
 }
 
 TEST_F(TakeoverTest, JoinsAnotherEncodersStreamAtTheNextKeyframe) {
@@ -284,15 +295,17 @@ class DamagedInputTest : public FiniteInputTest {
 
 TEST_F(DamagedInputTest, SegmentWaitsBrieflyForAStandbyWithAnIntactCopy) {
   ingest_damaged_segment(8);
-  advance_time(700ms);
+  advance_time(250ms);
+  EXPECT_EQ(send_heartbeat(0).standby_id, 0);
+  advance_time(450ms);
   EXPECT_THAT(publish_all(), IsEmpty());
-  EXPECT_EQ(send_heartbeat(0).standby_id, 8);
+  EXPECT_EQ(send_heartbeat(0).standby_id, 8 | kInexactFeedFlag);
   advance_time(100ms);
   EXPECT_THAT(publish_all(), SizeIs(1));
 }
 
 TEST_F(DamagedInputTest, SegmentIsPublishedAtOnceIfTheStandbyHasNoBetterCopy) {
-  ingest_damaged_segment(8 | Handover::kInexactFeedFlag);
+  ingest_damaged_segment(8 | kInexactFeedFlag);
   EXPECT_EQ(send_heartbeat(0).standby_id, 0);
   EXPECT_THAT(publish_all(), SizeIs(1));
 }
