@@ -22,3 +22,13 @@ Simulated: 100 viewers on `match` links for 150 s, seeds 8101 to 8103. Every 0.7
 | adaptive | 18, all `late` | 0 |
 
 A long stall that no shorter one announces still costs a segment.
+
+## The stalls that it caused
+
+In 2,000 hostile scenarios from seed 8200001, stalls without a skip rose from 124 to 4,824 ms. Those viewers had been paused
+before their first segment, so the guard started their players up to 0.8 s early: the mistake named at the top. The first
+segment of a viewer that joins within the stream now has the 200 ms guard. A viewer that can still play the stream's first
+segment keeps the adaptive one, because a miss there is a skip.
+
+The 23 scenarios with stalls then had 227 ms. Most of the rest is a clock estimate that tightens by 80 to 130 ms after the
+start, when a link's round trip falls, followed by a segment that needs its whole deadline.

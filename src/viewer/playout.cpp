@@ -31,7 +31,7 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
-  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - release_guard_.get_duration())
+  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - get_release_guard())
     next_timeout_ = now;
 }
 
@@ -94,7 +94,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(entry));
-    const TimePoint release_time = deadline - release_guard_.get_duration();
+    const TimePoint release_time = deadline - get_release_guard();
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_entries()) - kFinalGuard; now < time)
@@ -107,6 +107,13 @@ TimePoint Playout::release_entries(TimePoint now) {
     }
   }
   return is_finished() ? kNever : refresh_time;
+}
+
+// The first segment sets the player's clock, so each later one that needs its whole deadline would stall the player by
+// the excess of that guard. For a viewer that joins within the stream, a miss only delays the start.
+Duration Playout::get_release_guard() const {
+  const bool is_joining = played_count_ == 0 && (!reporter_.has_begun() || get_skipped_count() > 0);
+  return is_joining ? ReleaseGuard::kMinDuration : release_guard_.get_duration();
 }
 
 // A viewer that has followed the lower epoch for three commits of a split has senders on that side. When the split

@@ -36,6 +36,7 @@ class Playout {
   void update_downloads(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
+  [[nodiscard]] Duration get_release_guard() const;
   // Whether it completes the download of a replaced entry.
   [[nodiscard]] bool keeps_download(const TimelineEntry& entry) const;
   // Whether another number stands for the media of the first entry.

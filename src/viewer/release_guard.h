@@ -10,6 +10,8 @@ namespace braidcast {
 // scheduling delay that this viewer has observed. See journal/release-guard.md.
 class ReleaseGuard {
  public:
+  static constexpr Duration kMinDuration = 200ms;
+
   explicit ReleaseGuard(Duration live_delay) : max_duration_(std::max(kMinDuration, live_delay / 4)) {}
 
   // `delay` is how late a timeout ran.
@@ -22,7 +24,6 @@ class ReleaseGuard {
   [[nodiscard]] Duration get_duration() const { return duration_; }
 
  private:
-  static constexpr Duration kMinDuration = 200ms;
   // A timeout sees only the rest of a stall, and the next stall may be longer.
   static constexpr int kDelayFactor = 3;
   // The guard shrinks by 2 ms a second, which no player notices.

@@ -331,6 +331,16 @@ TEST_F(PlayoutTest, ReleasesEarlierAfterALateTimeoutSoThatTheNextStallCostsNothi
   EXPECT_EQ(output.get_events<PlayedEvent>().size(), 1U);
 }
 
+TEST_F(PlayoutTest, PauseBeforeTheStartDoesNotStartThePlayerEarly) {
+  announce_segment(0, kOldEpoch);
+  playout.process_timeouts(now = kStartTime + 5s);
+  deliver_segment(seal_segment(describe_segment(4, kOldEpoch + 4)));
+  advance_time(7750ms);
+  EXPECT_EQ(playout.get_played_count(), 0U);
+  advance_time(8s);
+  EXPECT_EQ(playout.get_played_count(), 1U);
+}
+
 TEST_F(PlayoutTest, ReleasesNoEarlierThanItMustWhenTimeoutsArePunctual) {
   deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
   deliver_segment(seal_segment(describe_segment(1, kOldEpoch + 1)));
