@@ -15,6 +15,8 @@ constexpr Duration kStandbyConfirmationDelay = 1s;
 constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 // An open segment and the detection of a failure. With less input than this, a takeover loses media.
 constexpr Duration kSufficientInputDuration = 2s;
+// A takeover loads the successor and the pool, whose delays must not cause the next one.
+constexpr Duration kMinEarlyTakeoverInterval = 5s;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
@@ -30,7 +32,7 @@ EpochController::EpochController(const EpochConfig& config, const Signer& signer
       verifier_(signer.get_public_key()),
       random_(config.random_seed) {}
 
-bool EpochController::observe_heartbeat(const Heartbeat& heartbeat) {
+bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbeat) {
   if (const auto& record = heartbeat.epoch_record;
       record && record->epoch > highest_epoch_ && verify_record(*record, verifier_)) {
     highest_epoch_ = record->epoch;
@@ -44,6 +46,7 @@ bool EpochController::observe_heartbeat(const Heartbeat& heartbeat) {
   }
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
+  step_down_time_ = now;
   is_on_standby_ = true;
   return true;
 }
@@ -80,16 +83,19 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
     const TimePoint start_time = input.has_ended || has_little_input
                                      ? sole_input_start_time_
                                      : std::min(sole_input_start_time_, input.resume_time);
-    return sole_input_start_time_ != kNever && (input.has_ended ? now : input.last_arrival_time) - start_time >=
-                                                   registry_.get_max_heartbeat_interval() + kMaxFeedOffset;
+    return sole_input_start_time_ != kNever &&
+           (input.has_ended ? now : input.last_arrival_time) - start_time >= kFastHeartbeatInterval + kMaxFeedOffset;
   }
   if (config_.is_standby && !input.is_flowing(now) && !input.has_ended) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
-  if (has_little_input && now - other_active_time_ < kLearningDelay) return false;
+  // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
+  const bool is_takeover_costly = !input.has_same_feed || now - step_down_time_ < kMinEarlyTakeoverInterval;
+  if (now - other_active_time_ < kLearningDelay * (has_little_input ? 2 : is_takeover_costly ? 1 : 0)) return false;
   // Seeders that have just started or returned may yet report one.
-  const int informed_count = registry_.count_seeders_live_since(now - kLearningDelay);
-  return 2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) > registry_.get_live_count();
+  const int informed_count = registry_.count_voters_live_since(now - kLearningDelay);
+  return 2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) >
+         registry_.get_voter_count();
 }
 
 SegmentNumber EpochController::get_newest_commit_segment() const {
@@ -125,7 +131,7 @@ bool EpochController::is_segment_held(TimePoint now, const SegmentDescriptor& de
 }
 
 bool EpochController::is_reported(PublisherActivity activity) const {
-  return 2 * registry_.count_activity_reports(activity) >= registry_.get_live_count();
+  return 2 * registry_.count_activity_reports(activity) >= registry_.get_voter_count();
 }
 
 void EpochController::begin_epoch(StreamTime stream_time) {

@@ -19,6 +19,7 @@ struct InputState {
   TimePoint last_loss_time = kDistantPast;
   TimePoint resume_time = kNever;  // The end of the latest stall.
   bool has_ended = false;
+  bool has_same_feed = false;  // It contains published segments.
 
   void record_arrival(TimePoint time) {
     first_arrival_time = std::min(first_arrival_time, time);
@@ -38,7 +39,7 @@ class EpochController {
   EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry);
 
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
-  bool observe_heartbeat(const Heartbeat& heartbeat);
+  bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input);
   void record_commit(const Commit& commit) { newest_commit_ = commit; }
@@ -59,7 +60,7 @@ class EpochController {
  private:
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void begin_epoch(StreamTime stream_time);
-  // Whether half of the live seeders report at least `activity`.
+  // Whether half of the voters report at least `activity`.
   [[nodiscard]] bool is_reported(PublisherActivity activity) const;
 
   EpochConfig config_;
@@ -74,6 +75,7 @@ class EpochController {
   TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
+  TimePoint step_down_time_ = kDistantPast;
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_on_standby_ = false;
 };

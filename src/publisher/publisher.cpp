@@ -137,7 +137,7 @@ void Publisher::refuse_heartbeat(TimePoint now, const Endpoint& source, const He
 
 HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                            bool is_relayed) {
-  if (epoch_controller_.observe_heartbeat(heartbeat)) {
+  if (epoch_controller_.observe_heartbeat(now, heartbeat)) {
     sequencer_.end_epoch();
     handover_.end_epoch();
     update_content(now);
@@ -219,6 +219,7 @@ void Publisher::update_epoch(TimePoint now) {
   sequencer_.get_locator().locate_commits();
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
+  input_.has_same_feed = sequencer_.get_locator().has_same_feed();
   const bool was_on_standby = epoch_controller_.is_on_standby();
   if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
     const auto is_held = [&](const Commit& commit) {

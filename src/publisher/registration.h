@@ -26,6 +26,9 @@ struct Registration {
   bool is_live = false;
   bool is_relayed = false;
   bool is_fed = false;
+
+  // Whether its reports about the other publishers count. At the slow interval they are up to 1 s old.
+  [[nodiscard]] bool is_voter() const { return is_live && heartbeat_interval == kFastHeartbeatInterval; }
 };
 
 // By the source address of the heartbeats.

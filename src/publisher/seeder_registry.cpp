@@ -8,6 +8,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxQuorum = 5;
+// In a large pool, however few seeders are fed. A few faulty ones are then no majority.
+constexpr int kMinVoterCount = 15;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
@@ -76,7 +78,10 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   const bool is_fed = can_be_fed(registration) && (registration.is_fed || can_start_feed);
   fed_count_ += static_cast<int>(is_fed) - static_cast<int>(registration.is_fed);
   registration.is_fed = is_fed;
-  registration.heartbeat_interval = is_fed ? kFastHeartbeatInterval : get_max_heartbeat_interval();
+  count_vote(registration, -1);
+  registration.heartbeat_interval =
+      is_fed || voter_count_ < kMinVoterCount ? kFastHeartbeatInterval : get_max_heartbeat_interval();
+  count_vote(registration, 1);
 
   reply.is_registered = true;
   reply.is_fed = is_fed;
@@ -150,6 +155,8 @@ int SeederRegistry::get_quorum() const {
   return std::clamp(std::max(live_count_, count_before_contact_) - 1, kMinHolderCount, kMaxQuorum);
 }
 
+int SeederRegistry::get_voter_count() const { return std::max(voter_count_, std::min(live_count_, kMinVoterCount)); }
+
 int SeederRegistry::count_activity_reports(PublisherActivity activity) const {
   int report_count = 0;
   for (const auto& [reported_activity, count] : activity_counts_)
@@ -162,9 +169,10 @@ int SeederRegistry::count_standby_reports(StandbyId standby_id) const {
   return entry == standby_counts_.end() ? 0 : entry->second;
 }
 
-int SeederRegistry::count_seeders_live_since(TimePoint time) const {
-  return static_cast<int>(std::ranges::count_if(
-      registrations_, [&](const auto& entry) { return entry.second.is_live && entry.second.live_start_time <= time; }));
+int SeederRegistry::count_voters_live_since(TimePoint time) const {
+  return static_cast<int>(std::ranges::count_if(registrations_, [&](const auto& entry) {
+    return entry.second.is_voter() && entry.second.live_start_time <= time;
+  }));
 }
 
 Duration SeederRegistry::get_max_heartbeat_interval() const {
@@ -234,13 +242,21 @@ void SeederRegistry::remove_session(std::uint64_t session_id, const Endpoint& so
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {
-  if (std::exchange(registration.is_live, is_live) == is_live) return;
+  if (registration.is_live == is_live) return;
+  count_vote(registration, -1);
+  registration.is_live = is_live;
+  count_vote(registration, 1);
   const int step = is_live ? 1 : -1;
   const Heartbeat& heartbeat = registration.heartbeat;
   live_count_ += step;
-  activity_counts_[heartbeat.activity] += step;
   standby_counts_[heartbeat.standby_id] += step;
   if (standby_counts_[heartbeat.standby_id] == 0) standby_counts_.erase(heartbeat.standby_id);
+}
+
+void SeederRegistry::count_vote(const Registration& registration, int step) {
+  if (!registration.is_voter()) return;
+  voter_count_ += step;
+  activity_counts_[registration.heartbeat.activity] += step;
 }
 
 void SeederRegistry::update_record(TimePoint now, Registration& registration) {

@@ -40,10 +40,12 @@ class SeederRegistry {
   // The longest interval that a reply now asks for.
   [[nodiscard]] Duration get_max_heartbeat_interval() const;
 
-  // The live seeders that report at least `activity`, and those that report `standby_id`. Both take constant time.
+  // See Registration::is_voter. Includes those that must yet replace failed ones.
+  [[nodiscard]] int get_voter_count() const;
+  // The voters that report at least `activity`, and the live seeders that report `standby_id`. Both take constant time.
   [[nodiscard]] int count_activity_reports(PublisherActivity activity) const;
   [[nodiscard]] int count_standby_reports(StandbyId standby_id) const;
-  [[nodiscard]] int count_seeders_live_since(TimePoint time) const;
+  [[nodiscard]] int count_voters_live_since(TimePoint time) const;
   // Counts the live seeders whose latest heartbeat satisfies `predicate`.
   template <typename Predicate>
   [[nodiscard]] int count_live_seeders(Predicate predicate) const {
@@ -61,6 +63,7 @@ class SeederRegistry {
   void move_session(std::uint64_t session_id, const Endpoint& source);
   void remove_session(std::uint64_t session_id, const Endpoint& source);
   void set_live(Registration& registration, bool is_live);
+  void count_vote(const Registration& registration, int step);
   void update_record(TimePoint now, Registration& registration);
   void remove_record(Registration& registration);
   [[nodiscard]] Duration compute_directory_page_interval() const;
@@ -72,8 +75,9 @@ class SeederRegistry {
   Registrations registrations_;
   absl::flat_hash_map<std::uint64_t, Endpoint> session_sources_;  // Of the direct registrations.
   int live_count_ = 0;
-  absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // These two count the live seeders' reports.
-  absl::flat_hash_map<StandbyId, int> standby_counts_;
+  int voter_count_ = 0;
+  absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // Of the voters.
+  absl::flat_hash_map<StandbyId, int> standby_counts_;           // Of the live seeders.
   TimePoint next_scan_time_ = kDistantPast;
   int fed_count_ = 0;
   int feed_limit_ = 0;

@@ -35,7 +35,7 @@ void HeartbeatSession::stamp_heartbeat(TimePoint now, Heartbeat& heartbeat) {
   next_send_time_ = compute_retry_time(now);
 }
 
-bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply) {
+bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply, bool keeps_fast_interval) {
   const Duration rtt = now - reply.send_time;
   if (reply.session_id != session_id_ || reply.sequence <= reply_.sequence || reply.sequence > sequence_ || rtt < 0s) {
     return false;
@@ -45,7 +45,7 @@ bool HeartbeatSession::accept_reply(TimePoint now, const HeartbeatReply& reply) 
   if (rtt > kMaxReplyAge) return false;
   if (reply.is_registered) {
     has_registered_ = true;
-    is_slow_ = reply.heartbeat_interval > kFastHeartbeatInterval;
+    is_slow_ = reply.heartbeat_interval > kFastHeartbeatInterval && !keeps_fast_interval;
   }
   latest_rtt_ = rtt;
   min_rtt_ = std::min(min_rtt_, rtt);

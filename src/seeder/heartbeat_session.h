@@ -13,7 +13,7 @@ class HeartbeatSession {
   // Fills in the session's fields of a heartbeat that is sent now, and schedules its repetition.
   void stamp_heartbeat(TimePoint now, Heartbeat& heartbeat);
   // Returns false for a reply to another session, and for a repeated, overtaken or stale one.
-  bool accept_reply(TimePoint now, const HeartbeatReply& reply);
+  bool accept_reply(TimePoint now, const HeartbeatReply& reply, bool keeps_fast_interval = false);
 
   [[nodiscard]] std::uint64_t get_session_id() const { return session_id_; }
   [[nodiscard]] TimePoint get_next_send_time() const { return next_send_time_; }

@@ -7,13 +7,13 @@
 namespace braidcast {
 namespace {
 
-// The owner counts as gone when its reply is overdue by this much, which leaves time to try a few relays. A standby
-// then takes over within a second of the failure.
+// The owner counts as gone when a heartbeat is unanswered for this many retry timeouts, of which the last three also
+// try relays. On a distant path, the first repetition has kActivityTimeout instead.
+constexpr int kActivityRetryCount = 6;
 constexpr Duration kActivityTimeout = 500ms;
-// A large pool's seeders notice a silence over a whole second, so half of them report it only once it has lasted 750
-// ms.
-constexpr Duration kSlowActivityTimeout = 250ms;
-constexpr Duration kMaxHeartbeatInterval = 2s;
+// A new directory takes 16 heartbeats and 128 signature checks for each seeder of a large pool. The successor's backlog
+// has reached the viewers after this time.
+constexpr Duration kDirectoryDelay = 3s;
 constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
@@ -63,7 +63,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   if (route == routes_.end()) return false;
   const bool was_responsive = route->session.is_responsive(now);
   const StandbyId former_standby_id = route->session.get_reply().standby_id;
-  if (!route->session.accept_reply(now, reply)) return false;
+  if (!route->session.accept_reply(now, reply, is_voter_elsewhere(now, *route))) return false;
   route->reply_source = source;
   route->refusal_cause = {};
   if (reply.is_registered) {
@@ -86,9 +86,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
       if (!was_responsive) contact_time_ = now;
     }
     if (reply.activity != PublisherActivity::kNone) {
-      activity_expiry_time_ = now +
-                              std::clamp(reply.heartbeat_interval, kFastHeartbeatInterval, kMaxHeartbeatInterval) +
-                              (route->session.is_slow() ? kSlowActivityTimeout : kActivityTimeout);
+      activity_expiry_time_ = kNever;
       update_activity(now, reply.activity);
     }
     if (reply.standby_id != former_standby_id) report_to_standbys(now);
@@ -159,6 +157,7 @@ bool PublisherClient::process_timeouts(TimePoint now) {
   bool has_probed_owner = false;
   if (now >= activity_expiry_time_) {
     activity_expiry_time_ = kNever;
+    failover_time_ = now;
     update_activity(now, PublisherActivity::kNone);
   }
   for (Route& route : routes_) {
@@ -187,7 +186,7 @@ void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) 
 
 void PublisherClient::handle_new_epoch(TimePoint now) {
   state_.acknowledgements = {};
-  contact_time_ = now;
+  contact_time_ = failover_time_ = now;
   // The new owner counts as active until it has had time to answer, so that its predecessor does not take over again.
   state_.activity = std::max(state_.activity, PublisherActivity::kIdle);
   activity_expiry_time_ = now + (is_pool_large() ? kSlowHeartbeatInterval : kFastHeartbeatInterval) + kActivityTimeout;
@@ -246,6 +245,7 @@ const HeartbeatReply* PublisherClient::get_owner_reply(TimePoint now) const {
 }
 
 void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
+  start_activity_timeout(now, route);
   Heartbeat heartbeat = state_;
   route.session.stamp_heartbeat(now, heartbeat);
   heartbeat.corruption_reports = corruption_reports_.list_reports(now);
@@ -270,6 +270,14 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   } else {
     send_through_peers(message, route.session.get_reply().sequence == 0 || route.session.get_silence(now) > 0s);
   }
+}
+
+// It counts from a heartbeat and not from the last reply, so that a stall of the pool is no silence of the owner.
+void PublisherClient::start_activity_timeout(TimePoint now, const Route& route) {
+  if (state_.activity == PublisherActivity::kNone || activity_expiry_time_ != kNever) return;
+  if (const Route* owner = find_responsive_owner(now); owner != nullptr && owner != &route) return;
+  const Duration retry_timeout = route.session.get_retry_timeout();
+  activity_expiry_time_ = now + std::min(kActivityRetryCount * retry_timeout, retry_timeout + kActivityTimeout);
 }
 
 // The clock is that of the highest epoch only, which may never commit a segment.
@@ -349,6 +357,14 @@ bool PublisherClient::is_forwarding_suspended(TimePoint now, const HeartbeatSess
          (now - forwarding_time_ > owner_session.get_retry_timeout() || now - contact_time_ < kSlowHeartbeatInterval);
 }
 
+bool PublisherClient::is_voter_elsewhere(TimePoint now, const Route& route) const {
+  return std::ranges::any_of(routes_, [&](const Route& other) {
+    const HeartbeatReply& reply = other.session.get_reply();
+    return &other != &route && reply.is_registered && reply.heartbeat_interval <= kFastHeartbeatInterval &&
+           other.publisher && other.session.is_responsive(now);
+  });
+}
+
 bool PublisherClient::is_pool_large() const {
   return std::ranges::any_of(routes_, [](const Route& route) { return route.session.is_slow(); });
 }
@@ -369,6 +385,7 @@ const PublisherClient::Route* PublisherClient::find_responsive_owner(TimePoint n
 }
 
 const PublisherClient::Route* PublisherClient::find_directory_source(TimePoint now) const {
+  if (members_.get_members()->size() >= kDirectoryBucketCount && now - failover_time_ < kDirectoryDelay) return nullptr;
   if (const Route* owner = find_responsive_owner(now)) return owner;
   // A lost reply or two must not replace the whole table with that of a standby.
   if (state_.activity != PublisherActivity::kNone) return nullptr;

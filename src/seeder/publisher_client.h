@@ -77,6 +77,7 @@ class PublisherClient {
   };
 
   void record_refusal(TimePoint now, Route& route, std::string_view cause);
+  void start_activity_timeout(TimePoint now, const Route& route);
   void date_newest_commit(TimePoint now);
   [[nodiscard]] StandbyId find_standby_id(TimePoint now, const Route& route) const;
   void send_heartbeat(TimePoint now, Route& route);
@@ -88,6 +89,8 @@ class PublisherClient {
   void update_next_timeout(TimePoint now);
   [[nodiscard]] bool is_owner(const Route& route) const;
   [[nodiscard]] bool is_forwarding_suspended(TimePoint now, const HeartbeatSession& owner_session) const;
+  // Whether another publisher has assigned the fast interval. It relies on this seeder's reports about `route`.
+  [[nodiscard]] bool is_voter_elsewhere(TimePoint now, const Route& route) const;
   [[nodiscard]] bool is_pool_large() const;
   [[nodiscard]] bool is_in_use(TimePoint now, const Route& route) const;
   // Prefers a direct route.
@@ -110,8 +113,9 @@ class PublisherClient {
   TimePoint registration_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;
-  TimePoint forwarding_time_ = kNever;     // Of the first heartbeat that it relayed since it last heard the owner.
-  TimePoint contact_time_ = kDistantPast;  // When the owner last changed, or answered directly after a silence.
+  TimePoint forwarding_time_ = kNever;      // Of the first heartbeat that it relayed since it last heard the owner.
+  TimePoint contact_time_ = kDistantPast;   // When the owner last changed, or answered directly after a silence.
+  TimePoint failover_time_ = kDistantPast;  // When the owner last changed or timed out.
   TimePoint next_timeout_ = kDistantPast;
 };
 

@@ -192,7 +192,9 @@ TEST_F(PublisherTest, StepsDownForAHigherEpochAndTakesOverAfterSilence) {
 
   const TimePoint standby_time = now_;
   report_activity(PublisherActivity::kNone);
-  advance_time(100ms);
+  advance_time(200ms);
+  EXPECT_EQ(get_epoch(), 0);  // Its input has no published segment, so a takeover would lose media.
+  advance_time(200ms);
   EXPECT_GT(get_epoch(), higher_epoch);
   // The other publisher may have published what arrived before the takeover.
   publisher_.append_media(now_, standby_time, media_);

@@ -267,6 +267,9 @@ TEST_F(TakeoverTest, JoinsAnotherEncodersStreamAtTheNextKeyframe) {
   for (const int index : {0, 1, 2}) ingest_source_segment(index, 2400ms - 1s * index);
   report_commit(0, media_, 1700ms);
   fail_active_publisher();
+  EXPECT_EQ(get_epoch(), 0);
+  for (Heartbeat& heartbeat : seeders_) heartbeat.newest_commit_age = 1700ms + kFastHeartbeatInterval;
+  advance_time(300ms);
   EXPECT_EQ(publish_all(), hash_ranges({2000, 3000}));
   EXPECT_EQ(get_published().at(0).commit.descriptor.position, 101'300ms);
 }
