@@ -1,12 +1,14 @@
 #include "replicate/live_planner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
 
 // More than the segments that can await a quorum at once.
 constexpr SegmentNumber kMaxLiveSegmentCount = 8;
+constexpr SegmentNumber kMaxBacklogSegmentCount = 3;
 // Deadlines are extended as needed, and only order the work.
 constexpr Duration kDeadlineDelay = 5s;
 constexpr Duration kStallTimeout = 2s;
@@ -35,7 +37,10 @@ SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owne
     return true;
   });
 
-  for (SegmentNumber segment = first_live; segment <= last_live; ++segment) {
+  // Every viewer waits for a successor's backlog, although its commits overtake it.
+  const bool is_new_epoch = std::exchange(epoch_, position_.epoch) != position_.epoch;
+  const bool has_backlog = is_new_epoch && last_live <= epoch_ + kMaxBacklogSegmentCount;
+  for (SegmentNumber segment = has_backlog ? epoch_ : first_live; segment <= last_live; ++segment) {
     if (starts_fetches || fetches_.contains(segment)) start_fetch(now, segment);
     // Waiting at the live edge is no stall, or a seeder that was cut off would drop the segment on reconnecting.
     record_progress(now, segment);

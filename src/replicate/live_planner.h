@@ -33,6 +33,7 @@ class LivePlanner {
   const ReplicaStore& store_;
   Fetcher& fetcher_;
   std::map<SegmentNumber, Fetch> fetches_;
+  SegmentNumber epoch_ = 0;  // Of the last plan.
 };
 
 }  // namespace braidcast

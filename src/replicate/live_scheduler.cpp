@@ -18,6 +18,19 @@ constexpr Duration kRetryInterval = 40ms;  // While the sources' limits refuse a
 constexpr Duration kCommitGracePeriod = 250ms;
 constexpr int kUrgentRoundCount = 3;
 constexpr double kCostPerJob = 0.03;  // Also the range of the random term, which spreads jobs over equal sources.
+// A peer's pending jobs are limited to what a round trip carries at this multiple of the stream's rate. The first peer
+// to announce a backlog would otherwise send all of it to each of its clients, while the others are idle.
+constexpr double kPeerRateFactor = 8;
+
+bool is_window_full(const FetchState& state, const Path& path) {
+  if (path.is_origin()) return false;
+  int packet_count = 0;
+  for (const PendingJob& job : path.get_jobs()) {
+    if (!is_background(job.priority)) packet_count += std::popcount(job.packets & ~job.received);
+  }
+  return packet_count >= kPacketsPerPart &&
+         kMaxIpPacketSize * packet_count >= state.profile.get_rate() * kPeerRateFactor * path.get_rtt();
+}
 
 }  // namespace
 
@@ -77,7 +90,11 @@ void LiveScheduler::request_missing_packets(TimePoint now, const Download& downl
   if (missing_count == 0) return;
   const int round_count = state_.compute_round_count(now, download.deadline);
   PathList sources = rank_sources(now, download);
-  for (int part_index = 0; part_index < download.get_known_part_count() && !sources.empty(); ++part_index) {
+  const int part_count = download.get_known_part_count();
+  // Seeders that begin with different parts can exchange them.
+  const int first_index = static_cast<int>(random_.draw_index(part_count));
+  for (int offset = 0; offset < part_count && !sources.empty(); ++offset) {
+    const int part_index = (first_index + offset) % part_count;
     const PacketMask missing = download.get_missing_packets(part_index);
     const PacketMask repeated = missing & download.get_parts()[part_index].requested_twice;
     for (const PacketMask packets : {repeated, missing & ~repeated}) {
@@ -108,6 +125,7 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
     for (const Path* path : sources) {
       if (!path->holds_part(segment, part_index) || is_reserved_for_origin(state_, *path, segment, part_index))
         continue;
+      if (part.get_stored_mask() == 0 && is_window_full(state_, *path)) continue;
       if (prefers_origin && !accepts_any_source && !path->is_origin()) continue;
       const PacketMask avoided =
           accepts_any_source ? 0 : part.find_packets_of_sender(packets, path->get_id()) & ~part.pending;
