@@ -33,7 +33,7 @@ void Download::apply_header(const PacketHeader& header, bool is_verified) {
 void Download::supply_part(TimePoint now, const PacketHeader& header) {
   mark_known(now, header.part_index);
   apply_header(header, true);
-  parts_[header.part_index].is_supplied = true;
+  parts_[header.part_index].supplied = ~PacketMask{0};
 }
 
 void Download::apply_commit(TimePoint now, const Commit& commit) {
@@ -45,8 +45,9 @@ void Download::apply_commit(TimePoint now, const Commit& commit) {
 bool Download::has_all_parts() const {
   const int part_count = (packet_count_ - 1) / kPacketsPerPart + 1;
   return is_end_verified_ && std::ssize(parts_) >= part_count &&
-         std::all_of(parts_.begin(), parts_.begin() + part_count,
-                     [](const PartDownload& part) { return part.is_supplied || part.assembler.get_part() != nullptr; });
+         std::all_of(parts_.begin(), parts_.begin() + part_count, [](const PartDownload& part) {
+           return (part.supplied & 1) != 0 || part.assembler.get_part() != nullptr;
+         });
 }
 
 PacketMask Download::get_missing_packets(int part_index) const {

@@ -25,13 +25,11 @@ struct PartDownload {
   PacketMask hedged = 0;  // Requested in the last round, with the copies that it calls for.
   // The sender of each stored packet; for a missing one, the sender that last failed to deliver it.
   std::array<PathId, kPacketsPerPart> senders{};
-  bool is_supplied = false;  // The owner has it from elsewhere.
+  PacketMask supplied = 0;  // The owner has them from elsewhere. With the manifest, it has the whole part.
 
   // Those of `packets` whose entry in `senders` is `sender`.
   [[nodiscard]] PacketMask find_packets_of_sender(PacketMask packets, PathId sender) const;
-  [[nodiscard]] PacketMask get_stored_mask() const {
-    return is_supplied ? ~PacketMask{0} : assembler.get_stored_mask();
-  }
+  [[nodiscard]] PacketMask get_stored_mask() const { return supplied | assembler.get_stored_mask(); }
 };
 
 // The state of one segment that is being fetched.

@@ -1,6 +1,7 @@
 #include "fetch/viewer_fetcher.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "fetch/client_report.h"
 
@@ -41,9 +42,37 @@ void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   Fetcher::remove_segment(now, segment);
 }
 
+std::vector<PartAssembler> ViewerFetcher::extract_segment(TimePoint now, SegmentNumber segment) {
+  Download* download = find_download(state_.downloads, segment);
+  if (download == nullptr) return {};
+  std::vector<PartAssembler> parts(download->get_parts().size());
+  for (int index = 0; index < std::ssize(parts); ++index) {
+    PartAssembler& assembler = download->get_part(index).assembler;
+    if (!assembler.get_part()) std::swap(parts[index], assembler);
+  }
+  remove_segment(now, segment);
+  return parts;
+}
+
 void ViewerFetcher::supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part) {
   if (Download* download = find_download(state_.downloads, segment))
     download->supply_part(now, part->get_manifest().header);
+}
+
+void ViewerFetcher::reserve_packets(SegmentNumber segment, int part_index, PacketMask packets) {
+  find_download(state_.downloads, segment)->get_part(part_index).supplied = packets;
+}
+
+void ViewerFetcher::supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes) {
+  PartDownload& part = find_download(state_.downloads, header.segment)->get_part(header.part_index);
+  for (; part.supplied != 0; part.supplied &= part.supplied - 1) {
+    header.packet_index = static_cast<std::uint8_t>(std::countr_zero(part.supplied));
+    if (header.packet_index >= header.packet_count) continue;
+    part.assembler.add_packet(header, part_bytes.subspan(header.packet_index * kPacketSize, kPacketSize), nullptr,
+                              get_verifier());
+  }
+  if (const PartPointer& complete_part = part.assembler.get_part()) get_observer().handle_part(now, complete_part);
+  schedule_timeout(now);
 }
 
 void ViewerFetcher::report_segment(bool is_played) {

@@ -17,8 +17,14 @@ class ViewerFetcher final : public Fetcher {
   // Like add_segment. The ingest time of the first byte, which may be a prediction, schedules the early fetch.
   void schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time);
   void remove_segment(TimePoint now, SegmentNumber segment) override;
+  // Like remove_segment. Returns the incomplete parts by index, and empty assemblers for the complete ones.
+  std::vector<PartAssembler> extract_segment(TimePoint now, SegmentNumber segment);
   // Treats the part of an added `segment` at the index of `part` as complete. `part` may have another segment number.
   void supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part);
+  // Leaves the data packets `packets` of a part to a later call of supply_packets.
+  void reserve_packets(SegmentNumber segment, int part_index, PacketMask packets);
+  // Stores those of the reserved packets in `part_bytes` that match the part's manifest, and fetches the others.
+  void supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes);
   // After this, the next commit is overdue.
   [[nodiscard]] TimePoint get_commit_due_time() const {
     return get_newest_commit_time() + get_state().profile.get_segment_duration() * 3 / 2;

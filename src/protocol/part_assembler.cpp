@@ -42,6 +42,10 @@ PacketMask PartAssembler::add_packet(const PacketHeader& header, ByteView payloa
   return failed_mask;
 }
 
+ByteView PartAssembler::get_packet(int index) const {
+  return (copy_ && (copy_->packets >> index & 1) != 0 ? copy_->part : *origin_).get_packets(index);
+}
+
 // Returns whether the packets of `origin` can be stored by reference.
 bool PartAssembler::adopt_origin(const Part& origin, const Verifier& verifier) {
   if (origin.signer_key_ != verifier.get_public_key()) return false;

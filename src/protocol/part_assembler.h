@@ -16,6 +16,8 @@ class PartAssembler {
 
   // Verified packets, and those that wait for the manifest.
   [[nodiscard]] PacketMask get_stored_mask() const { return stored_mask_; }
+  // Requires a stored packet. Valid until the next call of add_packet.
+  [[nodiscard]] ByteView get_packet(int index) const;
   // Null until a manifest with a valid signature has arrived. Valid until the next call of add_packet.
   [[nodiscard]] const Manifest* get_manifest() const { return has_manifest() ? &get_source().manifest_ : nullptr; }
   // Null until every packet is verified.

@@ -1,5 +1,7 @@
 #include "protocol/segment.h"
 
+#include <algorithm>
+
 #include "common/error.h"
 #include "protocol/media_digest.h"
 #include "protocol/packet_format.h"
@@ -28,6 +30,15 @@ ByteView take_prefix(ByteView& bytes, std::size_t size) {
   const ByteView prefix = bytes.first(std::min(size, bytes.size()));
   bytes = bytes.subspan(prefix.size());
   return prefix;
+}
+
+// `header` is that of the manifest, and `packets` is zeroed.
+void write_data_packets(PacketHeader header, ByteView ciphertext, MutableByteView packets) {
+  while (++header.packet_index < header.packet_count) {
+    const MutableByteView packet = packets.subspan(header.packet_index * kPacketSize, kPacketSize);
+    write_packet_header(header, packet);
+    WireWriter(packet.subspan(kPacketHeaderSize)).write_bytes(take_prefix(ciphertext, kPacketMediaSize));
+  }
 }
 
 }  // namespace
@@ -76,12 +87,7 @@ PartPointer SegmentSealer::seal_part(bool is_last_part) {
   part->signer_key_ = signer_->get_public_key();
   part->packets_ = std::make_unique<std::uint8_t[]>(packet_count * kPacketSize);
   const MutableByteView packets(part->packets_.get(), packet_count * kPacketSize);
-  ByteView ciphertext = pending_media_;
-  for (PacketHeader header = manifest_.header; ++header.packet_index < packet_count;) {
-    const MutableByteView packet = packets.subspan(header.packet_index * kPacketSize, kPacketSize);
-    write_packet_header(header, packet);
-    WireWriter(packet.subspan(kPacketHeaderSize)).write_bytes(take_prefix(ciphertext, kPacketMediaSize));
-  }
+  write_data_packets(manifest_.header, pending_media_, packets);
   write_manifest(manifest_, *signer_, packets);
 
   pending_media_.clear();
@@ -107,6 +113,21 @@ void decrypt_segment(const Segment& segment, const Secret& content_secret, Bytes
     }
     apply_keystream(key.cipher_key, manifest.header.part_index, MutableByteView(media).last(manifest.media_size));
   }
+}
+
+Bytes reencrypt_packets(const PartAssembler& source, const Manifest& source_manifest, const Manifest& target,
+                        const Secret& content_secret) {
+  Bytes ciphertext(kPartMediaSize);
+  for (int index = 1; index < kPacketsPerPart; ++index) {
+    if ((source.get_stored_mask() >> index & 1) == 0) continue;
+    std::ranges::copy(source.get_packet(index).subspan(kPacketHeaderSize), &ciphertext[(index - 1) * kPacketMediaSize]);
+  }
+  ciphertext.resize(target.media_size);
+  for (const Manifest* manifest : {&source_manifest, &target})
+    apply_keystream(derive_segment_key(content_secret, *manifest).cipher_key, target.header.part_index, ciphertext);
+  Bytes packets(target.header.packet_count * kPacketSize);
+  write_data_packets(target.header, ciphertext, packets);
+  return packets;
 }
 
 }  // namespace braidcast

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "protocol/part_assembler.h"
 #include "protocol/records.h"
 
 namespace braidcast {
@@ -39,5 +40,11 @@ class SegmentSealer {
 
 // Replaces `media` with the plain bytes. Throws UserError if `content_secret` is not the publisher's.
 void decrypt_segment(const Segment& segment, const Secret& content_secret, Bytes& media);
+
+// Returns the packets that the part of `target` has if its media is that of `source`. Only the data packets that
+// `source` stores are meaningful, and none is verified. `source_manifest` is that of any part of the segment of
+// `source`.
+Bytes reencrypt_packets(const PartAssembler& source, const Manifest& source_manifest, const Manifest& target,
+                        const Secret& content_secret);
 
 }  // namespace braidcast

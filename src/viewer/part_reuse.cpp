@@ -5,6 +5,16 @@
 namespace braidcast {
 namespace {
 
+constexpr PacketMask kDataPackets = ~PacketMask{1};
+
+std::optional<Manifest> find_manifest(const Download* download) {
+  if (download == nullptr) return std::nullopt;
+  for (const PartDownload& part : download->get_parts()) {
+    if (const Manifest* manifest = part.assembler.get_manifest()) return *manifest;
+  }
+  return std::nullopt;
+}
+
 bool is_foreign(const PartPointer& part, const TimelineEntry& entry) {
   return part && part->get_manifest().descriptor.segment != entry.segment;
 }
@@ -25,6 +35,16 @@ bool has_wrong_digest(const TimelineEntry& entry) {
 
 }  // namespace
 
+void PartReuse::cancel_download(TimePoint now, TimelineEntry& entry) {
+  const std::optional<Manifest> manifest = find_manifest(fetcher_.find_segment(entry.segment));
+  std::vector<PartAssembler> parts = fetcher_.extract_segment(now, entry.segment);
+  if (!manifest) return;
+  for (int index = 0; index < std::ssize(parts); ++index) {
+    if ((parts[index].get_stored_mask() & kDataPackets) != 0)
+      entry.incomplete_parts.emplace(index, IncompletePart{std::move(parts[index]), *manifest});
+  }
+}
+
 void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
   const auto is_wrong = [&](const PartPointer& part) {
     return is_foreign(part, entry) && (!fits_entry(*part, entry) || has_wrong_digest(entry));
@@ -38,7 +58,7 @@ void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
 }
 
 void PartReuse::reuse_parts(TimePoint now, TimelineEntry& entry) {
-  for (const TimelineEntry& source : timeline_.get_entries()) {
+  for (TimelineEntry& source : timeline_.get_entries()) {
     const bool is_superseded = source.is_replaced || source.epoch < entry.epoch;
     if (!entry.can_reuse_parts || !is_superseded || !has_same_start(source, entry)) continue;
     for (const PartPointer& part : source.parts) {
@@ -46,7 +66,22 @@ void PartReuse::reuse_parts(TimePoint now, TimelineEntry& entry) {
       entry.has_reused_parts = true;
       fetcher_.supply_part(now, entry.segment, part);
     }
+    entry.incomplete_parts.merge(source.incomplete_parts);
   }
+  supply_incomplete_parts(now, entry);
+}
+
+void PartReuse::supply_incomplete_parts(TimePoint now, TimelineEntry& entry) {
+  std::erase_if(entry.incomplete_parts, [&](const auto& item) {
+    const auto& [index, part] = item;
+    if (index < std::ssize(entry.parts) && entry.parts[index]) return true;
+    fetcher_.reserve_packets(entry.segment, index, part.packets.get_stored_mask() & kDataPackets);
+    const Manifest* manifest = fetcher_.find_segment(entry.segment)->get_parts()[index].assembler.get_manifest();
+    if (manifest == nullptr) return false;
+    fetcher_.supply_packets(now, manifest->header,
+                            reencrypt_packets(part.packets, part.manifest, *manifest, content_secret_));
+    return true;
+  });
 }
 
 bool PartReuse::has_same_start(const TimelineEntry& source, const TimelineEntry& entry) const {

@@ -16,6 +16,8 @@ void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
 
 void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
   add_edge(now, descriptor);
+  const TimelineEntry* entry = timeline_.find_entry(descriptor.segment);
+  if (entry != nullptr && !entry->incomplete_parts.empty()) next_timeout_ = now;
   if (descriptor.segment <= received_segment_) return;
   received_segment_ = descriptor.segment;
   next_timeout_ = now;
@@ -67,7 +69,7 @@ std::optional<Segment> Playout::find_preview_segment() {
 void Playout::update_downloads(TimePoint now) {
   for (TimelineEntry& entry : timeline_.get_entries()) {
     const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
-    if (entry.is_replaced && !keeps_download(entry)) fetcher_.remove_segment(now, entry.segment);
+    if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     if (entry.is_replaced || deadline <= now || reporter_.has_passed(entry)) continue;
     // A standing request for the next segment would compete with one that has yet to start.
     if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;

@@ -10,8 +10,8 @@ namespace braidcast {
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  Playout(Duration live_delay, ViewerFetcher& fetcher, NodeOutput& output)
-      : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
+  Playout(Duration live_delay, const Secret& content_secret, ViewerFetcher& fetcher, NodeOutput& output)
+      : live_delay_(live_delay), fetcher_(fetcher), output_(output), part_reuse_(content_secret, timeline_, fetcher) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
   // Takes the newest segment that a sender announces.
@@ -50,7 +50,7 @@ class Playout {
   NodeOutput& output_;
   StartSelector start_selector_{live_delay_, fetcher_};
   PlayoutTimeline timeline_{live_delay_, fetcher_};
-  PartReuse part_reuse_{timeline_, fetcher_};
+  PartReuse part_reuse_;
   SkipReporter reporter_{live_delay_, fetcher_, output_};
   ReleaseGuard release_guard_{live_delay_};
   TimePoint next_timeout_ = kNever;

@@ -1,8 +1,16 @@
 #pragma once
 
+#include <map>
+
 #include "fetch/viewer_fetcher.h"
 
 namespace braidcast {
+
+// The packets that a viewer had received of a part when its segment was replaced.
+struct IncompletePart {
+  PartAssembler packets;
+  Manifest manifest;  // Of any part of that segment, for its key.
+};
 
 // A segment number that a viewer has yet to play or report.
 struct TimelineEntry {
@@ -10,9 +18,10 @@ struct TimelineEntry {
   SegmentNumber epoch = 0;
   std::optional<SegmentDescriptor> descriptor;
   std::optional<Commit> commit;
-  std::vector<PartPointer> parts;  // By index; null where missing.
-  TimePoint learn_time = kNever;   // When a signed record showed that it exists. kNever for a prediction.
-  TimePoint local_ingest_time{};   // Never later than the true time if `is_timed`; otherwise an estimate.
+  std::vector<PartPointer> parts;                  // By index; null where missing.
+  std::map<int, IncompletePart> incomplete_parts;  // By index.
+  TimePoint learn_time = kNever;  // When a signed record showed that it exists. kNever for a prediction.
+  TimePoint local_ingest_time{};  // Never later than the true time if `is_timed`; otherwise an estimate.
   bool is_timed = false;
   bool is_replaced = false;  // A later number carries some of its media, or its publisher has failed before the commit.
   bool has_reused_parts = false;

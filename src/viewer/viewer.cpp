@@ -30,7 +30,7 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
       selector_(CandidatePool(config.bootstrap_seeders, make_verifier(config),
                               derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
-      playout_(config.live_delay, fetcher_, output),
+      playout_(config.live_delay, config.token.content_secret, fetcher_, output),
       bootstrap_seeders_(config.bootstrap_seeders) {}
 
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {

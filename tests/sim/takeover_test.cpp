@@ -1,4 +1,6 @@
 // The checker compares each viewer's media with the encoder's, and each report's duration with the gap.
+#include <map>
+
 #include "sim/pool_fixture.h"
 
 namespace braidcast {
@@ -76,6 +78,74 @@ TEST(TakeoverTest, SuccessorsLinkDoesNotDelayItsSecondCommit) {
       seeders = [{name = "edge", count = 200, upload_cap_mbps = 400}]
       faults = [{at_s = 3.99, action = "kill", target = "publisher"}])");
   EXPECT_LT(result.find_events<PublishedEvent>(1).at(1).first, 5030ms);
+}
+
+SimulationResult simulate_large_pool(std::string_view action) {
+  return simulate_scenario(fmt::format(R"(duration_s = 5
+      publisher = {{standby = true}}
+      seeders = [{{name = "edge", count = 400, upload_cap_mbps = 400, rtt_ms = [0, 10]}}]
+      faults = [{}])",
+                                       format_fault(action, "publisher", 2.9)));
+}
+
+TEST(TakeoverTest, LargePoolDetectsAKillAndSpreadsTheBacklogQuickly) {
+  const SimulationResult result = simulate_large_pool("kill");
+  const auto [takeover_time, first_segment] = result.find_events<IngestStartedEvent>(1).at(0);
+  EXPECT_LT(takeover_time, 2900ms + 500ms);
+  int holder_count = 0;
+  for (const NodeEvent& event : result.events) {
+    const auto* stored = std::get_if<StoredEvent>(&event.event);
+    holder_count +=
+        stored != nullptr && stored->segment == first_segment.descriptor.segment && event.time < takeover_time + 200ms;
+  }
+  EXPECT_EQ(holder_count, 400);
+}
+
+TEST(TakeoverTest, LargePoolDetectsALostFeedAsQuicklyAsASmallOne) {
+  EXPECT_LT(simulate_large_pool("lose_feed").find_events<IngestStartedEvent>(1).at(0).first, 2900ms + 700ms);
+}
+
+TEST(TakeoverTest, StallOfThePoolCausesNoTakeover) {
+  for (const double duration_s : {0.5, 0.8, 1.0}) {
+    const std::string faults =
+        fmt::format(R"({{action = "pause", target = "a", count = "all", at_s = 8, duration_s = {0}}},
+        {{action = "pause", target = "b", count = "all", at_s = 8, duration_s = {0}}})",
+                    duration_s);
+    EXPECT_TRUE(simulate_faults(kStandby, faults).find_events<IngestStartedEvent>(1).empty()) << faults;
+  }
+}
+
+TEST(TakeoverTest, ShortOutageCausesNoSwitchToAnIndependentEncoder) {
+  const std::string publisher = fmt::format(R"({}, standby_feed = "independent")", kStandby);
+  expect_reported_duration(simulate_faults(publisher, format_fault("partition", "publisher", 8.3, 0.45)), 0s, 0s);
+}
+
+// Counts the media packets that arrive, by segment.
+class PacketCounter : public WrappedNode {
+ public:
+  PacketCounter(const NodeContext& context, NodeOutput& output, std::map<SegmentNumber, int>* counts)
+      : WrappedNode(context, output), counts_(*counts) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (const auto header = parse_packet_header(datagram.payload)) ++counts_[header->segment];
+    WrappedNode::receive_datagram(now, datagram);
+  }
+
+ private:
+  std::map<SegmentNumber, int>& counts_;
+};
+
+TEST(TakeoverTest, LossyViewersKeepThePacketsOfIncompleteParts) {
+  std::map<SegmentNumber, int> packet_counts;
+  const SimulationResult result = simulate_scenario(R"(duration_s = 8
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 20, loss_percent = 10, rtt_ms = 280, max_skip_ratio = 0}]
+      faults = [{at_s = 5.95, action = "kill", target = "publisher"}])",
+                                                    {.wrap_node = wrap_group<PacketCounter>("home", &packet_counts)});
+  EXPECT_TRUE(check_report(result.report));
+  const Commit commit = result.find_events<PublishedEvent>(1).at(0).second.commit;
+  EXPECT_LT(packet_counts[commit.descriptor.segment] / 20, compute_packet_count(commit.media_size) / 3);
 }
 
 TEST(TakeoverTest, PlannedHandoverNeedsNoDetection) {

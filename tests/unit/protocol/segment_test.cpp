@@ -62,6 +62,25 @@ TEST(SegmentTest, NeverReusesAKeystream) {
   }
 }
 
+TEST(SegmentTest, ReencryptedPacketsMatchAnotherNumbersManifestOnlyIfTheirMediaIsEqual) {
+  Bytes media = sample::generate_media(kPartMediaSize + 3 * kPacketMediaSize + 5);
+  const Segment source = sample::seal_segment(media);
+  media[kPartMediaSize + kPacketMediaSize] ^= 1;  // In packet 2 of part 1.
+  const PartPointer target = sample::seal_segment(media, {.segment = 1}, kPublisherKey, {6}).parts.at(1);
+  PartAssembler assembler;
+  for (const int index : {1, 2, 4}) {
+    const ByteView packet = source.parts.at(1)->get_packets(index);
+    assembler.add_packet(parse_packet_header(packet).value(), packet, nullptr,
+                         Verifier(derive_signer(kPublisherKey).get_public_key()));
+  }
+  const Bytes packets = reencrypt_packets(assembler, source.parts[0]->get_manifest(), target->get_manifest(),
+                                          derive_content_secret(kPublisherKey));
+  for (const int index : {1, 2, 3, 4}) {
+    const ByteView packet = ByteView(packets).subspan(index * kPacketSize, kPacketSize);
+    EXPECT_EQ(verify_data_packet(target->get_packets(0), index, packet), index == 1 || index == 4) << index;
+  }
+}
+
 TEST(SegmentTest, DetectsAWrongContentSecret) {
   Bytes media;
   EXPECT_THROW(decrypt_segment(sample::seal_segment(Bytes(10)), Secret{}, media), UserError);

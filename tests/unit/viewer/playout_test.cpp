@@ -65,7 +65,7 @@ class PlayoutTest : public ViewerFixture {
   }
 
   TimePoint now = kStartTime;
-  Playout playout{4s, fetcher, output};
+  Playout playout{4s, derive_content_secret(sample::kPublisherKey), fetcher, output};
 };
 
 TEST_F(PlayoutTest, FetchesEachSegmentUntilItsDeadline) {
