@@ -2,7 +2,7 @@
 
 #include "common/random.h"
 #include "fetch/download.h"
-#include "fetch/link_model.h"
+#include "fetch/estimate/link_model.h"
 #include "fetch/stream_profile.h"
 
 namespace braidcast {

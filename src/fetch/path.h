@@ -5,12 +5,12 @@
 #include <utility>
 #include <vector>
 
+#include "fetch/estimate/tfrc.h"
 #include "fetch/liveness_monitor.h"
 #include "fetch/pending_job_list.h"
 #include "fetch/request_budget.h"
 #include "fetch/sender_grant.h"
 #include "fetch/sender_reputation.h"
-#include "fetch/tfrc.h"
 
 namespace braidcast {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "fetch/loss_estimator.h"
+#include "fetch/estimate/loss_estimator.h"
 #include "protocol/part.h"
 
 namespace braidcast {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "fetch/client_report.h"
-#include "fetch/sender_rates.h"
+#include "fetch/estimate/sender_rates.h"
 
 namespace braidcast {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "fetch/estimate/sender_rates.h"
 #include "fetch/job_table.h"
-#include "fetch/sender_rates.h"
 
 namespace braidcast {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "fetch/sender_rates.h"
+#include "fetch/estimate/sender_rates.h"
 
 namespace braidcast {
 namespace {

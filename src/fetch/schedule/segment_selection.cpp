@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/estimate/sender_rates.h"
 #include "fetch/schedule/repair_policy.h"
-#include "fetch/sender_rates.h"
 
 namespace braidcast {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fetch/sender_rates.h"
+#include "fetch/estimate/sender_rates.h"
 
 namespace braidcast {
 

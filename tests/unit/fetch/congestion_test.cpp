@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "common/random.h"
-#include "fetch/burst_sizer.h"
-#include "fetch/congestion_detector.h"
-#include "fetch/link_capacity_estimator.h"
+#include "fetch/estimate/burst_sizer.h"
+#include "fetch/estimate/congestion_detector.h"
+#include "fetch/estimate/link_capacity_estimator.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {

@@ -1,4 +1,4 @@
-#include "fetch/link_recovery_detector.h"
+#include "fetch/estimate/link_recovery_detector.h"
 
 #include <gtest/gtest.h>
 

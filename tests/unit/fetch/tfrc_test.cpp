@@ -1,4 +1,4 @@
-#include "fetch/tfrc.h"
+#include "fetch/estimate/tfrc.h"
 
 #include <gtest/gtest.h>
 

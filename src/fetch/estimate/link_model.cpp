@@ -1,4 +1,4 @@
-#include "fetch/link_model.h"
+#include "fetch/estimate/link_model.h"
 
 #include <algorithm>
 #include <bit>

@@ -1,4 +1,4 @@
-#include "fetch/pacing_rate.h"
+#include "fetch/estimate/pacing_rate.h"
 
 #include <algorithm>
 #include <bit>

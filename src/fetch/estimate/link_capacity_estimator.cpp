@@ -1,4 +1,4 @@
-#include "fetch/link_capacity_estimator.h"
+#include "fetch/estimate/link_capacity_estimator.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "common/random.h"
-#include "fetch/burst_sizer.h"
-#include "fetch/circuit_breaker.h"
-#include "fetch/congestion_detector.h"
-#include "fetch/link_capacity_estimator.h"
-#include "fetch/link_recovery_detector.h"
-#include "fetch/pacing_rate.h"
+#include "fetch/estimate/burst_sizer.h"
+#include "fetch/estimate/circuit_breaker.h"
+#include "fetch/estimate/congestion_detector.h"
+#include "fetch/estimate/link_capacity_estimator.h"
+#include "fetch/estimate/link_recovery_detector.h"
+#include "fetch/estimate/pacing_rate.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
 

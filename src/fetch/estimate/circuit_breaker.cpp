@@ -1,4 +1,4 @@
-#include "fetch/circuit_breaker.h"
+#include "fetch/estimate/circuit_breaker.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "fetch/congestion_detector.h"
+#include "fetch/estimate/congestion_detector.h"
 
 #include <algorithm>
 #include <bit>

@@ -1,4 +1,4 @@
-#include "fetch/burst_sizer.h"
+#include "fetch/estimate/burst_sizer.h"
 
 #include <algorithm>
 #include <bit>

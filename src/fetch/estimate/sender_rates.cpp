@@ -1,4 +1,4 @@
-#include "fetch/sender_rates.h"
+#include "fetch/estimate/sender_rates.h"
 
 #include <algorithm>
 
