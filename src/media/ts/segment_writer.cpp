@@ -15,6 +15,11 @@ constexpr Duration kMaxFrameInterval = 10s;
 
 void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
                                   const std::optional<IngestedFrame>& last_frame) {
+  if (last_frame && last_frame_ && last_frame->frame.timestamp != last_frame_->frame.timestamp) {
+    const std::optional<Duration> step = measure_step(*last_frame);
+    arrival_lag_ =
+        step ? std::max<Duration>(arrival_lag_ + (last_frame->ingest_time - last_frame_->ingest_time) - *step, 0s) : 0s;
+  }
   last_frame_ = last_frame;
   while (!packets.empty()) {
     if (segment_ && segment_->size + kTsPacketSize > kMaxSegmentSize) finish_segment();
@@ -64,12 +69,16 @@ void SegmentWriter::report_gap(const IngestedFrame& next, Duration tolerance) {
   finish_segment();
   start_position_ = next.frame.position;
   if (!last_frame_) return;
-  const Duration arrival_step = next.ingest_time - last_frame_->ingest_time;
-  const auto timestamp_step =
-      std::chrono::round<Duration>(subtract_timestamps(next.frame.timestamp, last_frame_->frame.timestamp));
-  const bool is_same_clock = timestamp_step > 0s && timestamp_step <= arrival_step + kMaxArrivalJitter;
-  const Duration duration = (is_same_clock ? timestamp_step : arrival_step) - last_frame_->duration;
-  if (duration > (is_same_clock ? last_frame_->duration / 2 : tolerance)) handle_event_(InputGap{duration});
+  const std::optional<Duration> step = measure_step(next);
+  const Duration duration = step.value_or(next.ingest_time - last_frame_->ingest_time) - last_frame_->duration;
+  if (duration > (step ? last_frame_->duration / 2 : tolerance)) handle_event_(InputGap{duration});
+}
+
+std::optional<Duration> SegmentWriter::measure_step(const IngestedFrame& next) const {
+  const IngestedFrame& last = last_frame_.value();
+  const auto step = std::chrono::round<Duration>(subtract_timestamps(next.frame.timestamp, last.frame.timestamp));
+  const Duration max_step = next.ingest_time - last.ingest_time + arrival_lag_ + kMaxArrivalJitter;
+  return step > 0s && step <= max_step ? std::optional(step) : std::nullopt;
 }
 
 void SegmentWriter::finish_segment_at(Duration end_position) {

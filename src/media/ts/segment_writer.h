@@ -44,12 +44,15 @@ class SegmentWriter {
     std::bitset<kPidCount> payload_pids;
   };
 
+  // From `last_frame_` to `next` by their timestamps, or std::nullopt if those are on different clocks.
+  [[nodiscard]] std::optional<Duration> measure_step(const IngestedFrame& next) const;
   void finish_segment_at(Duration end_position);
 
   InputEventHandler handle_event_;
   std::optional<OpenSegment> segment_;
   SegmentFlags flags_;  // Of the open segment, or else the next.
   Duration start_position_{};
+  Duration arrival_lag_{};  // The media that a stalled feed still owes, and may lose in the burst that follows.
   MediaChunk chunk_;
   std::optional<IngestedFrame> last_frame_;
 };

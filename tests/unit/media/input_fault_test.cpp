@@ -86,6 +86,15 @@ TEST_F(InputFaultTest, LossOfTwoFramesIsAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
+TEST_F(InputFaultTest, LossInTheBurstAfterAStallIsMeasuredByTimestamps) {
+  send_video(0s, 2s);
+  for (const Duration time : {2s, 3s, 16s, 17s}) {
+    if (time == 16s) builder.counters[builder.video_pid] += 5;
+    send_packets(20s, builder.build_second(time + clock_offset, true));
+  }
+  EXPECT_THAT(recorder.gaps, ElementsAre(12s));
+}
+
 TEST_F(InputFaultTest, OutageDoesNotCountAsTheSilenceThatCompletesAFrame) {
   const Bytes before = send_video(0s, 1200ms);
   send_packets(1200ms, ByteView(builder.build_frame(1200ms + clock_offset, false)).first(2 * kTsPacketSize));
