@@ -59,6 +59,17 @@ TEST_F(LoadCountTest, MediaThatViewersPlayedUnderDifferentNumbersCountsOnce) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+TEST_F(LoadCountTest, LowerEpochMayContinueBesideAHigherOneButNotBeginAfterIt) {
+  add_contents(kFirstNumber, 0, 15);
+  add_contents(kSecondEpoch, 15, 17);
+  add_contents(kFirstNumber + 16, 17, kSegmentCount);
+  EXPECT_GT(count_violations(Promise::kIntegrity), 0);
+  for (PlayedContentRecord& content : records.contents) {
+    if (content.epoch != kSecondEpoch) content.epoch = kFirstNumber;
+  }
+  EXPECT_EQ(count_violations(Promise::kIntegrity), 0);
+}
+
 TEST_F(LoadCountTest, ViewersCountEvenIfNoneStarts) {
   get_viewer().played_runs.clear();
   get_viewer().first_play_time = kNoRecordTime;
