@@ -12,10 +12,14 @@ constexpr std::size_t kMaxBoundCount = 32;
 constexpr std::ptrdiff_t kMaxEpochCountPerSource = 3;
 // A former sender's bound only loosens, so it is ignored once the others are this much newer.
 constexpr Duration kBoundLifetime = 10s;
-// No real reading is this large; the limit keeps the arithmetic on a false one from overflowing.
-constexpr StreamTime kMaxReading{Duration{std::int64_t{1} << 55}};
 
 }  // namespace
+
+bool is_plausible_reading(const ClockReading& reading) {
+  // No real reading is this large; the limit keeps the arithmetic on a false one from overflowing.
+  constexpr StreamTime kMaxReading{Duration{std::int64_t{1} << 55}};
+  return reading.epoch != 0 && reading.time >= StreamTime{} && reading.time <= kMaxReading;
+}
 
 Duration ClockEstimator::Bound::get_aged_offset(TimePoint now) const {
   return offset + (now - update_time + Duration{kInverseMaxDrift - 1}) / kInverseMaxDrift;
@@ -23,7 +27,7 @@ Duration ClockEstimator::Bound::get_aged_offset(TimePoint now) const {
 
 void ClockEstimator::add_reading(TimePoint now, const Endpoint& source, const ClockReading& reading,
                                  TimePoint send_time, Duration hold_time) {
-  if (reading.epoch == 0 || reading.time < StreamTime{} || reading.time > kMaxReading) return;
+  if (!is_plausible_reading(reading)) return;
   const Duration lower_bound = reading.time.time_since_epoch() - now.time_since_epoch();
   const Duration upper_bound = lower_bound + (now - send_time - hold_time) + hold_time / kInverseMaxDrift;
   const Bound new_bound{source, reading.epoch, upper_bound, now};

@@ -6,6 +6,8 @@
 
 namespace braidcast {
 
+[[nodiscard]] bool is_plausible_reading(const ClockReading& reading);
+
 // Estimates each epoch's stream clock from several senders. A reading is taken after the request that it answers was
 // sent, so the reading minus that send time is an upper bound of the offset, however asymmetric the path is.
 class ClockEstimator {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/media_digest.h"
+#include "protocol/media_timestamp.h"
 
 namespace braidcast {
 namespace {
@@ -17,8 +18,6 @@ constexpr Duration kMinUniqueDuration = 5ms;
 constexpr Duration kCutTolerance = 10ms;
 // Viewers report a change of encoder, and do not take its first segment for a copy of the predecessor's open one.
 constexpr Duration kMinSwitchGap = 1ms;
-// Two feeds and an encoder's buffer move arrival times by less than this against the timestamps.
-constexpr Duration kMaxArrivalError = 1s;
 
 }  // namespace
 
@@ -122,14 +121,11 @@ std::optional<Duration> CommitLocator::compute_position_offset(const Predecessor
   const std::deque<InputSegment>& segments = buffer_.get_segments();
   const auto segment = std::ranges::find_if(segments, [](const InputSegment& each) { return each.end_timestamp != 0; });
   // An input that overlaps the predecessor without a match is from an encoder with another clock.
-  if (commit.end_timestamp == 0 || segment == segments.end() || segments.front().get_ingest_time() <= ingest_time)
-    return std::nullopt;
-  const std::chrono::duration<std::int32_t, std::ratio<1, 90'000>> ticks(
-      static_cast<std::int32_t>(segment->end_timestamp - commit.end_timestamp));
-  const auto step = std::chrono::round<Duration>(ticks);
+  if (segment == segments.end() || segments.front().get_ingest_time() <= ingest_time) return std::nullopt;
   const Duration arrival_step = segment->get_ingest_time() + segment->duration - ingest_time - commit.duration;
-  if (abs(step - arrival_step) > kMaxArrivalError) return std::nullopt;
-  return commit.get_end_position() + step - (segment->position + segment->duration);
+  const auto step = measure_timestamp_step(commit.end_timestamp, segment->end_timestamp, arrival_step);
+  if (!step) return std::nullopt;
+  return commit.get_end_position() + *step - (segment->position + segment->duration);
 }
 
 std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& predecessor) const {

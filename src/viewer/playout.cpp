@@ -26,6 +26,7 @@ void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor)
 void Playout::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   start_selector_.add_commit(commit);
+  reporter_.add_commit(commit);
   timeline_.add_commit(now, commit);
   next_timeout_ = now;
 }
@@ -160,12 +161,11 @@ SkipReason Playout::find_skip_reason(const TimelineEntry& entry) const {
 void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
-  const bool is_contiguous = played_commit_ && commit.continues_segment(*played_commit_);
+  const bool is_contiguous = played_count_ > 0 && commit.continues_segment(reporter_.get_played_commit());
   if (!is_contiguous && !commit.flags.starts_with_keyframe) return skip_first_entry(now, SkipReason::kNoKeyframe);
   if (!reporter_.has_begun() && start_selector_.is_premature(now)) return skip_first_entry(now, SkipReason::kLate);
 
   reporter_.record_played(entry);
-  played_commit_ = commit;
   playout_delay_ = now - entry.local_ingest_time;
   output_.emit_event(PlayedEvent{
       {commit, std::move(entry.parts)}, !is_contiguous && played_count_ > 0, entry.local_ingest_time + live_delay_});

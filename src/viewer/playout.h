@@ -14,6 +14,7 @@ class Playout {
       : live_delay_(live_delay), fetcher_(fetcher), output_(output), part_reuse_(content_secret, timeline_, fetcher) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
+  void add_ticket(const Ticket& ticket) { reporter_.add_welcome_clock(ticket.hello_time, ticket.clock); }
   // Takes the newest segment that a sender announces.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);
   // Takes that of a manifest.
@@ -55,8 +56,7 @@ class Playout {
   ReleaseGuard release_guard_{live_delay_};
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
-  SegmentNumber received_segment_ = 0;   // The newest of which a manifest or the commit has arrived.
-  std::optional<Commit> played_commit_;  // The latest.
+  SegmentNumber received_segment_ = 0;  // The newest of which a manifest or the commit has arrived.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};
 };

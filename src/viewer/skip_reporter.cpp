@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/media_timestamp.h"
+
 namespace braidcast {
 namespace {
 
@@ -19,6 +21,12 @@ void SkipReporter::begin_at_origin(SegmentNumber timeline, TimePoint ingest_time
   ingest_time_ = ingest_time;
 }
 
+void SkipReporter::add_welcome_clock(TimePoint hello_time, const ClockReading& reading) {
+  if (!is_plausible_reading(reading) || reading.epoch < newest_commit_.descriptor.epoch) return;
+  welcome_epoch_ = reading.epoch;
+  welcome_clock_offset_ = reading.time.time_since_epoch() - hello_time.time_since_epoch();
+}
+
 void SkipReporter::detect_pause(TimePoint now) {
   if (now - std::exchange(run_time_, now) > kMinPauseDuration) resume_time_ = now;
 }
@@ -32,7 +40,8 @@ bool SkipReporter::is_first_entry_redundant(Entries entries) const {
 }
 
 TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
-  return std::max(get_next_deadline() - unlocated_duration_, entry.learn_time) + kRecordTimeout;
+  return std::max(std::max(get_next_deadline() - unlocated_duration_, entry.learn_time) + kRecordTimeout,
+                  find_ingest_time(entry).value_or(kDistantPast) + live_delay_);
 }
 
 // An estimate that is too high can be corrected only by the next report, so the last one before a played segment waits.
@@ -49,7 +58,7 @@ void SkipReporter::report_gap(const TimelineEntry& entry) {
   min_position_ = entry.descriptor->position;
   position_ = min_position_ - gap;
   unlocated_duration_ = {};
-  if (entry.is_timed) ingest_time_ = entry.local_ingest_time - gap;
+  if (const std::optional<TimePoint> time = find_ingest_time(entry)) ingest_time_ = *time - gap;
   if (entry.segment - 1 > event_segment_ || (gap > kMaxEstimateError && entry.is_complete())) {
     report_skip(entry.segment - 1, event_segment_ == 0 ? SkipReason::kLate : SkipReason::kUnpublished, gap);
   }
@@ -93,18 +102,38 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   position_ = min_position_ = commit.get_end_position();
   ingest_time_ = entry.local_ingest_time + commit.duration;
   event_segment_ = entry.segment;
+  played_commit_ = commit;
   max_played_duration_ = std::max(max_played_duration_, commit.duration);
 }
 
+std::optional<TimePoint> SkipReporter::find_ingest_time(const TimelineEntry& entry) const {
+  if (entry.is_timed) return entry.local_ingest_time;
+  if (!entry.descriptor || entry.epoch != welcome_epoch_) return std::nullopt;
+  return std::min(TimePoint{entry.descriptor->ingest_time.time_since_epoch() - welcome_clock_offset_},
+                  entry.learn_time);
+}
+
 bool SkipReporter::can_measure_gap(const TimelineEntry& entry) const {
-  return entry.descriptor && (entry.descriptor->timeline == timeline_ || entry.is_timed);
+  if (!entry.descriptor) return false;
+  if (entry.descriptor->timeline == timeline_) return true;
+  const std::optional<TimePoint> ingest_time = find_ingest_time(entry);
+  return ingest_time && (newest_commit_.descriptor.timeline == entry.descriptor->timeline ||
+                         run_time_ >= *ingest_time + live_delay_ * 3 / 4);
 }
 
 Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   if (descriptor.timeline == timeline_) return descriptor.position - position_;
-  // Its publisher knew of no predecessor, so only the viewer's clock relates the two.
-  return std::max<Duration>(entry.local_ingest_time - ingest_time_, 0s);
+  // Its publisher knew of no predecessor. The stream's timestamps relate the two exactly, if they continue.
+  Duration gap = find_ingest_time(entry).value() - ingest_time_;
+  if (played_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
+    const Duration known_duration =
+        position_ - played_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
+    const auto step =
+        measure_timestamp_step(played_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
+    if (step) gap = *step - known_duration;
+  }
+  return std::max<Duration>(gap, 0s);
 }
 
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {

@@ -16,6 +16,9 @@ class SkipReporter {
   // Accounts for `timeline` from its first byte. Otherwise that begins with the first played segment.
   void begin_at_origin(SegmentNumber timeline, TimePoint ingest_time);
   [[nodiscard]] bool has_begun() const { return timeline_.has_value(); }
+  // Dates an epoch in which the viewer has no sender yet. `hello_time` precedes the reading.
+  void add_welcome_clock(TimePoint hello_time, const ClockReading& reading);
+  void add_commit(const Commit& commit) { newest_commit_ = commit; }
   // Requires a call at least every 300 ms while the viewer runs, so that a longer interval shows a pause.
   void detect_pause(TimePoint now);
 
@@ -34,10 +37,14 @@ class SkipReporter {
   void report_gap(const TimelineEntry& entry);
   void report_first_entry(Entries entries, SkipReason reason);
   void record_played(const TimelineEntry& entry);
+  // The latest.
+  [[nodiscard]] const Commit& get_played_commit() const { return played_commit_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
-  // Only the clock of its epoch relates an entry of another timeline to `position_`.
+  // On the viewer's clock. It may rest on one seeder's word, so it never decides when a segment is played.
+  [[nodiscard]] std::optional<TimePoint> find_ingest_time(const TimelineEntry& entry) const;
+  // An entry of another timeline needs the clock of its epoch, and waits for a commit with the stream's timestamp.
   [[nodiscard]] bool can_measure_gap(const TimelineEntry& entry) const;
   // The media up to `entry` that is neither played nor reported. May be negative. Requires can_measure_gap.
   [[nodiscard]] Duration measure_gap(const TimelineEntry& entry) const;
@@ -57,6 +64,10 @@ class SkipReporter {
   Duration min_position_{};               // Of a segment that may be played. Below `position_` if that is estimated.
   Duration unlocated_duration_{};         // The part of `ingest_time_` that is a gap which may follow the next entries.
   Duration max_played_duration_{};
+  Commit played_commit_;
+  Commit newest_commit_;  // By arrival.
+  SegmentNumber welcome_epoch_ = 0;
+  Duration welcome_clock_offset_{};
   SegmentNumber event_segment_ = 0;  // Of the latest event.
 };
 

@@ -110,6 +110,7 @@ void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
 
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   playout_.add_welcome(now, welcome);
+  playout_.add_ticket(ticket);
   selector_.add_welcome(now, ticket, welcome);
 }
 

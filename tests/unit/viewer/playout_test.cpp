@@ -135,6 +135,59 @@ TEST_F(PlayoutTest, MeasuresTheGapToANewTimelineOnlyWithItsClock) {
   EXPECT_EQ(playout.get_played_count(), 2U);
 }
 
+// All servers restart after source segment 0, and the viewer has no sender with the new clock.
+class NewTimelineTest : public PlayoutTest {
+ protected:
+  static constexpr SegmentNumber kEpoch = 3 * kOldEpoch;
+
+  NewTimelineTest() {
+    Segment played = seal_segment(describe_segment(0, kOldEpoch));
+    played.commit.end_timestamp = 90'000;
+    deliver_segment(played);
+    SegmentDescriptor descriptor = describe_segment(10, kEpoch);
+    descriptor.ingest_time += 138ms;  // The error of a measurement by arrival times.
+    descriptor.timeline = kEpoch;
+    descriptor.position = 0s;
+    segment = seal_segment(descriptor);
+    segment.commit.end_timestamp = 11 * 90'000;
+  }
+  void add_sender() { fetcher.add_sender(now, make_ticket(now, 3, kEpoch), DataRate::from_mbps(5)); }
+
+  Segment segment;
+};
+
+TEST_F(NewTimelineTest, SegmentThatOnlyAWelcomeDatesIsNotSkippedBeforeItsDeadline) {
+  announce_commit(segment.commit);
+  playout.add_ticket(make_ticket(now, 3, kEpoch));
+  advance_time(13s);
+  add_sender();
+  deliver_segment(segment);
+  EXPECT_THAT(list_reports_until(15s), ElementsAre(kEpoch - 1));
+  EXPECT_EQ(playout.get_played_count(), 2U);
+}
+
+TEST_F(NewTimelineTest, ViewerWithoutASenderReportsEachNumberOnce) {
+  announce_commit(segment.commit);
+  playout.add_ticket(make_ticket(now, 3, kEpoch));
+  EXPECT_THAT(list_reports_until(15s), ElementsAre(kEpoch - 1, kEpoch));
+  EXPECT_EQ(sum_reports_until(15s), 10s);
+}
+
+TEST_F(NewTimelineTest, GapIsMeasuredByTimestampsThatContinue) {
+  advance_time(10'500ms);
+  add_sender();
+  playout.add_descriptor(now, segment.commit.descriptor);
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(15s), 9s);
+}
+
+TEST_F(NewTimelineTest, GapAfterAnEncoderRestartIsMeasuredByTheClock) {
+  add_sender();
+  segment.commit.end_timestamp = 3 * 90'000;
+  deliver_segment(segment);
+  EXPECT_NEAR(to_seconds(sum_reports_until(15s)), 9.138, 0.02);
+}
+
 TEST_F(PlayoutTest, ViewerThatWaitedReportsTheStartOfTheStreamIfItMissesIt) {
   announce_segment(1, kOldEpoch + 1);
   EXPECT_THAT(list_reports_until(5s), ElementsAre(kOldEpoch, kOldEpoch + 1));
