@@ -209,5 +209,28 @@ TEST(GapReportTest, ViewersContinueAfterAllServersRestartWithAClockThatIsBehind)
   expect_reported_duration(result, 1s, 8100ms);
 }
 
+TEST(GapReportTest, RestartOfAllServersIsReportedExactlyAndUnderAscendingNumbers) {
+  for (int seed = 1; seed <= get_seed_count(3); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    const double at_s = 8 + seed % 10 * 0.1;
+    const std::string faults =
+        format_fault("kill", "east", at_s, 60) + format_fault("kill", "west", at_s, 1 + seed % 4);
+    const SimulationResult result =
+        simulate_scenario(make_site_scenario(kStandby, faults, seed), {.publisher_clock_leads = {60s, 0s}});
+    const NodeRange viewers = result.world.get_viewers();
+    for (NodeIndex viewer = viewers.begin; viewer < viewers.end; ++viewer) {
+      Duration duration{};
+      SegmentNumber last_segment = 0;
+      for (const auto& [time, event] : result.find_events<PlayedEvent>(viewer))
+        duration += event.segment.commit.duration;
+      for (const auto& [time, event] : result.find_events<SkippedEvent>(viewer)) {
+        duration += event.duration;
+        EXPECT_GT(event.segment, std::exchange(last_segment, event.segment));
+      }
+      EXPECT_NEAR(to_seconds(duration), 24, 0.001);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace braidcast
