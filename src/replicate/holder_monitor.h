@@ -6,12 +6,12 @@
 #pragma once
 
 #include "common/random.h"
+#include "common/token_bucket.h"
 #include "protocol/node.h"
 #include "replicate/inventory_validator.h"
 #include "replicate/member_table.h"
 #include "replicate/probe_timer.h"
 #include "serve/replica_store.h"
-#include "serve/token_bucket.h"
 
 namespace braidcast {
 

@@ -1,12 +1,12 @@
 // What a server keeps for one client.
 #pragma once
 
+#include "common/token_bucket.h"
 #include "serve/event_budget.h"
 #include "serve/grant_ledger.h"
 #include "serve/job_list.h"
 #include "serve/shedding_order.h"
 #include "serve/sliding_window_counter.h"
-#include "serve/token_bucket.h"
 
 namespace braidcast {
 

@@ -4,9 +4,9 @@
 #include <list>
 #include <vector>
 
+#include "common/token_bucket.h"
 #include "protocol/node.h"
 #include "protocol/transport_budget.h"
-#include "serve/token_bucket.h"
 
 namespace braidcast {
 

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "common/random.h"
+#include "common/token_bucket.h"
 #include "protocol/node.h"
 #include "serve/revocation_log.h"
-#include "serve/token_bucket.h"
 
 namespace braidcast {
 

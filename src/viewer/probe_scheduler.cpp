@@ -6,10 +6,6 @@ namespace braidcast {
 namespace {
 
 constexpr int kSurveyProbeCount = 7;
-// Outlasts a run of losses on the home link.
-constexpr int kFirstContactProbeCount = 36;
-constexpr int kMinJoinProbeCount = 6;
-constexpr Duration kOverloadMemory = 10s;
 constexpr int kShortageProbeCount = 3;
 // A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
 constexpr int kSweepProbeCount = 12;
@@ -26,31 +22,8 @@ constexpr Duration kEpochSearchPause = 10s;
 
 void ProbeScheduler::send_survey(TimePoint now) {
   urgent_probe_time_ = now;
-  senders_.get_pool().send_probes(now, senders_.get_fetcher(), take_probes(now, kSurveyProbeCount));
-}
-
-// While seeders may be short of CPU time, a viewer can probe all of its candidates once, and must earn further probes.
-int ProbeScheduler::take_probes(TimePoint now, int count) {
-  const bool has_contact = senders_.get_contact().get_contact_time() != kDistantPast;
-  if (senders_.get_state().pool_delay > 0ms) overload_time_ = now;
-  if (has_contact && now - overload_time_ > kOverloadMemory) return count;
-
-  const bool is_playing = senders_.get_fetcher().is_playing();
-  Duration refill_interval = is_playing ? 500ms : 1s;
-  // An overloaded seeder drops Hellos, so silence is a reason to back off too.
-  if (!has_contact) {
-    refill_interval = scale_duration(std::clamp<Duration>((now - urgency_start_time_) / 2, 100ms, kMaxRetryDelay),
-                                     1 / senders_.get_pool().get_candidates().front().tie_break);
-  }
-  const Duration elapsed = now - std::exchange(budget_time_, now);
-  spent_count_ = std::max(spent_count_ - to_seconds(elapsed) / to_seconds(refill_interval), 0.0);
-  const int candidate_count = senders_.get_pool().get_candidate_count();
-  int max_count = is_playing ? candidate_count : std::clamp(candidate_count, kMinJoinProbeCount, kSweepProbeCount);
-  if (!has_contact) max_count = kFirstContactProbeCount;
-  spent_count_ = std::min<double>(spent_count_, max_count);
-  count = std::clamp(static_cast<int>(max_count - spent_count_), 0, count);
-  spent_count_ += count;
-  return count;
+  senders_.get_pool().send_probes(now, senders_.get_fetcher(),
+                                  budget_.take_probes(now, kSurveyProbeCount, now - urgency_start_time_));
 }
 
 void ProbeScheduler::start_epoch_search(TimePoint now, SegmentNumber epoch) {
@@ -78,7 +51,8 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
     if (shortage == Shortage::kRate && senders_.find_failure_time(now) != kDistantPast &&
         now - urgency_start_time_ < kSweepDuration)
       probe_count = kSweepProbeCount;
-    senders_.get_pool().send_probes(now, senders_.get_fetcher(), take_probes(now, probe_count), shortage);
+    senders_.get_pool().send_probes(now, senders_.get_fetcher(),
+                                    budget_.take_probes(now, probe_count, now - urgency_start_time_), shortage);
   } else if (now >= probe_time_) {
     probe_time_ =
         now + scale_duration(kProbeInterval, random_.draw_between(0.5, 1.5) / (state.policy.hysteresis ? 1 : 5));

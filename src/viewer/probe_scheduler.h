@@ -1,6 +1,6 @@
 #pragma once
 
-#include "viewer/sender_set.h"
+#include "viewer/probe_budget.h"
 
 namespace braidcast {
 
@@ -17,24 +17,19 @@ class ProbeScheduler {
   void send_probes(TimePoint now, bool is_urgent, bool needs_grants);
   // Since when probing has been urgent, or kNever.
   [[nodiscard]] TimePoint get_urgency_start_time() const { return urgency_start_time_; }
-  void record_refusal(TimePoint now) { overload_time_ = now; }
+  void record_refusal(TimePoint now) { budget_.record_refusal(now); }
   // Probes more often for a while, to obtain a signed record of an `epoch` that a Welcome has named.
   void start_epoch_search(TimePoint now, SegmentNumber epoch);
 
  private:
-  // Returns how many of `count` probes the budget allows.
-  int take_probes(TimePoint now, int count);
-
   SenderSet& senders_;
   Random& random_;
+  ProbeBudget budget_{senders_};
   TimePoint probe_time_ = kDistantPast;
   TimePoint urgent_probe_time_ = kDistantPast;
   TimePoint urgency_start_time_ = kNever;
   TimePoint starvation_time_ = kDistantPast;
   TimePoint epoch_search_end_time_ = kDistantPast;
-  TimePoint overload_time_ = kDistantPast;
-  TimePoint budget_time_ = kDistantPast;
-  double spent_count_ = 0;
   SegmentNumber searched_epoch_ = 0;
 };
 

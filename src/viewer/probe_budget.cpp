@@ -1,0 +1,43 @@
+#include "viewer/probe_budget.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// Outlasts a run of losses on the home link.
+constexpr int kFirstContactProbeCount = 36;
+constexpr int kMinJoinProbeCount = 6;
+constexpr int kMaxJoinProbeCount = 12;
+constexpr DataSize kProbeSize = kMaxIpPacketSize;
+constexpr Duration kOverloadMemory = 10s;
+
+// Returns how many of `count` probes `bucket` holds, and removes those.
+int take_tokens(TimePoint now, TokenBucket& bucket, int count, int max_count, Duration refill_interval) {
+  bucket.set_rate(now, kProbeSize / refill_interval, kProbeSize * max_count);
+  int taken_count = 0;
+  for (; taken_count < count && bucket.has_tokens(now, kProbeSize); ++taken_count)
+    bucket.consume_tokens(now, kProbeSize);
+  return taken_count;
+}
+
+}  // namespace
+
+int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration) {
+  if (senders_.get_state().pool_delay > 0ms) overload_time_ = now;
+  const int candidate_count = senders_.get_pool().get_candidate_count();
+  const int max_join_count = std::clamp(candidate_count, kMinJoinProbeCount, kMaxJoinProbeCount);
+  if (senders_.get_contact().get_contact_time() == kDistantPast) {
+    // An overloaded seeder drops Hellos, so silence is a reason to back off too.
+    const Duration interval = scale_duration(std::clamp<Duration>(search_duration / 2, 100ms, kMaxRetryDelay),
+                                             1 / senders_.get_pool().get_candidates().front().tie_break);
+    const int taken_count = take_tokens(now, first_contact_bucket_, count, kFirstContactProbeCount, interval);
+    take_tokens(now, joining_bucket_, taken_count, kMaxJoinProbeCount, 1s);
+    return taken_count;
+  }
+  if (now - overload_time_ > kOverloadMemory) return count;
+  return senders_.get_fetcher().is_playing() ? take_tokens(now, playing_bucket_, count, candidate_count, 500ms)
+                                             : take_tokens(now, joining_bucket_, count, max_join_count, 1s);
+}
+
+}  // namespace braidcast
