@@ -120,11 +120,11 @@ The `pictures` check was added because Chromium got every byte right and decoded
 | Chromium showed no picture with MPEG Layer II audio. | `browser_*` | Fixed. |
 | Firefox never reconnected to a restarted seeder, and Chromium not within 10 s of an outage of 25 s. | `browser_rolling_restart`, `browser_missed_takeovers` | Fixed. |
 | A stall of the pool for 1 s cost 2 of 9,005 viewer-segments. | `pool_stalls` | Repairs get more copies. No skip in the runs since, which are too few to prove it. |
-| A starting seeder or SRT listener waited up to 25 s for the RTNL lock. | several | Fixed for seeders. An SRT listener on a wildcard address still waits. |
-| After all servers restarted, one viewer skipped the first new segment 2.1 s before its deadline, and reported its number twice. | `clock_regression` | Seen once, with seed 602. |
-| After the only publisher was cut off for 6 s, Chromium skipped 12 of the next 14 segments, with its events on time. Seeders sent media that it did not count as received. Its requests may wait for QUIC's congestion window; that was not traced. | `browser_publisher_faults` | Open: seen with seed 604. |
+| A starting seeder or SRT listener waited up to 25 s for the RTNL lock. | several | Fixed. The listener starts from `/proc/net/fib_trie`. |
+| After all servers restarted, one viewer skipped the first new segment 2.1 s before its deadline, and reported its number twice. | `clock_regression` | Fixed; see below. |
+| After the only publisher was cut off for 6 s, Chromium skipped 12 of the next 14 segments, with its events on time. Seeders sent media that it did not count as received. | `browser_publisher_faults` | Fixed; see [browser-viewer.md](browser-viewer.md). |
 | Viewers skip segments that are published under about 1 s before their deadlines. | `late_publisher_return` | Open: the first known violation of `recovery`. |
-| `load` reports "later media" under a lower number when both feeds stall around a split. Both epochs may publish then, so this is probably a false report. | seed 601 | Open. |
+| `load` reports "later media" under a lower number when both feeds stall around a split. Both epochs may publish then, so this is probably a false report. | seed 601 | It was false; see below. |
 
 One limit changed. The 2 s in which a cut-off viewer must reconnect were written for UDP, and browsers at 10% loss and
 300 ms took 2.1 to 4.9 s. A browser now has the 10 s of docs/browser.md, and must report within 1 s of its first media.
@@ -160,6 +160,35 @@ What went wrong in the harness:
   told it apart from a fault of the viewer. Each violation now names such a wait.
 - The first probe of that lock was `socket.if_nameindex`, which waits with the GIL. It stopped the encoder and the players
   for up to 35 s in the run with seed 601. The SRT feeds then had holes, probably from a burst that overflowed
-  `srt-live-transmit`: 55 violations of `integrity`, with gap reports that did not add up. Those were not traced.
+  `srt-live-transmit`: 55 violations of `integrity`, with gap reports that did not add up. See below.
 - Chromium resets its nice value to 0 or 5. During builds it measured round trips of 1.3 s, and skipped for up to 13 s.
-  Its events were late too, but the open Chromium finding looks similar and may have contributed.
+  Its events were late too, but the Chromium finding looks similar and may have contributed.
+
+## The last open findings
+
+**The early skip in `clock_regression`.** The viewer skipped the first new segment exactly 0.7 s after its publication, the
+wait for an entry without a clock. A commit also arrives in a Welcome, but only senders gave clock readings, so this happens
+to a viewer that needs longer to get a sender. Without the clock it could not measure the gap either, and later reported that
+under the same number. A unit test reproduces both.
+
+| option | result |
+| --- | --- |
+| Add the Welcome's reading to the clock estimate. | Not built: any of 60 candidates could then move the deadlines of a new epoch. |
+| Wait longer for the clock. | Not built: a segment that is really overdue must be reported within 1 s. |
+| Use the reading only to postpone reports and to measure gaps. | Chosen. |
+
+**The gap that was off by 138 ms** came from arrival times. Commits already had the stream's timestamp, for restarted
+publishers. The viewer now waits for the new timeline's first commit and uses that too. In 200 simulated restarts with six
+viewers each, played and reported media added up to within 1 ms.
+
+**The 55 `integrity` reports over SRT** had two causes. A run that froze the encoder for 5, 20 and 10 s reproduced them.
+
+- The harness lost the bytes: its burst overflowed the UDP socket of `srt-live-transmit`, with 7,254 `RcvbufErrors`. The
+  publisher passes on holes of under 100 ms and logs them, as documented.
+- The product measured the gaps wrongly. Within a burst, timestamps run ahead of arrival times, so it took them for another
+  encoder's. 23.1 s of missing media were never reported. It now allows for the time by which a stall has put the feed
+  behind, and the same run's error is 6 ms.
+
+**`load`'s "later media".** In a split network whose two feeds had different holes, the lower epoch published media that
+the higher one lacked. `load` cannot know of a split, so it now accepts an epoch that continues. It still reports one that
+begins below an earlier number, and each viewer's own order is checked as before. `sim` and `lab` keep the strict check.
