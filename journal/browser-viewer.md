@@ -84,6 +84,25 @@ second such outage Firefox again took 8 s, and Chromium had not returned after 4
 In a pool of 30, each routine probe went to another seeder and cost it a handshake: 40 in 100 s. With six fixed spares
 there were none. After half of that pool failed there were 10 in 80 s in place of 46, and no skip either way.
 
+## A collapse on the uplink
+
+After a 6 s outage of the only publisher, the audit's Chromium at 10% and 300 ms skipped 12 of 14 segments. The scenario
+then passed three times, so six Chromiums went through eight outages each, with every `write` of a datagram timed.
+
+The fixed window covers only what the seeder sends. Chromium's own congestion control carried 10 to 20 kB/s per session.
+A viewer normally sends 0.5 kB/s, but with a backlog it sends several copies of each request, and each repeats all
+unacknowledged jobs. The excess waited in the `WritableStream`, which has no limit. Jobs then timed out and were requested
+again, at up to 60 kB/s, and the queue outlasted its cause.
+
+| version | skipped after 48 outages, other than `unpublished` | longest wait of a written datagram |
+| --- | --- | --- |
+| unlimited queue | 97, with two collapses | 8.3 s |
+| discard after 20 ms, except the latest two (chosen) | 61, and 52 with another seed; no collapse | 0.27 s |
+| except the latest one | 60; no collapse | 0.26 s |
+
+The remaining skips are the first one or two segments after an outage, which are published close to their deadlines. Two are
+kept because one in ten is lost. `outgoingMaxAge` was not tried.
+
 ## Firefox on a fast link
 
 Without an emulated link, Firefox lost 20 to 50% of the packets and skipped about half of the segments. No test had seen

@@ -1,5 +1,6 @@
 // Gives the viewer what a UDP socket would: it keeps one WebTransport session for each seeder that it sends to.
 
+import { DatagramWriter } from './datagram_writer.js';
 import { HandshakeLimiter } from './handshake_limiter.js';
 
 // See QuicConnection::limit_coalescing in src/webtransport.
@@ -59,7 +60,7 @@ export class SessionPool {
     session.sendTime = now;
     this.#unansweredTime = Math.min(this.#unansweredTime, now);
     session.unansweredTime = Math.min(session.unansweredTime, now);
-    session.writer.write(payload).catch(() => {}); // #runSession sees the failure too.
+    session.writer.writeDatagram(payload);
   }
 
   #openSession(now, address) {
@@ -93,7 +94,7 @@ export class SessionPool {
     const { datagrams } = transport;
     // The specification has renamed both the limit and the writable stream, and browsers have either name.
     datagrams.incomingMaxBufferedDatagrams = datagrams.incomingHighWaterMark = MAX_BUFFERED_DATAGRAM_COUNT;
-    session.writer = (datagrams.createWritable?.() ?? datagrams.writable).getWriter();
+    session.writer = new DatagramWriter(datagrams.createWritable?.() ?? datagrams.writable);
     this.#unansweredTime = Infinity;
     this.#handlers.handleSessionStart(address);
     // Firefox does not end a pending read when the connection fails.

@@ -1,4 +1,6 @@
 """The WebAssembly viewer, in real browsers."""
+from pathlib import Path
+
 import pytest
 
 from browser_site import BROWSERS, Site, start_relayed_seeder, start_seeders_behind_link
@@ -152,3 +154,11 @@ def test_many_webtransport_viewers_join_at_once(deployment, long_sample_path):
                            "--webtransport", "--viewers", 100, "--duration-s", 8,
                            "--report", deployment.directory / "report.json")
     assert result.returncode == 0, result.stderr
+
+
+def test_congested_session_keeps_only_the_latest_requests(site):
+    page = "datagram_writer_test.html"
+    (site.directory / page).symlink_to(Path(__file__).with_name(page))
+    browser = site.start_browser("chromium", page=page)
+    events = wait_until(lambda: browser.read_events("written"), "the page's result", 60)
+    assert events[0]["values"] == [0, 1, 2, 3, 4, 5, 98, 99]
