@@ -110,6 +110,10 @@ duplicates.
 Waiting for the standby's flag would take 0.55 s. Instead the active publisher waits 0.3 s, the largest offset between
 feeds, and names its successor on the condition that it has lost nothing. The standby knows that without a heartbeat.
 
+With 0.08% loss before the paths divide, two runs of 50 s with feeds 0 and 250 ms apart had 13 handovers before. They had 2
+while the active publisher still reported itself idle during such a handover, and none since. A gap in both feeds can still
+cause a handover, because a standby that declined it after a short loss of its own would cost a keyframe interval.
+
 ## Null packets
 
 They cannot simply be dropped, because a constant-rate stream must arrive unchanged. Passing them until the segment's

@@ -26,6 +26,10 @@ class Handover {
 
   [[nodiscard]] StandbyId get_own_id() const { return own_id_; }
   [[nodiscard]] StandbyId get_successor_id() const { return successor_id_; }
+  // Whether it has named a successor without a condition, so that any standby may take over.
+  [[nodiscard]] bool needs_any_successor() const {
+    return successor_id_ != 0 && (successor_id_ & kInexactFeedFlag) == 0;
+  }
   [[nodiscard]] TimePoint get_input_end_time() const { return input_end_time_; }
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }

@@ -161,7 +161,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
-    const bool is_idle = now - input_.last_arrival_time > kIdleDelay || handover_.get_successor_id() != 0;
+    const bool is_idle = now - input_.last_arrival_time > kIdleDelay || handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
   }
   reply.standby_id = handover_.get_successor_id();

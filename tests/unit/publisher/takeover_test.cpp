@@ -303,6 +303,8 @@ TEST_F(DamagedInputTest, SegmentWaitsBrieflyForAStandbyWithAnIntactCopy) {
   advance_time(450ms);
   EXPECT_THAT(publish_all(), IsEmpty());
   EXPECT_EQ(send_heartbeat(0).standby_id, 8 | kInexactFeedFlag);
+  publisher_.append_media(now_, now_, media_);
+  EXPECT_EQ(send_heartbeat(0).activity, PublisherActivity::kIngesting);
   advance_time(100ms);
   EXPECT_THAT(publish_all(), SizeIs(1));
 }
