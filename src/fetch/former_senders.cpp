@@ -10,6 +10,13 @@ constexpr Duration kRetention = RequestBudget::kHorizon + 2s;
 // the viewers that need its capacity just then.
 constexpr Duration kCloseInterval = 250ms;
 
+// A seeder that has just shed or refused many viewers has no CPU time for their closes, and keeps no grant for them.
+bool needs_close(const Path& path) {
+  const bool is_refused =
+      path.get_grant().get_committed_rate() == DataRate{} && (path.get_grant().was_granted() || !path.is_open());
+  return path.has_connection() && !(is_refused && path.get_status().load.is_cpu_limited);
+}
+
 }  // namespace
 
 void FormerSenders::add_sender(TimePoint now, const Path& path) {
@@ -19,8 +26,8 @@ void FormerSenders::add_sender(TimePoint now, const Path& path) {
                    .budget = path.get_budget(),
                    .connection = path.get_connection(),
                    .removal_time = now,
-                   .close_time = path.has_connection() ? now : kNever,
-                   .is_silent = path.get_unanswered_time() != kNever,
+                   .close_time = needs_close(path) ? now : kNever,
+                   .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,
                    .has_sent_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast});
   send_closes(now);
 }

@@ -54,11 +54,13 @@ std::optional<Ticket> Handshaker::accept_welcome(TimePoint now, const Datagram& 
   if (!hello_time || !is_authentic(datagram.payload) || welcome.upload_cap <= DataRate{}) {
     return std::nullopt;
   }
+  // The wait in the server's receive queue is no part of the round trip, and does not age the offer.
+  const TimePoint start_time = std::min(*hello_time + welcome.hello_age, now);
   return Ticket{.endpoint = datagram.source,
                 .nonce = welcome.nonce,
                 .connection_id = welcome.connection_id,
-                .hello_time = *hello_time,
-                .rtt = now - *hello_time,
+                .hello_time = start_time,
+                .rtt = now - start_time,
                 .upload_cap = welcome.upload_cap,
                 .available_rate = std::min(welcome.available_rate, welcome.upload_cap),
                 .load = welcome.load,

@@ -7,6 +7,10 @@ namespace {
 
 // Above this, the failover traffic of one other sender can exceed a sender's spare capacity.
 constexpr double kQueueingUtilization = 0.85;
+// When a busy sender restarts, the Hellos of all its viewers wait in its queue, and a repetition only lengthens that.
+constexpr Duration kQueuedHelloTimeout = 1s;
+constexpr Duration kLossyHelloTimeout = 400ms;
+constexpr double kMaxCleanLoss = 0.02;
 
 constexpr int kMaxKeptPacketCount = 8;  // A repair up to this size is not worth a cancellation.
 
@@ -92,7 +96,7 @@ void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential
   jobs_.reset_ids();
   // A sender that welcomes and then resets every connection must not count as answering.
   if (!has_failed_opening_) liveness_.record_receipt(now);
-  request_copy_count_ = 2;
+  request_copy_count_ = ticket.load.is_cpu_limited ? 1 : 2;
 }
 
 bool Path::receive_status(TimePoint now, ByteView payload) {
@@ -133,7 +137,9 @@ void Path::receive_reset(ByteView payload) {
   has_failed_opening_ = !is_open();
   connection_.reset();
   grant_.reset_rates({});
-  if (!has_failed_opening_) liveness_.schedule_poll();
+  if (has_failed_opening_) return;
+  liveness_.schedule_poll();
+  if (status_.load.is_cpu_limited) liveness_.restart_timer(kNever);  // Its silence counts from the first Hello.
 }
 
 void Path::record_pause(TimePoint now) {
@@ -143,6 +149,8 @@ void Path::record_pause(TimePoint now) {
 }
 
 TimePoint Path::get_next_send_time() const {
+  if (!connection_ && status_.load.is_cpu_limited && get_unanswered_time() != kNever)
+    return get_last_send_time() + (get_loss() > kMaxCleanLoss ? kLossyHelloTimeout : kQueuedHelloTimeout);
   return connection_ && request_copy_count_ > 0 ? kDistantPast : get_poll_time();
 }
 

@@ -20,4 +20,10 @@ inline Duration compute_pool_delay(const Paths& paths) {
   return 2 * limited_count > std::ssize(paths) ? std::min<Duration>(backlog, 2s) + kBacklogGrowth : Duration{};
 }
 
+// Whether senders that are short of CPU time have all fallen silent. They must read whatever they are sent meanwhile.
+inline bool is_pool_stalled(TimePoint now, const Paths& paths, Duration pool_delay) {
+  return pool_delay > 0ms &&
+         std::ranges::all_of(paths, [&](const auto& path) { return path->get_silence(now) > 300ms; });
+}
+
 }  // namespace braidcast

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "fetch/client_report.h"
+#include "fetch/pool_delay.h"
 
 namespace braidcast {
 namespace {
@@ -15,7 +16,8 @@ constexpr Duration kIdleDuration = 1500ms;
 constexpr Duration kMaxReplicationDelay = 400ms;
 // A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
 constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
-constexpr Duration kRequestSpacing = 2500us;  // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
+constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stalled pool.
+constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
 
 }  // namespace
 
@@ -127,10 +129,17 @@ void ViewerFetcher::send_requests(TimePoint now) {
   // Jobs that wait for a part would otherwise leave together when it arrives.
   const DataRate pacing_rate = state_.link.get_pacing_rate();
   const bool has_exact_timing = state_.link.has_shallow_queue();
+  const bool is_stalled = is_pool_stalled(now, state_.paths, state_.pool_delay);
+  const auto compute_send_time = [&](const Path& path) {
+    const bool is_throttled =
+        is_stalled && path.has_connection() && path.get_last_send_time() > path.get_last_receive_time();
+    return std::max({path.get_next_send_time(), uplink_idle_time_,
+                     is_throttled ? path.get_last_send_time() + kStalledRequestInterval : kDistantPast});
+  };
   absl::InlinedVector<Path*, 12> paths;
   for (auto& path : state_.paths) {
     if (needs_announcements && !path->has_announcements()) path->schedule_request();
-    if (now >= path->get_next_send_time() && now >= uplink_idle_time_) paths.push_back(path.get());
+    if (now >= compute_send_time(*path)) paths.push_back(path.get());
   }
   if (has_exact_timing && !paths.empty()) {
     // The uplink's queue may be as shallow as the downlink's.
@@ -147,7 +156,7 @@ void ViewerFetcher::send_requests(TimePoint now) {
     if (path->has_connection()) unsent_report_ = {};
     send_message(now, *path, client_state);
   }
-  for (const auto& path : state_.paths) schedule_timeout(std::max(path->get_next_send_time(), uplink_idle_time_));
+  for (const auto& path : state_.paths) schedule_timeout(compute_send_time(*path));
 }
 
 }  // namespace braidcast

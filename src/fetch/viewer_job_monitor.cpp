@@ -14,6 +14,8 @@ constexpr double kConclusiveProbability = 0.002;  // That random loss takes a wh
 constexpr double kHeavyLoss = 0.15;
 // A full seeder's delay counts against it only once the other senders have had capacity to replace it for this long.
 constexpr Duration kShortageMemory = 1s;
+// While no sender is heard, none would serve a job sooner than the one that has it.
+constexpr Duration kPoolStallTimeout = 1200ms;
 
 }  // namespace
 
@@ -42,6 +44,8 @@ TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJ
     const TimePoint latest_time =
         std::max(job.deadline - state.round_duration * kQueuedJobRoundCount, expected_time + backlog);
     timeout = std::max(timeout, std::min(expected_time + state.pool_delay, latest_time));
+    const auto is_heard = [&](const auto& other) { return other->get_last_receive_time() > expected_time; };
+    if (std::ranges::none_of(state.paths, is_heard)) timeout = std::max(timeout, expected_time + kPoolStallTimeout);
   }
   return timeout;
 }

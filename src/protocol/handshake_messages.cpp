@@ -5,7 +5,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 2 + kMacSize;
-constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + kCommitSize + 1 + kMacSize;
+constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + 3 + kCommitSize + 1 + kMacSize;
 // A Welcome's retry delay shares a byte with its flags.
 constexpr int kWelcomeFlagCount = 3;
 constexpr Duration kRetryDelayStep = 250ms;
@@ -54,6 +54,8 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   const auto retry_steps = std::clamp<Duration>(welcome.retry_delay, 0ms, kMaxRetryDelay) / kRetryDelayStep;
   writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting) |
                   static_cast<std::uint8_t>(retry_steps << kWelcomeFlagCount));
+  writer.write_u16(static_cast<std::uint16_t>(std::clamp<Duration>(welcome.hello_age, 0ms, kMaxHelloAge) / 1ms));
+  writer.write_u8(pack_flags(welcome.load.is_cpu_limited));
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
@@ -74,7 +76,9 @@ void read_message(WireReader& reader, Welcome& welcome) {
   const bool has_commit = (flags & 2) != 0;
   welcome.load.is_corrupting = (flags & 4) != 0;
   welcome.retry_delay = (flags >> kWelcomeFlagCount) * kRetryDelayStep;
-  reader.require_condition(welcome.retry_delay <= kMaxRetryDelay);
+  welcome.hello_age = reader.read_u16() * 1ms;
+  reader.require_condition(welcome.retry_delay <= kMaxRetryDelay && welcome.hello_age <= kMaxHelloAge);
+  reader.read_flags(welcome.load.is_cpu_limited);
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();

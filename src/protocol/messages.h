@@ -63,7 +63,7 @@ struct ServerLoad {
   bool is_saturated = false;    // See kSaturationDuration. Only a Status carries it.
   float capacity_fraction = 1;  // What its link carries of its upload cap: above 0 and up to 1, in steps of 1/255.
   bool is_corrupting = false;   // Many of its viewers have reported corrupt packets.
-  // It is short of CPU time, so jobs may wait without a backlog notice. Only a Status carries it.
+  // It is short of CPU time, so jobs may wait without a backlog notice.
   bool is_cpu_limited = false;
 };
 
@@ -73,6 +73,7 @@ inline constexpr double kMaxGrantedUtilization = 0.96;
 inline constexpr int kMaxWelcomeMemberCount = 10;
 inline constexpr Duration kWelcomeLifetime = 30s;
 inline constexpr Duration kMaxRetryDelay = 4s;
+inline constexpr Duration kMaxHelloAge = 3s;  // An older Hello is not answered.
 
 // Authenticated with the handshake key. `connection_id` is also the address validation cookie: it is valid from the
 // Hello's source address for at least kWelcomeLifetime.
@@ -88,6 +89,7 @@ struct Welcome {
   Verdicts verdicts;                  // In place of one member.
   // Not 0 if the server is full: the mean time until a viewer without senders may ask again, in steps of 250 ms.
   Duration retry_delay{};
+  Duration hello_age{};  // How long the Hello waited at the server; whole milliseconds, up to kMaxHelloAge.
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.

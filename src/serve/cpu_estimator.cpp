@@ -12,8 +12,9 @@ namespace {
 constexpr Duration kMinInterval = 95ms;
 // A second, so that neither one stall nor the phase within a segment decides.
 constexpr int kThroughputSampleCount = 10;
+constexpr int kRecentSampleCount = 3;
 // Viewers' buffers absorb this much, and the time that the remaining viewers then need to catch up.
-constexpr Duration kMaxDeficit = 400ms;
+constexpr Duration kMaxDeficit = 300ms;
 // Below this ratio of demand to capacity, a deficit is more often that of a loss episode, which ends by itself.
 constexpr double kCertainOverloadRatio = 1.25;
 constexpr Duration kMaxUncertainDeficit = 1s;
@@ -22,9 +23,11 @@ constexpr double kBaseUtilization = 0.05;
 // A thread that waits longer than this multiple of its running time has a late wakeup, not a lack of CPU time.
 constexpr double kMaxWaitRatio = 8;
 // Of the rate per core: for each sample in or after a saturation, and for each overload.
-constexpr double kSaturationDecay = 0.997;
+constexpr double kSaturationDecay = 0.998;
 constexpr double kOverloadDecay = 0.7;
 constexpr double kMinGrantUsage = 0.8;
+constexpr double kMaxSteadyGrowth = 0.1;  // Of the committed rate, over all samples.
+constexpr double kMaxSteadySetupShare = 0.05;
 // A thread that other work keeps busy must still admit some viewers, or it could never measure more.
 constexpr DataRate kMinRatePerCore = DataRate::from_mbps(200);
 
@@ -51,10 +54,13 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
 
   // Viewers take a delay for a failure and ask for more, which is no real demand.
   demand_ = is_late ? std::min(demand_, committed_rate) : samples_[2].committed_rate;
+  // After a restart, the whole demand arrives during a saturation.
+  if (!is_settled_) demand_ = std::max(demand_, std::ranges::min(samples_, {}, &Sample::committed_rate).committed_rate);
   if (is_late && saturated_count_ > 0 && demand_ > DataRate{}) {
     deficit_ = std::max(deficit_ + scale_duration(kMinInterval, 1 - send_rate / demand_), Duration{});
   }
-  if (!is_late) clear_deficit();
+  if (!is_late) deficit_ = {};
+  has_shed_ = has_shed_ && is_late;
   saturated_count_ = is_late ? std::min(saturated_count_ + 1, kThroughputSampleCount) : 0;
   unsaturated_count_ = is_late ? 0 : std::min(unsaturated_count_ + 1, kSampleCount);
   update_capacity();
@@ -64,10 +70,13 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
 void CpuEstimator::update_capacity() {
   const Sample mean = compute_mean(has_lasting_saturation() ? kThroughputSampleCount : kSampleCount);
   utilization_ = mean.busy_fraction > 0 ? mean.busy_fraction / (mean.busy_fraction + mean.idle_fraction) : 0;
+  is_settled_ = is_settled_ || has_steady_load();
   capacity_.reset();
   if (utilization_ <= kBaseUtilization) return;
 
-  const double core_share = mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization);
+  // A thread gets at least what it has just used, so the end of a competitor shows at once.
+  const double core_share = std::max(mean.running_fraction * (1 - kBaseUtilization) / (utilization_ - kBaseUtilization),
+                                     compute_mean(kRecentSampleCount).running_fraction);
   if (unsaturated_count_ == kSampleCount) {
     const DataRate rate = (std::max(mean.send_rate, mean.committed_rate) + mean.setup_rate) / mean.running_fraction;
     // While the stream pauses, grants cost nothing, which must not raise the estimate.
@@ -85,13 +94,20 @@ void CpuEstimator::update_capacity() {
   capacity_ = std::max(rate_per_core_, kMinRatePerCore) * core_share;
 }
 
+bool CpuEstimator::has_steady_load() const {
+  const Sample mean = compute_mean(kSampleCount);
+  return samples_.back().committed_rate > samples_.front().committed_rate * (1 - kMaxSteadyGrowth) &&
+         mean.setup_rate < mean.send_rate * kMaxSteadySetupShare &&
+         mean.send_rate > mean.committed_rate * kMinGrantUsage;
+}
+
 bool CpuEstimator::has_recent_delay() const { return interval_start_ - delay_time_ < kMinInterval * kSampleCount; }
 
 bool CpuEstimator::has_lasting_saturation() const { return saturated_count_ == kThroughputSampleCount; }
 
 bool CpuEstimator::is_overloaded() const {
   const bool is_certain = capacity_ && demand_ > *capacity_ * kCertainOverloadRatio;
-  return has_lasting_saturation() && deficit_ > (is_certain ? kMaxDeficit : kMaxUncertainDeficit);
+  return has_lasting_saturation() && deficit_ > (is_certain || has_shed_ ? kMaxDeficit : kMaxUncertainDeficit);
 }
 
 CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {

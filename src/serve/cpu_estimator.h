@@ -27,18 +27,25 @@ class CpuEstimator {
   [[nodiscard]] double get_utilization() const { return utilization_; }
   // Unknown while the thread is nearly idle.
   [[nodiscard]] std::optional<DataRate> get_capacity() const { return capacity_; }
+  // Whether it has ever had a steady audience. Until then, the viewers of its predecessor may still be reconnecting.
+  [[nodiscard]] bool is_settled() const { return is_settled_; }
   // Whether work has waited for kBacklogNoticeDelay in the last 2 s.
   [[nodiscard]] bool has_recent_delay() const;
   // Whether work has waited for kSaturationDuration in the last interval.
   [[nodiscard]] bool is_saturated() const { return saturated_count_ > 0; }
   // Whether it was saturated in the last 2 s.
   [[nodiscard]] bool has_recent_saturation() const { return unsaturated_count_ < kSampleCount; }
+  // Whether it has been saturated for 1 s.
+  [[nodiscard]] bool has_lasting_saturation() const;
   // Whether it has sent less than the committed rates in a saturation of 1 s or more.
   [[nodiscard]] bool has_deficit() const { return has_lasting_saturation() && deficit_ > 0ms; }
   // Whether the thread keeps falling behind the committed rates, so that all viewers would soon skip.
   [[nodiscard]] bool is_overloaded() const;
   // Must follow the removal of an overload's excess.
-  void clear_deficit() { deficit_ = {}; }
+  void record_shedding() {
+    deficit_ = {};
+    has_shed_ = true;
+  }
 
  private:
   static constexpr int kSampleCount = 20;
@@ -53,7 +60,7 @@ class CpuEstimator {
   };
 
   void update_capacity();
-  [[nodiscard]] bool has_lasting_saturation() const;
+  [[nodiscard]] bool has_steady_load() const;
   [[nodiscard]] Sample compute_mean(int sample_count) const;
 
   TimePoint interval_start_ = kDistantPast;
@@ -68,7 +75,9 @@ class CpuEstimator {
   DataRate demand_;  // The committed rate before the saturation, less what has left since.
   DataRate rate_per_core_;
   bool has_used_grants_ = false;
-  Duration deficit_{};  // The committed media time that was not sent during the saturation.
+  bool is_settled_ = false;
+  bool has_shed_ = false;  // In the present saturation.
+  Duration deficit_{};     // The committed media time that was not sent during the saturation.
   double utilization_ = 0;
   std::optional<DataRate> capacity_;
 };

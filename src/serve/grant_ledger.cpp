@@ -8,9 +8,7 @@
 namespace braidcast {
 namespace {
 
-// The utilization up to which each kind of client is admitted. The steps are reserves: for viewers whose sender has
-// failed, up to kMaxGrantedUtilization, then for replication. The rest is the margin of the upload cap.
-constexpr double kNewViewerUtilization = 0.90;
+// Above kMaxGrantedUtilization, as a reserve for replication. The rest is the margin of the upload cap.
 constexpr double kSeederUtilization = 0.975;
 // Above this, which only a lower capacity can cause, grants shrink until new viewers could be admitted.
 constexpr double kSheddingUtilization = 0.98;
@@ -19,7 +17,7 @@ constexpr double kMaxReductionFraction = 0.5;
 constexpr Duration kReductionInterval = 500ms;  // Lets the client react to the last reduction.
 
 // What remains after an overload of the CPU, so that the backlog drains.
-constexpr double kCatchUpUtilization = 0.8;
+constexpr double kCatchUpUtilization = 0.65;
 
 // Replication has priority, so on a seeder with a small cap it would otherwise leave nothing for viewers.
 constexpr double kMaxSeederShare = 0.5;

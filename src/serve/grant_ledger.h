@@ -9,6 +9,9 @@
 
 namespace braidcast {
 
+// New viewers are admitted up to this. The rest of kMaxGrantedUtilization is for viewers whose sender has failed.
+inline constexpr double kNewViewerUtilization = 0.90;
+
 struct Grant {
   DataRate committed_rate;
   DataRate burst_rate;

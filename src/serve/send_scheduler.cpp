@@ -20,6 +20,9 @@ constexpr Duration kLateCallMemory = 50ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
 constexpr int kMaxBurstCount = 64;
 constexpr int kMaxBackloggedStatusCount = 16;
+constexpr int kShortBatchBurstCount = 8;
+// The first viewers of a crowd would otherwise pass their backlog on to the last.
+constexpr Duration kMaxNewSessionDuration = 10s;
 constexpr int kMaxPrefetchCount = 400;  // Of connections that fit the L2 cache.
 // Seeders above their committed rates outrank viewers for this share of the capacity, and for all of it for as long as
 // restoring three holders may take.
@@ -141,8 +144,7 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
                                           TimePoint& timer) const {
   if (connection.job_priority == JobPriority::kSpareCopy) return deadline + int{kSpareClass} * kPriorityClassOffset;
   const bool is_viewer = connection.role == Claims::Role::kViewer;
-  if (const TimePoint end_time = connection.session.start_time + kNewSessionDuration;
-      is_viewer && is_cpu_bound_ && now < end_time) {
+  if (const TimePoint end_time = get_established_time(connection); is_viewer && is_cpu_bound_ && now < end_time) {
     timer = std::min(timer, end_time);
     return deadline + int{kNewSessionClass} * kPriorityClassOffset;
   }
@@ -154,6 +156,12 @@ TimePoint SendScheduler::compute_priority(TimePoint now, const Connection& conne
     timer = std::min(timer, refill_time);
   }
   return deadline + priority_class * kPriorityClassOffset;
+}
+
+TimePoint SendScheduler::get_established_time(const Connection& connection) const {
+  const TimePoint start_time = connection.session.start_time;
+  const bool has_joined_in_backlog = cpu_backlog_time_ < start_time + kNewSessionDuration / 2;
+  return start_time + (has_joined_in_backlog ? kMaxNewSessionDuration : kNewSessionDuration);
 }
 
 TimePoint SendScheduler::get_refill_time(const Connection& connection) const {
@@ -245,10 +253,11 @@ TimePoint SendScheduler::get_next_timeout() const {
 
 void SendScheduler::send_bursts(TimePoint now) {
   if (is_rate_limited() && now - burst_time_ > kMaxCallDelay) late_call_time_ = now;
-  const TimePoint backlog_time = std::exchange(cpu_backlog_time_, kNever);
+  const TimePoint backlog_time = cpu_backlog_time_;
   if (backlog_time != kNever) prefetch_first_connections(ready_, ready_.get_first_time() + 1ms, kMaxBurstCount);
+  const int max_burst_count = std::exchange(is_batch_short_, false) ? kShortBatchBurstCount : kMaxBurstCount;
   for (int burst_count = 0; !ready_.is_empty();) {
-    if (burst_count == kMaxBurstCount) {
+    if (burst_count == max_burst_count) {
       cpu_backlog_time_ = std::min(backlog_time, now);
       burst_time_ = now + 1us;
       return;
@@ -264,19 +273,19 @@ void SendScheduler::send_bursts(TimePoint now) {
     const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count);
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) {
-      if (now - late_call_time_ < kLateCallMemory) cpu_backlog_time_ = std::min(backlog_time, now);
+      cpu_backlog_time_ = now - late_call_time_ < kLateCallMemory ? std::min(backlog_time, now) : kNever;
       return;
     }
     const DataSize size = send_burst(now, connection, plan);
     ++burst_count;
     if (connection.role == Claims::Role::kViewer) {
-      const bool is_new = connection.session.is_new(now);
+      const bool is_new = now < get_established_time(connection);
       viewer_delay_ += ((is_new ? Duration{} : now - plan.due_time) - viewer_delay_) / kMaxBurstCount;
     }
     if (connection.job_priority != JobPriority::kSpareCopy) charge_burst(now, connection, size);
     schedule_connection(now, index);
   }
-  burst_time_ = kNever;
+  burst_time_ = cpu_backlog_time_ = kNever;
 }
 
 // Traffic above the rates is not charged, so that it does not demote the client's later traffic.
@@ -332,7 +341,7 @@ Duration SendScheduler::compute_backlog(TimePoint now, const Connection& connect
   const Duration own_backlog = now - std::min(now, connection.oldest_due_time);
   if (connection.role != Claims::Role::kViewer || !is_cpu_bound_) return own_backlog;
   if (cpu_backlog_time_ == kNever) return std::max(own_backlog, receive_delay_);
-  const bool is_new = connection.session.is_new(now);
+  const bool is_new = now < get_established_time(connection);
   return std::max({own_backlog, receive_delay_, viewer_delay_,
                    is_new ? std::min<Duration>(now - cpu_backlog_time_, 1s) : Duration{}});
 }

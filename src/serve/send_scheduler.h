@@ -34,6 +34,11 @@ class SendScheduler {
   void set_cpu_bound(bool is_cpu_bound) { is_cpu_bound_ = is_cpu_bound; }
   // For the next send_due_messages: how long the latest request waited in the socket.
   void set_receive_delay(Duration delay) { receive_delay_ = delay; }
+  [[nodiscard]] Duration get_viewer_delay() const { return viewer_delay_; }
+  // Until when a viewer has the priority of a new session.
+  [[nodiscard]] TimePoint get_established_time(const Connection& connection) const;
+  // Makes the next send_due_messages return sooner, so that the driver reads more Hellos.
+  void shorten_next_batch() { is_batch_short_ = true; }
   // For how long the thread has had more bursts to send than its calls take.
   [[nodiscard]] Duration get_cpu_backlog_duration(TimePoint now) const {
     return now - std::min(now, cpu_backlog_time_);
@@ -95,8 +100,9 @@ class SendScheduler {
   Holdings holdings_;
   ServerLoad load_;
   bool is_cpu_bound_ = false;
+  bool is_batch_short_ = false;
   Duration receive_delay_{};
-  Duration viewer_delay_{};         // The mean lateness of the latest bursts, with 0 for those of new sessions.
+  Duration viewer_delay_{};         // The lateness of the latest bursts, with 0 for those of new sessions.
   TokenBucket replication_bucket_;  // Shared by the seeders that are above their committed rates.
   TokenBucket restoration_bucket_;  // The same, but only for restoration jobs, which are charged to both.
 

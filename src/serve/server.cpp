@@ -7,7 +7,7 @@
 namespace braidcast {
 namespace {
 
-// The client has repeated an older Hello or Request, so a reply would only be more work.
+// The client has repeated an older Hello or Request during a stall, so a reply would only be more work.
 constexpr Duration kMaxAnsweredAge = 500ms;
 
 // More than the interval of a viewer's polls.
@@ -85,7 +85,7 @@ void Server::receive_datagram(TimePoint now, const Datagram& datagram) {
   update_estimates(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest) receive_request(now, datagram);
-  if (type == MessageType::kHello && now - datagram.arrival_time < kMaxAnsweredAge) receive_hello(now, datagram);
+  if (type == MessageType::kHello) receive_hello(now, datagram);
 }
 
 std::optional<ForwardedReport> Server::accept_corruption_report(TimePoint now, const Datagram& datagram) {
@@ -216,6 +216,7 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   connection_indexes_.emplace(request.connection_id, index);
   ++(claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   ++statistics_.opened_connection_count;
+  opening_time_ = now;
   return index;
 }
 
@@ -276,6 +277,7 @@ void Server::close_denied_connections(TimePoint now, const Denials& denials) {
 
 // After a stall of the whole pool, reconnecting would take the CPU time that the viewers need to resume.
 void Server::detect_stall(TimePoint now) {
+  if (now - call_time_ > kMaxAnsweredAge) min_hello_time_ = now - (ledger_.is_cpu_bound() ? 0ms : kMaxAnsweredAge);
   if (now - std::exchange(call_time_, now) < kStallGracePeriod || !ledger_.is_cpu_bound()) return;
   for (Connection& connection : connections_)
     connection.idle_start_time = std::max(connection.idle_start_time, now + kStallGracePeriod - kConnectionIdleTimeout);

@@ -9,6 +9,7 @@
 #include "serve/capacity_estimator.h"
 #include "serve/corruption_monitor.h"
 #include "serve/cpu_estimator.h"
+#include "serve/hello_filter.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
 #include "serve/viewer_reporter.h"
@@ -72,12 +73,14 @@ class Server {
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
   [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
+  void record_offer(TimePoint now, const Hello& hello, Duration hello_age);
   Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
   // Whether the client may take the place of another token's connection.
   [[nodiscard]] bool can_displace(const Claims& claims) const;
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;
   void update_grant(TimePoint now, const Request& request, Connection& connection);
   void release_grant(std::uint32_t index);
+  void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
@@ -94,7 +97,10 @@ class Server {
   PacedOutput output_;
   CpuEstimator cpu_;
   SheddingOrder shedding_order_;
+  HelloFilter hello_filter_;
+  TimePoint min_hello_time_ = kDistantPast;  // Earlier Hellos arrived during a stall.
   TimePoint call_time_ = kDistantPast;
+  TimePoint opening_time_ = kDistantPast;  // Of the latest connection.
   TimePoint shedding_time_ = kDistantPast;
   std::array<EventBudget, 2> refusal_budgets_;  // By Hello::is_playing.
   TimePoint last_retry_time_ = kDistantPast;    // The latest that a refused viewer was given.

@@ -15,10 +15,19 @@ constexpr double kRefusalRatePerConnection = 0.25;
 constexpr Duration kMinRetryDelay = 500ms;
 
 // As media of the same CPU time. An opening includes the small first bursts.
-constexpr DataSize kWelcomeCost{24'000};
+constexpr DataSize kWelcomeCost{44'000};
 constexpr DataSize kOpeningCost{64'000};
 
 constexpr double kCpuLimitedUtilization = 0.6;
+
+// An older Hello has waited behind others, and not only for a time slice.
+constexpr Duration kMinQueuedHelloAge = 30ms;
+constexpr Duration kFullHelloAge = 100ms;
+constexpr float kMaxHandshakeUtilization = 0.85F;
+constexpr Duration kOpeningMemory = 500ms;
+// The delay of established viewers' bursts up to which Hellos precede them.
+constexpr Duration kMaxHandshakeBacklog = 200ms;
+constexpr double kMaxAdmissionError = 1.05;  // Of the capacity.
 
 // The most that one connection takes from another token.
 constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
@@ -41,12 +50,28 @@ void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
                          .has_reserve = now - shedding_time_ > kReserveClosureDuration,
                          .has_recent_saturation = cpu_.has_recent_saturation()});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
+  shed_new_sessions(now);
   if (!cpu_.is_overloaded()) return;
-  cpu_.clear_deficit();
+  cpu_.record_shedding();
   while (ledger_.has_excess() && shed_connection(now)) continue;
 }
 
+// An idle thread overestimates its capacity, most of all on a shared core, so a crowd may be admitted beyond it.
+void Server::shed_new_sessions(TimePoint now) {
+  const DataRate max_rate = cpu_.get_capacity().value_or(upload_cap_) * kMaxAdmissionError;
+  if (!cpu_.has_lasting_saturation() || ledger_.get_committed_rate() <= max_rate) return;
+  while (ledger_.get_utilization() > kNewViewerUtilization) {
+    const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
+    if (!index || now >= scheduler_.get_established_time(connections_[*index])) return;
+    shed_connection(now);
+  }
+}
+
 void Server::receive_hello(TimePoint now, const Datagram& datagram) {
+  const TimePoint arrival_time = std::min(datagram.arrival_time, now);
+  const Duration hello_age = now - arrival_time;
+  if (hello_age > kMaxHelloAge || arrival_time < min_hello_time_) return;
+  if (hello_age > kMinQueuedHelloAge && hello_filter_.has_welcome_after(arrival_time, datagram.source)) return;
   const auto hello = decode_message<Hello>(datagram.payload);
   if (!hello || !output_.can_queue_handshake_reply()) return;
   const DataRate available_rate = compute_offer(*hello);
@@ -54,8 +79,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const bool is_refusal = is_viewer && available_rate == DataRate{} && ledger_.is_accepting();
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
   EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
-  const bool is_budgeted =
-      is_viewer && ledger_.is_cpu_bound() && (is_refusal || (hello->is_playing && cpu_.is_saturated()));
+  const bool is_budgeted = is_viewer && ledger_.is_cpu_bound() &&
+                           (is_refusal || (hello->is_playing && cpu_.is_saturated() && cpu_.is_settled()));
   if (is_budgeted && refusal_budget.is_exhausted(now)) return;
 
   MessageBuffer buffer;
@@ -79,7 +104,15 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .members = member_sampler_.draw_members(content.members,
                                                           std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
-  if (is_viewer && !is_refusal && !hello->is_playing) cpu_.add_setup_work(kWelcomeCost);
+  if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
+  welcome.hello_age = hello_age;
+  // A crowd's only bootstrap seeder needs its CPU time for Welcomes, so the crowd should prefer other senders.
+  const double queue_fraction =
+      to_seconds(hello_age - kMinQueuedHelloAge) / to_seconds(kFullHelloAge - kMinQueuedHelloAge);
+  if (is_viewer)
+    welcome.load.utilization =
+        std::max(welcome.load.utilization, std::min(static_cast<float>(queue_fraction), kMaxHandshakeUtilization));
+  hello_filter_.record_welcome(now, datagram.source);
   if (is_budgeted) refusal_budget.add_event(now, max_rate);
   if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
   if (!content.verdicts.empty() && welcome.members.size() > 1) {
@@ -90,6 +123,17 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
   if (message.size() <= kAmplificationLimit * datagram.payload.size()) {
     output_.send_handshake_reply(now, datagram.source, message);
+  }
+}
+
+void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age) {
+  // Except after a restart, a playing viewer's Hello is a routine probe.
+  if (hello.is_playing && cpu_.is_settled()) return;
+  cpu_.add_setup_work(kWelcomeCost);
+  // While Welcomes lead to connections, they are more urgent than the bursts of viewers that are not behind.
+  if (hello_age > kMinQueuedHelloAge && now - opening_time_ < kOpeningMemory &&
+      (!cpu_.is_settled() || scheduler_.get_viewer_delay() < kMaxHandshakeBacklog)) {
+    scheduler_.shorten_next_batch();
   }
 }
 

@@ -45,7 +45,10 @@ void AdmissionController::detect_shedding(TimePoint now) {
     probes_.record_refusal(now);
     discard_offers();
     // One seeder may be overloaded alone.
-    if (now - std::exchange(shedding_time_, now) < kMaxYieldDelay) yield_time_ = now;
+    if (now - std::exchange(shedding_time_, now) >= kMaxYieldDelay) continue;
+    yield_time_ = now;
+    // The other senders will shed the same viewers.
+    if (std::ranges::all_of(fetcher_.get_paths(), &Path::is_saturated)) return start_waiting(now);
   }
 }
 

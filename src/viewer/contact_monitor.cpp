@@ -32,6 +32,11 @@ bool ContactMonitor::is_silent(const Path& path) const {
 }
 
 bool ContactMonitor::is_pool_resuming(TimePoint now) const {
+  const auto is_reconnecting = [&](const auto& path) {
+    return !path->has_connection() && path->get_status().load.is_cpu_limited &&
+           now - path->get_unanswered_time() < kResumptionDuration;
+  };
+  if (std::ranges::any_of(state_.paths, is_reconnecting)) return true;
   return now - contact_start_time_ < kResumptionDuration && std::ranges::any_of(state_.paths, [&](const auto& path) {
            return path->get_creation_time() < contact_start_time_ - kContactTimeout && path->is_saturated() &&
                   path->get_status().load.is_cpu_limited && path->get_last_receive_time() >= contact_start_time_ &&

@@ -20,7 +20,8 @@ class ContactMonitor {
   [[nodiscard]] bool is_silent(const Path& path) const;
   // Whether that has lasted too long to be loss.
   [[nodiscard]] bool is_dead(const Path& path) const;
-  // Whether all senders were silent a moment ago, and one has returned with a backlog. The others are then only late.
+  // Whether all senders were silent a moment ago, and one has returned with a backlog, or a busy one has restarted.
+  // The others are then only late.
   [[nodiscard]] bool is_pool_resuming(TimePoint now) const;
 
  private:

@@ -4,6 +4,7 @@
 
 #include "fetch/client_report.h"
 #include "fetch/estimate/sender_rates.h"
+#include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
 namespace {
@@ -60,7 +61,8 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   for (Path* path : paths) {
     Candidate* candidate = senders_.get_pool().find_candidate(path->get_endpoint());
     const bool has_false_clock = senders_.get_fetcher().has_false_clock(now, *path);
-    const bool is_refused = path->is_open() && path->get_grant().get_committed_rate() <= DataRate{};
+    const bool has_answer = path->is_open() || (path->has_connection() && path->get_status().load.is_cpu_limited);
+    const bool is_refused = has_answer && path->get_grant().get_committed_rate() <= DataRate{};
     if (candidate != nullptr && has_false_clock) candidate->blocked_until = now + kDishonestyBlockDuration;
     if (path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
@@ -86,7 +88,8 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
       lossy_path = path;
     }
   }
-  evict_lossy_sender(now, lossy_path, ranking);
+  // Under a CPU backlog, the handshake with a replacement costs more than the repairs.
+  evict_lossy_sender(now, has_cpu_backlog(senders_.get_state()) ? nullptr : lossy_path, ranking);
 }
 
 void SenderEvictor::apply_verdicts(TimePoint now) {

@@ -82,7 +82,7 @@ def decode_varint(payload, offset):
 def decode_newest_segment(payload):
     """Returns the segment number of a Welcome's commit or a Status's newest part, or 0."""
     if payload[0] == WELCOME:
-        return struct.unpack_from("<Q", payload, 45)[0] if payload[44] & 2 else 0
+        return struct.unpack_from("<Q", payload, 48)[0] if payload[44] & 2 else 0
     offset = 39
     for _ in range(4):  # The fourth is the segment number.
         delta, offset = decode_varint(payload, offset)

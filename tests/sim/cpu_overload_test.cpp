@@ -18,6 +18,17 @@ Report simulate_pool(int duration_s, int early_count, int late_count, std::strin
       .report;
 }
 
+// The audience takes over 75% of the seeders' CPU.
+Report simulate_lossy_pool(std::string_view fault) {
+  return simulate_scenario(fmt::format(R"(duration_s = 25
+      publisher = {{standby = true}}
+      seeders = [{{name = "edge", count = 8, upload_cap_mbps = 2e4, cpu_cores = 0.03, receive_buffer_datagrams = 2000}}]
+      viewers = [{{name = "home", count = 580, join_s = [0, 6], rtt_ms = [20, 280], loss_percent = [0, 10]}}]
+      faults = [{}])",
+                                       fault))
+      .report;
+}
+
 // Over three seconds.
 double get_mean_figure(const Report& report, int first_second, std::string_view name) {
   double sum = 0;
@@ -51,15 +62,44 @@ TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
 }
 
 TEST(CpuOverloadTest, BacklogOfATakeoverDrainsOnLossyLinks) {
-  const Report report = simulate_scenario(R"(duration_s = 28
-      publisher = {standby = true}
-      seeders = [{name = "edge", count = 8, upload_cap_mbps = 20000, cpu_cores = 0.03, receive_buffer_datagrams = 2000}]
-      viewers = [{name = "home", count = 580, join_s = [0, 6], rtt_ms = [20, 280], loss_percent = [0, 10]}]
-      faults = [{at_s = 11.8, action = "kill", target = "active_publisher"}])")
-                            .report;
+  const Report report = simulate_lossy_pool(R"({at_s = 11.8, action = "kill", target = "active_publisher"})");
   EXPECT_GT(get_mean_figure(report, 8, "utilization"), 0.75);
-  EXPECT_LT(report.total.skipped_segments, 290);
-  EXPECT_EQ(get_mean_figure(report, 25, "played_segments_per_s"), 580);
+  EXPECT_LT(report.total.skipped_segments, 10);
+  EXPECT_EQ(get_mean_figure(report, 22, "played_segments_per_s"), 580);
+}
+
+TEST(CpuOverloadTest, BacklogOfAPauseDrainsOnLossyLinks) {
+  for (const auto& [pause_s, max_skipped_count] : {std::pair{1, 20}, std::pair{2, 3 * 580}}) {
+    const Report report = simulate_lossy_pool(
+        fmt::format(R"({{at_s = 11.3, duration_s = {}, action = "pause", target = "edge", count = "all"}})", pause_s));
+    EXPECT_LT(report.total.skipped_segments, max_skipped_count) << pause_s;
+    EXPECT_GT(get_mean_figure(report, 22, "played_segments_per_s"), 578) << pause_s;
+  }
+}
+
+TEST(CpuOverloadTest, CrowdStartsThroughOneBootstrapSeeder) {
+  const Report report = simulate_scenario(R"(duration_s = 12
+      seeders = [{name = "edge", count = 5, upload_cap_mbps = 20000, cpu_cores = 0.05},
+                 {name = "bootstrap", count = 1, upload_cap_mbps = 20000, cpu_cores = 0.05}]
+      [[viewers]]
+      name = "home"
+      count = 700
+      join_s = [5, 6]
+      rtt_ms = [10, 40]
+      bootstrap_group = "bootstrap"
+      max_startup_p99_ms = 5000)")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+}
+
+TEST(CpuOverloadTest, CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
+  const Report report = simulate_scenario(R"(duration_s = 20
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 20000, cpu_cores = 0.3, cpu_share_percent = 16.67}]
+      viewers = [{name = "early", count = 400, join_s = [0, 2], rtt_ms = [10, 40]},
+                 {name = "late", count = 1600, join_s = [7, 9], rtt_ms = [10, 40], expects_refusals = true}])")
+                            .report;
+  EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
+  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 890);
 }
 
 TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {

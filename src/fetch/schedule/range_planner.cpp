@@ -71,7 +71,9 @@ bool RangePlanner::request_range(const SchedulingPass& pass, const Turn& turn) {
       is_urgent ? kUrgentCycleDuration
                 : scale_duration(kMaxCycleDuration, std::clamp(headroom - 1, kMinCycleFraction, 1.0));
   // Short bursts cost a narrow link more Statuses, and measure it worse.
-  const int min_size = headroom < kScarceLinkHeadroom ? bursts_.get_max_packet_count() : BurstSizer::kMinBurstSize;
+  int min_size = headroom < kScarceLinkHeadroom ? bursts_.get_max_packet_count() : BurstSizer::kMinBurstSize;
+  // A request for each burst would take half of the CPU time that drains the backlog.
+  if (has_cpu_backlog(state_)) min_size = 2 * kMaxBurstPacketCount;
   const int range_size = std::clamp(static_cast<int>(turn.sender->share_rate * cycle_duration / kMaxIpPacketSize),
                                     std::min(min_size, turn.sender->max_range_size), turn.sender->max_range_size);
   const bool has_standing_jobs = cycle_duration == kMaxCycleDuration && range_size < turn.sender->max_range_size &&

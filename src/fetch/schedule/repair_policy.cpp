@@ -10,7 +10,7 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxRequestCopyCount = 6;
-constexpr int kCpuBacklogCopyCount = 4;  // Of the last round's repairs.
+constexpr int kCpuBacklogCopyCount = 3;  // Of the repairs in the last round but one.
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
 constexpr double kMaxBatchFraction = 0.6;
 constexpr double kSaturatedBatchFraction = 0.3;
@@ -116,8 +116,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
-  if (has_cpu_backlog(state))
-    batch.max_copy_count = std::min(batch.max_copy_count, batch.round_count <= 1 ? kCpuBacklogCopyCount : 1);
+  if (has_cpu_backlog(state) && batch.round_count > 1)
+    batch.max_copy_count = std::min(batch.max_copy_count, batch.round_count == 2 ? kCpuBacklogCopyCount : 1);
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

@@ -8,6 +8,8 @@ namespace {
 
 // A window holds a round trip and this queue, so that the sender does not idle and a backlog stays at the viewer.
 constexpr Duration kQueueDuration = 150ms;
+// Timeouts are long while senders lack CPU time, so a lost request must not fill the window.
+constexpr Duration kCpuQueueDuration = 600ms;
 // How far a sender may be ahead of its maximum rate, so that a large segment does not wait for it.
 constexpr Duration kRateTolerance = 100ms;
 constexpr double kMaxDeficitSeconds = 1;  // A sender that could not take its share does not make up for more.
@@ -22,6 +24,8 @@ bool is_window_full(TimePoint now, const FetchState& state, const SenderRate& se
       outstanding_count +=
           std::popcount(job.packets & ~job.received & make_position_mask(job.part_index, download.get_packet_count()));
   }
+  if (state.pool_delay > 0ms)
+    return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + kCpuQueueDuration);
   const Duration min_backlog = std::ranges::min(state.senders, {}, &Path::get_backlog)->get_backlog();
   if (sender.path->get_backlog() > min_backlog + kQueueDuration) return outstanding_count > 0;
   return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + kQueueDuration);

@@ -10,7 +10,7 @@ constexpr std::uint8_t kWelcomeType = 3;
 constexpr std::uint8_t kRequestType = 5;
 constexpr std::uint8_t kStatusType = 6;
 // With a commit and 10 members. A media packet is larger, and one flipped bit gives it the type of a Welcome.
-constexpr std::size_t kMaxWelcomeSize = 215 + 94 * 10;
+constexpr std::size_t kMaxWelcomeSize = 218 + 94 * 10;
 
 // Reads zeros past the end, and remembers that it did.
 class FieldReader {
@@ -110,6 +110,7 @@ SegmentNumber observe_edge_segment(ByteView payload) {
   if (is_welcome(payload)) {
     FieldReader reader(payload, 44);
     const bool has_commit = (reader.read_integer<std::uint8_t>() & 2) != 0;
+    reader.skip_bytes(3);  // The age of the Hello, and flags.
     return has_commit ? reader.read_integer<std::uint64_t>() : 0;
   }
   if (!has_type(payload, kStatusType)) return 0;

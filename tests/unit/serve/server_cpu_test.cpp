@@ -75,8 +75,8 @@ TEST_F(ServerCpuTest, ShedsTheLargestTokenFirstAndThenTheLatestSessions) {
   run_thread(3s, 80ms, 20ms);
   run_thread(1s, 50ms, 0ms, 300ms);
   EXPECT_EQ(count_shed_viewers(0, 20), 16);  // Four connections are ordinary.
-  EXPECT_EQ(count_shed_viewers(20, 30), 30);
-  EXPECT_EQ(count_shed_viewers(60, 40), 0);
+  EXPECT_EQ(count_shed_viewers(20, 40), 40);
+  EXPECT_EQ(count_shed_viewers(70, 30), 0);
   EXPECT_EQ(server.get_statistics().shed_viewer_count, count_shed_viewers(0, 100));
 }
 
@@ -123,6 +123,18 @@ TEST_F(ServerCpuTest, DropsWhatHasExpiredInTheReceiveQueue) {
   EXPECT_EQ(count_packets(viewer), 2);
   EXPECT_EQ(get_messages<Status>(viewer).at(0).request_age, 1s);
   EXPECT_TRUE(get_messages<Welcome>(viewer).empty());
+}
+
+TEST_F(ServerCpuTest, OneWelcomeAnswersTheQueuedHellosOfAClientAndReportsTheirAge) {
+  add_viewers(10, 0, 1min);
+  run_thread(3s, 70ms, 30ms);
+  const TestClient client = make_client();
+  for (const Duration age : {3100ms, 900ms, 600ms, 300ms})
+    server.receive_datagram(now, {client.endpoint, encode_hello(client), nullptr, now - age});
+  const std::vector<Welcome> welcomes = get_messages<Welcome>(client);
+  ASSERT_EQ(welcomes.size(), 1U);
+  EXPECT_EQ(welcomes[0].hello_age, 900ms);
+  EXPECT_TRUE(welcomes[0].load.is_cpu_limited);
 }
 
 TEST_F(ServerCpuTest, ConnectionIdSelectsTheQueueOfItsRole) {
