@@ -37,6 +37,8 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   is_update_due_ = now < next_update_time_;
   if (is_update_due_) return;
   const std::vector<const Invitation*> invitations = monitor_.find_invitations(now);
+  start_time_ = std::min(start_time_, now);
+  has_awaited_origin_ |= scope.fed_count == 0 && now - start_time_ > kMaxOriginBusyDuration / 2;
   // The newest segments cannot be published before a longer backlog is.
   const bool serves_newest_first =
       has_fast_origin(scope.fed_count) && scope.first_pending_segment + kJoinSegmentCount + 1 >= scope.end_segment;
@@ -51,11 +53,14 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (is_newest && scope.serves_viewers) segment.holder_only_priority = segment.copied_priority = JobPriority::kJoin;
     // Seeders that catch up together take different segments first, which they can then exchange.
     if (!is_newest) segment.score = compute_copy_score(number, {own_endpoint, DataRate::from_mbps(1)});
-    segment.is_origin_only = serves_newest_first && number + kJoinSegmentCount >= scope.end_segment;
     const bool is_pending = number >= scope.first_pending_segment;
     assign_copy(is_pending ? find_quorum_deficit(invitations, number) : find_holder_deficit(now, invitations, segment),
                 own_endpoint,
                 is_pending ? JobPriority::kFirstCopy : find_highest_priority(fetcher_.get_paths(), number), segment);
+    if (!serves_newest_first) continue;
+    if (number + kJoinSegmentCount >= scope.end_segment) segment.origin_rank = 1;
+    // The 2 s for restoring holders may have begun with this process, long before the origin returned.
+    if (is_restoration(segment.copied_priority) && has_awaited_origin_) segment.origin_rank = 0;
   }
   if (!segments.empty()) next_update_time_ = now + kMinUpdateInterval;
   fetcher_.set_backfill_segments(now, std::move(segments));

@@ -58,7 +58,9 @@ class BackfillPlanner {
   const HolderMonitor& monitor_;
   ReplicaFetcher& fetcher_;
   SegmentNumber newest_missing_segment_ = 0;
+  TimePoint start_time_ = kNever;  // Of the first plan.
   TimePoint next_update_time_ = kDistantPast;
+  bool has_awaited_origin_ = false;
   bool is_update_due_ = false;
 };
 

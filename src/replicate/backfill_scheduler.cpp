@@ -193,9 +193,10 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
       };
       candidate.sources.erase(std::ranges::remove_if(candidate.sources, is_reserved).begin(), candidate.sources.end());
       if (const auto origin = std::ranges::find_if(candidate.sources, &Path::is_origin);
-          segment.is_origin_only && origin != candidate.sources.end()) {
+          segment.origin_rank && origin != candidate.sources.end()) {
         candidate.sources = {*origin};
         candidate.priority = JobPriority::kFirstCopy;
+        candidate.holder_count = *segment.origin_rank;
       }
       if (candidate.packets == 0 || candidate.sources.empty()) continue;
       candidates.push_back(std::move(candidate));

@@ -56,6 +56,20 @@ TEST(RestorationTest, RestoresFromAHolderWhoseLossyLinkCarriesATenthOfItsCap) {
   }
 }
 
+// The holder is too slow, and the publisher returns with 0.85 s left, which the newest segments alone would take.
+TEST(RestorationTest, ReturningPublisherFirstEndsADeficitThatBeganWithoutIt) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    Scenario scenario = make_sole_holder_scenario(7, 52, 7);
+    scenario.seeders[1].rtt_ms = {19, 56};
+    scenario.seed = seed;
+    scenario.duration_s = 9;
+    scenario.faults = {make_fault(4.93, FaultAction::kPartition, kPublisherTarget, 1.64),
+                       make_fault(5.16, FaultAction::kKill, "edge", 0.26, 52)};
+    expect_restoration(scenario);
+  }
+}
+
 TEST(RestorationTest, SmallSeedersShareTheForwarding) { expect_restoration(make_sole_holder_scenario(90, 5, 25)); }
 
 TEST(RestorationTest, LargeSeederFetchesForASmallOne) {
