@@ -208,8 +208,9 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
   const ByteView message = encode_message(notice, control_key_, buffer);
   for (const auto& [source, registration] : registry_.get_registrations()) {
     // A large pool learns of an epoch from its peers. The heartbeats that notices cause would delay the first commit.
+    // A seeder that the predecessor feeds has no peers.
     const bool is_urgent =
-        registration.is_fed || (notice.epoch_record && registration.heartbeat_interval == kFastHeartbeatInterval);
+        registration.is_fed || (notice.epoch_record && (registration.is_voter() || registration.heartbeat.origin));
     if (can_be_fed(registration) && is_urgent) server_.send_message(now, source, message);
   }
 }

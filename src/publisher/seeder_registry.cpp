@@ -13,6 +13,8 @@ constexpr int kMinVoterCount = 15;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
+// The seeders that a standby counts and would feed may fail together with the active publisher.
+constexpr Duration kStandbyVoterTimeout = 200ms;
 // Without any heartbeat for this long, the publisher is the likely cause. No seeder has expired by then.
 constexpr Duration kContactTimeout = 2 * kFastHeartbeatInterval;
 // A seeder that started during a silence is heard within this time of its next heartbeat: half of the longest round
@@ -125,9 +127,9 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   next_scan_time_ = now + kScanIntervalPerSeeder * std::ssize(registrations_);
   DataRate total_cap;
   for (auto& [source, registration] : registrations_) {
-    if (now - registration.heartbeat_time > registration.heartbeat_interval + kLivenessTimeout) {
-      set_live(registration, false);
-    }
+    const bool is_replaceable = has_backlog && registration.is_voter() && live_count_ > kMinVoterCount;
+    const Duration timeout = is_replaceable ? kStandbyVoterTimeout : kLivenessTimeout;
+    if (now - registration.heartbeat_time > registration.heartbeat_interval + timeout) set_live(registration, false);
     if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
   }
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {

@@ -18,6 +18,10 @@ constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
 constexpr std::size_t kRelayCandidateCount = 4;
+// A pool that is this small needs each seeder for its quorum, so all peers are tried if that fits this share of the
+// cap.
+constexpr std::size_t kMaxRelayCandidateCount = 16;
+constexpr double kRelaySearchShare = 0.02;
 // Relaying may take about this share of the upload cap, averaged over kRelayBudgetDuration.
 constexpr double kRelayShare = 0.1;
 constexpr Duration kRelayBudgetDuration = 1s;
@@ -193,6 +197,13 @@ void PublisherClient::handle_new_epoch(TimePoint now) {
   report_state(now);
 }
 
+void PublisherClient::request_epoch_record(TimePoint now) {
+  if (now - epoch_request_time_ < kSlowHeartbeatInterval) return;
+  epoch_request_time_ = now;
+  report_to_standbys(now);
+  update_next_timeout(now);
+}
+
 void PublisherClient::forward_corruption_report(TimePoint now, const ForwardedReport& report) {
   if (corruption_reports_.add_report(now, report)) report_state(now);
 }
@@ -299,11 +310,19 @@ StandbyId PublisherClient::find_standby_id(TimePoint now, const Route& route) co
 }
 
 void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) {
-  if (!needs_new_peer) return send_relay(routes_.back().reply_source, message);
+  // The last relay may be the only one, and a missing reply only a loss.
+  const Endpoint& last_relay = routes_.back().reply_source;
+  if (last_relay != Endpoint{}) send_relay(last_relay, message);
+  if (!needs_new_peer) return;
   const std::vector<MemberRecord>& members = *members_.get_members();
+  const DataRate search_rate = DataSize{std::ssize(message)} * std::ssize(members) / kFastHeartbeatInterval;
+  const bool tries_all =
+      members.size() <= kMaxRelayCandidateCount && search_rate < state_.upload_cap * kRelaySearchShare;
+  const std::size_t candidate_count = tries_all ? members.size() : std::min(kRelayCandidateCount, members.size());
   const std::size_t first_index = random_.draw_index(members.size());
-  for (std::size_t offset = 0; offset < std::min(kRelayCandidateCount, members.size()); ++offset) {
-    send_relay(members[(first_index + offset) % members.size()].endpoint, message);
+  for (std::size_t offset = 0; offset < candidate_count; ++offset) {
+    const Endpoint& peer = members[(first_index + offset) % members.size()].endpoint;
+    if (peer != last_relay) send_relay(peer, message);
   }
 }
 

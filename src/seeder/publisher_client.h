@@ -42,6 +42,8 @@ class PublisherClient {
   // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
   void acknowledge_segment(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
+  // Asks the standbys for the record of a higher epoch, which a peer has named without a signature.
+  void request_epoch_record(TimePoint now);
   void forward_corruption_report(TimePoint now, const ForwardedReport& report);
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
@@ -111,6 +113,7 @@ class PublisherClient {
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;
+  TimePoint epoch_request_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;
   TimePoint forwarding_time_ = kNever;      // Of the first heartbeat that it relayed since it last heard the owner.

@@ -73,6 +73,9 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   } else {
     if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
     fetcher_.receive_datagram(now, datagram);
+    const Path* path = type == MessageType::kStatus ? fetcher_.find_path(datagram.source) : nullptr;
+    if (path != nullptr && path->get_status().clock.epoch > position_.epoch)
+      publisher_client_.request_epoch_record(now);
     // While it catches up, any announcement may bring new work.
     has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || replicator_.get_newest_missing_segment() != 0);
   }

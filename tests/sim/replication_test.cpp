@@ -77,6 +77,17 @@ TEST(ReplicationTest, IsolatedSeedersKeepUpThroughPeers) {
   }
 }
 
+TEST(ReplicationTest, IsolatedSeedersFindTheOnlyRelayBeforeTheyLeaveTheQuorum) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Scenario scenario = make_pool_scenario(12, 4, seed);
+    scenario.viewers.clear();
+    scenario.seeders[0].upload_cap_mbps = {35};
+    scenario.seeders[0].rtt_ms = {60};
+    scenario.faults = {make_fault(2, FaultAction::kIsolateFromPublisher, "edge", std::nullopt, 11)};
+    EXPECT_TRUE(check_report(simulate_scenario(scenario).report)) << "seed " << seed;
+  }
+}
+
 // Relays carry heartbeats only to the active publisher, so the standby knows four of the six seeders.
 TEST(ReplicationTest, QuorumCountsIsolatedSeedersAtATakeover) {
   for (const double failure_s : {6.1, 6.3, 6.6, 6.9}) {

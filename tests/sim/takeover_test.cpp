@@ -80,6 +80,24 @@ TEST(TakeoverTest, SuccessorsLinkDoesNotDelayItsSecondCommit) {
   EXPECT_LT(result.find_events<PublishedEvent>(1).at(1).first, 5030ms);
 }
 
+// Counts the media packets that arrive before `end_time`, by segment.
+class PacketCounter : public WrappedNode {
+ public:
+  PacketCounter(const NodeContext& context, NodeOutput& output, std::map<SegmentNumber, int>* counts,
+                TrueTime end_time = 1h)
+      : WrappedNode(context, output), counts_(*counts), end_time_(end_time) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (const auto header = parse_packet_header(datagram.payload); header && get_true_time() < end_time_)
+      ++counts_[header->segment];
+    WrappedNode::receive_datagram(now, datagram);
+  }
+
+ private:
+  std::map<SegmentNumber, int>& counts_;
+  TrueTime end_time_;
+};
+
 SimulationResult simulate_large_pool(std::string_view action) {
   return simulate_scenario(fmt::format(R"(duration_s = 5
       publisher = {{standby = true}}
@@ -105,6 +123,21 @@ TEST(TakeoverTest, LargePoolDetectsALostFeedAsQuicklyAsASmallOne) {
   EXPECT_LT(simulate_large_pool("lose_feed").find_events<IngestStartedEvent>(1).at(0).first, 2900ms + 700ms);
 }
 
+TEST(TakeoverTest, LargePoolLearnsOfAnEpochBeforeItsFirstCommit) {
+  // The seeders that would be fed are the largest, and fail together with the publisher.
+  std::map<SegmentNumber, int> packet_counts;
+  const SimulationResult result =
+      simulate_scenario(R"(duration_s = 4
+      publisher = {standby = true, site = "east"}
+      seeders = [{name = "large", site = "east", count = 25, upload_cap_mbps = 1000},
+                 {name = "edge", count = 250, upload_cap_mbps = 400}]
+      faults = [{at_s = 3.05, action = "kill", target = "east"}])",
+                        {.wrap_node = wrap_group<PacketCounter>("edge", &packet_counts, 3900ms)});
+  const auto [takeover_time, first_segment] = result.find_events<IngestStartedEvent>(1).at(0);
+  EXPECT_LT(takeover_time, 3050ms + 600ms);
+  EXPECT_GT(packet_counts[first_segment.descriptor.segment] / 250, 4 * kPacketsPerPart);
+}
+
 TEST(TakeoverTest, StallOfThePoolCausesNoTakeover) {
   for (const double duration_s : {0.5, 0.8, 1.0}) {
     const std::string faults =
@@ -119,21 +152,6 @@ TEST(TakeoverTest, ShortOutageCausesNoSwitchToAnIndependentEncoder) {
   const std::string publisher = fmt::format(R"({}, standby_feed = "independent")", kStandby);
   expect_reported_duration(simulate_faults(publisher, format_fault("partition", "publisher", 8.3, 0.45)), 0s, 0s);
 }
-
-// Counts the media packets that arrive, by segment.
-class PacketCounter : public WrappedNode {
- public:
-  PacketCounter(const NodeContext& context, NodeOutput& output, std::map<SegmentNumber, int>* counts)
-      : WrappedNode(context, output), counts_(*counts) {}
-
-  void receive_datagram(TimePoint now, const Datagram& datagram) override {
-    if (const auto header = parse_packet_header(datagram.payload)) ++counts_[header->segment];
-    WrappedNode::receive_datagram(now, datagram);
-  }
-
- private:
-  std::map<SegmentNumber, int>& counts_;
-};
 
 TEST(TakeoverTest, LossyViewersKeepThePacketsOfIncompleteParts) {
   std::map<SegmentNumber, int> packet_counts;
