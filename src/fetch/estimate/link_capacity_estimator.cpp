@@ -20,14 +20,13 @@ void LinkCapacityEstimator::add_sample(TimePoint now, DataRate arrival_rate) {
   std::array sorted_samples = samples_;
   const auto count = std::min<std::int64_t>(sample_count_, kSampleCount);
   std::sort(sorted_samples.begin(), sorted_samples.begin() + count);
-  // A bottleneck gives rates that agree but for timing noise, which the maximum would follow. Jitter stretches bursts
-  // by random amounts, and then only the fastest says anything.
+  // A bottleneck gives rates that agree but for timing noise. Jitter stretches most bursts, and compresses a few.
   const float upper_quartile = sorted_samples[count * 3 / 4];
   median_rate_ = DataRate{sorted_samples[(count - 1) / 2]};
   is_consistent_ = upper_quartile < sorted_samples[count / 4] * kMaxQuartileRatio;
   // The first bursts may agree by chance.
   if (count < kUpdateSampleCount) return;
-  capacity_ = DataRate{is_consistent_ ? sorted_samples[count / 2] : sorted_samples[count - 1]};
+  capacity_ = DataRate{is_consistent_ ? sorted_samples[count / 2] : upper_quartile};
 }
 
 void LinkCapacityEstimator::renew_estimate(TimePoint now) {

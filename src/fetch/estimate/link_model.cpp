@@ -12,7 +12,7 @@ using enum FetchPolicy::RateControl;
 constexpr double kContendedShareCount = 1.4;
 // In a short queue the viewer's trains lose less than TCP's bursts, for which the equation stands.
 constexpr double kShortQueueShareCount = 0.7;
-constexpr double kPolicedShareCount = 0.4;
+constexpr double kPolicedShareCount = 0.6;
 constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
@@ -77,7 +77,9 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
-  if (is_limited() && recovery_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
+  // Bursts pass a policer without delay however many flows share it.
+  const bool is_policer_shared = is_policed() && link_rate_ > stream_rate_ * kMinSaturatedRateFactor;
+  if (is_limited() && !is_policer_shared && recovery_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
   // A probe may overflow a short queue that paced packets pass.
   if (sample.is_probe) return;
   activity_time_ = now;

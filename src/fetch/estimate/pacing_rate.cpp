@@ -12,6 +12,7 @@ constexpr int kMinWindowPacketCount = 20;
 constexpr Duration kMinWindowDuration = 60ms;
 constexpr Duration kExactWindowDuration = 400ms;  // Near the limit, a window must be long against jitter.
 constexpr double kOverloadLoss = 0.04;            // Beyond the random loss and three standard errors.
+constexpr double kMaxRunLoss = 0.7;
 constexpr Duration kOverloadDelay = 30ms;
 constexpr double kLastingDelayRise = 0.002;  // Per second. The viewer's own queue builds up and drains much faster.
 constexpr double kFastGrowth = 1.25;
@@ -25,6 +26,9 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
     window_ = {now, sample.send_time};
     return;
   }
+  const PacketMask interior = sample.requested & make_prefix_mask(static_cast<int>(std::bit_width(sample.received)));
+  const PacketMask lost = interior & ~sample.received;
+  run_loss_.add_packets(std::popcount(lost << 1 & interior), std::popcount(lost << 1 & lost));
   window_.packet_count += std::popcount(sample.requested);
   window_.received_count += std::popcount(sample.received);
   window_.min_queue_delay = std::min(window_.min_queue_delay, sample.queue_delay.value_or(Duration::max()));
@@ -44,10 +48,10 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
     own_delay_ = window.min_queue_delay - lasting_delay_;
   }
   const double loss = 1 - static_cast<double>(window.received_count) / window.packet_count;
-  const bool is_lossy =
-      loss > random_loss +
-                 (now - overload_time_ > kOverloadMemory ? 5 : 3) * std::sqrt(random_loss / window.packet_count) +
-                 kOverloadLoss;
+  // Runs multiply the variance of a loss ratio, as in a two-state Markov chain.
+  const double run_loss = std::min(run_loss_.get_loss(0, 5), kMaxRunLoss);
+  const double error = std::sqrt(random_loss / window.packet_count * (1 + run_loss) / (1 - run_loss));
+  const bool is_lossy = loss > random_loss + (now - overload_time_ > kOverloadMemory ? 5 : 3) * error + kOverloadLoss;
   const DataRate carried_rate = kMaxIpPacketSize * window.received_count / duration / (1 - std::min(loss, random_loss));
   const bool was_overloaded = std::exchange(is_overloaded_, is_lossy || own_delay_ > kOverloadDelay);
   if (is_overloaded_) {

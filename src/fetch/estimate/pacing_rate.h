@@ -34,6 +34,7 @@ class PacingRate {
   };
 
   Window window_;
+  LossEstimator run_loss_{200};  // Of packets that follow a lost one. An overflow takes tails, which do not count.
   DataRate rate_;
   Duration lasting_delay_{};  // The part of the queueing delay that is other flows', or a longer route's.
   Duration own_delay_{};

@@ -11,6 +11,7 @@ constexpr DataSize kStatusSize{160};          // Follows each burst.
 constexpr Duration kMaxBurstDuration = 50ms;  // Of the link's time: the queueing delay that a burst causes other flows.
 constexpr int kInverseDrainShare = 4;         // The narrowest link has a quarter of its rate to drain that delay.
 constexpr double kTrainSizeFactor = 0.6;      // Of a burst's size. A train's losses show only at its end.
+constexpr Duration kArrivalTimeError = 20ms;
 // Trains measure nothing, so a burst follows this many of their packets.
 constexpr int kProbeIntervalPacketCount = 100;
 
@@ -68,12 +69,16 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
   const Duration duration = kMaxIpPacketSize * burst.packet_count / rate;
   TimePoint arrival_time = std::max(now + get_timing_margin(), burst.release_time) + rtt;
   int lane = 0;
+  const auto period = find_period(arrival_time, duration);
+  // A repair may queue outside its own period, and for longer if it would otherwise miss its deadline.
+  const bool is_period_late = burst.is_urgent && period.first + duration + path.get_rtt() - rtt + kArrivalTimeError >
+                                                     burst.pieces.front().download->deadline;
+  const Duration max_queue_delay = is_period_late ? 2 * kMaxBurstDuration : kMaxBurstDuration / 2;
   const TimePoint drain_time = std::max(drain_time_, now) + duration * kInverseDrainShare;
-  if (burst.is_urgent && !state_.link.has_shallow_queue() &&
-      drain_time < now + kMaxBurstDuration / 2 * kInverseDrainShare) {
+  if (burst.is_urgent && !state_.link.has_shallow_queue() && drain_time < now + max_queue_delay * kInverseDrainShare) {
     drain_time_ = drain_time;
   } else {
-    std::tie(arrival_time, lane) = find_period(arrival_time, duration);
+    std::tie(arrival_time, lane) = period;
   }
   const Duration slot_duration = (kMaxIpPacketSize + DataSize{kStatusSize.bytes / 8}) / rate;
   const Duration lane_interval = slot_duration * kLaneCount;
@@ -85,10 +90,13 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
 
   const TimePoint start_time = arrival_time - rtt;
   const Duration train_interval = is_train() && !burst.is_probe ? std::min(lane_interval, kMaxTrainInterval) : 0us;
+  const bool may_arrive_late = burst.is_urgent && rate > state_.profile.get_rate() * 2;
   int packet_count = 0;
   for (const BurstRequest::Piece& piece : burst.pieces) {
     const TimePoint send_time = start_time + train_interval * packet_count;
     if (send_time > std::min(piece.download->deadline, now + RequestBudget::kHorizon)) continue;
+    // The sender would drop the job, and its period on the link would stay unused.
+    if (!may_arrive_late && send_time + rtt - kArrivalTimeError > piece.download->deadline) continue;
     const PacketMask packets = select_lowest_packets(piece.packets, path.get_available_count(send_time));
     if (packets == 0) break;
     jobs_.add_job(now, path,
@@ -99,7 +107,7 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
                    .deadline = piece.download->deadline,
                    .train_interval = train_interval,
                    .is_probe = burst.is_probe,
-                   .may_arrive_late = burst.is_urgent && rate > state_.profile.get_rate() * 2},
+                   .may_arrive_late = may_arrive_late},
                   burst.request_copy_count);
     packet_count += std::popcount(packets);
   }

@@ -22,6 +22,15 @@ constexpr Duration kLinkWaitDuration = 70ms;  // In a shallow queue, a repair wa
 // With less time left, a stall of the pool may take all further rounds, so a repair that has failed gets copies.
 constexpr Duration kStallReserve = 2100ms;
 constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment that is complete this early survives one.
+// On a narrow link, copies delay the next segment. A batch gets those that this risk needs, or this many packets.
+constexpr double kNarrowLinkRisk = 1e-3;
+constexpr int kNegligiblePacketCount = 16;
+
+int compute_narrow_link_copy_count(const FetchState& state, int packet_count) {
+  const double loss = std::clamp(state.link.get_run_loss(), 0.01, 0.5);
+  const double copy_count = std::ceil(std::log(kNarrowLinkRisk / packet_count) / std::log(loss));
+  return std::max(static_cast<int>(copy_count), kNegligiblePacketCount / packet_count);
+}
 
 TimePoint compute_due_time(const FetchState& state, const Download& download, TimePoint loss_time,
                            TimePoint final_time) {
@@ -118,6 +127,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                  1);
   if (has_cpu_backlog(state) && batch.round_count > 1)
     batch.max_copy_count = std::min(batch.max_copy_count, batch.round_count == 2 ? kCpuBacklogCopyCount : 1);
+  if (state.link.get_pacing_rate() < state.profile.get_rate() * 2)
+    batch.max_copy_count = std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

@@ -8,6 +8,8 @@ namespace {
 
 // A window holds a round trip and this queue, so that the sender does not idle and a backlog stays at the viewer.
 constexpr Duration kQueueDuration = 150ms;
+// A small sender has few viewers, so one viewer's large segment doubles the wait of the others.
+constexpr Duration kSmallSenderQueueDuration = 300ms;
 // Timeouts are long while senders lack CPU time, so a lost request must not fill the window.
 constexpr Duration kCpuQueueDuration = 600ms;
 // How far a sender may be ahead of its maximum rate, so that a large segment does not wait for it.
@@ -16,19 +18,20 @@ constexpr double kMaxDeficitSeconds = 1;  // A sender that could not take its sh
 
 // Jobs that wait long for their parts are no load on the sender.
 bool is_window_full(TimePoint now, const FetchState& state, const SenderRate& sender) {
+  const Duration queue_duration = has_small_senders(state) ? kSmallSenderQueueDuration : kQueueDuration;
   int outstanding_count = 0;
   for (const PendingJob& job : sender.path->get_jobs()) {
     const Download& download = *find_download(state.downloads, job.segment);
     if (job.part_index < download.get_known_part_count() ||
-        std::chrono::abs(now - job.send_time) < sender.path->get_rtt() + kQueueDuration)
+        std::chrono::abs(now - job.send_time) < sender.path->get_rtt() + queue_duration)
       outstanding_count +=
           std::popcount(job.packets & ~job.received & make_position_mask(job.part_index, download.get_packet_count()));
   }
   if (state.pool_delay > 0ms)
     return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + kCpuQueueDuration);
   const Duration min_backlog = std::ranges::min(state.senders, {}, &Path::get_backlog)->get_backlog();
-  if (sender.path->get_backlog() > min_backlog + kQueueDuration) return outstanding_count > 0;
-  return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + kQueueDuration);
+  if (sender.path->get_backlog() > min_backlog + queue_duration) return outstanding_count > 0;
+  return kMaxIpPacketSize * outstanding_count > sender.max_rate * (sender.path->get_rtt() + queue_duration);
 }
 
 }  // namespace

@@ -179,10 +179,10 @@ TEST(LinkCapacityEstimatorTest, IgnoresTimingNoiseAndExpires) {
   EXPECT_EQ(estimator.get_capacity(TimePoint{6s}), std::nullopt);
 }
 
-TEST(LinkCapacityEstimatorTest, TakesFastestOfJitteredBursts) {
+TEST(LinkCapacityEstimatorTest, TakesUpperQuartileOfJitteredBursts) {
   LinkCapacityEstimator estimator;
   for (int index = 1; index <= 32; ++index) estimator.add_sample(TimePoint{}, DataRate::from_mbps(index));
-  EXPECT_EQ(estimator.get_capacity(TimePoint{}), DataRate::from_mbps(32));
+  EXPECT_EQ(estimator.get_capacity(TimePoint{}), DataRate::from_mbps(25));
 }
 
 TEST(RepairCopyCountTest, RisesAsRoundsRunOut) {
