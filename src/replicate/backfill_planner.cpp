@@ -17,16 +17,6 @@ bool is_participant(std::span<const Invitation* const> invitations, const Endpoi
   });
 }
 
-// For a segment that is not pending. If no sender has its commit, it was most likely discarded, and certainly if its
-// own publisher lacks the commit. Its copies would then delay the viewers that catch up after the same outage.
-JobPriority find_highest_priority(const Paths& paths, SegmentNumber segment) {
-  if (is_announced(paths, segment)) return JobPriority::kFirstCopy;
-  const bool is_discarded = std::ranges::any_of(paths, [&](const auto& path) {
-    return path->is_origin() && path->get_status().holdings && segment >= path->get_status().clock.epoch;
-  });
-  return is_discarded ? JobPriority::kSpareCopy : JobPriority::kFallbackCopy;
-}
-
 }  // namespace
 
 bool is_announced(const Paths& paths, SegmentNumber segment) {
@@ -54,9 +44,10 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     // Seeders that catch up together take different segments first, which they can then exchange.
     if (!is_newest) segment.score = compute_copy_score(number, {own_endpoint, DataRate::from_mbps(1)});
     const bool is_pending = number >= scope.first_pending_segment;
+    // One that is not pending and whose commit no sender has was most likely discarded.
+    const bool is_needed = is_pending || is_announced(fetcher_.get_paths(), number);
     assign_copy(is_pending ? find_quorum_deficit(invitations, number) : find_holder_deficit(now, invitations, segment),
-                own_endpoint,
-                is_pending ? JobPriority::kFirstCopy : find_highest_priority(fetcher_.get_paths(), number), segment);
+                own_endpoint, is_needed ? JobPriority::kFirstCopy : JobPriority::kFallbackCopy, segment);
     if (!serves_newest_first) continue;
     if (number + kJoinSegmentCount >= scope.end_segment) segment.origin_rank = 1;
     // The 2 s for restoring holders may have begun with this process, long before the origin returned.

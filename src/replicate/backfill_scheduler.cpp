@@ -24,8 +24,6 @@ constexpr int kMaxHolderCount = 8;  // Parts with more are equally safe.
 constexpr Duration kPollDelay = 25ms;
 constexpr Duration kOverdueDelay = 100ms;
 constexpr Duration kJobTimeout = 1500ms;
-// For the jobs that are not urgent, on a link that overflows.
-constexpr Duration kCongestedJobDelay = 200ms;
 // A repair is repeated until it fails with at most this probability, if its sender has nothing else to send.
 constexpr double kRepairRisk = 0.02;
 constexpr int kMaxRepairCopyCount = 4;
@@ -242,12 +240,11 @@ void BackfillScheduler::request_part(TimePoint now, const Candidate& candidate, 
   const bool is_final = candidate.priority != JobPriority::kSpareCopy &&
                         missing_count < compute_window_packet_count(now, *path, candidate.priority);
   int copy_count = is_repair && is_final ? compute_copy_count(*path, packets) : 1;
-  const bool is_delayed = must_delay_job(now, *path, candidate.priority);
   const Duration deadline_delay = kMinDeadlineDelay + kDeadlineStep * (candidate.holder_count - (is_repair ? 1 : 0));
   const PendingJob job{.segment = candidate.segment,
                        .part_index = static_cast<std::uint8_t>(candidate.part_index),
                        .packets = packets,
-                       .send_time = now + (is_delayed ? kCongestedJobDelay : 0ms),
+                       .send_time = now,
                        .deadline = now + deadline_delay,
                        .priority = candidate.priority};
   for (; copy_count > 0 && can_add_job(now, *path, candidate.priority); --copy_count) {

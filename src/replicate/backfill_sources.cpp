@@ -18,7 +18,7 @@ constexpr int kLiveJobCount = 6;
 constexpr Duration kMaxExtraDuration = 200ms;
 // A saturated peer may have first copies to send, which this client cannot see. Its job then waits until it is overdue.
 constexpr Duration kSaturatedPeerDelay = 300ms;
-// Above this loss, the windows of urgent jobs shrink too, and the other jobs are delayed.
+// Above this loss, the windows of urgent jobs shrink too.
 constexpr double kCongestionLoss = 0.25;
 // Loss this soon after a corrupt packet is attributed to corruption.
 constexpr Duration kCorruptionDuration = 1500ms;
@@ -68,10 +68,6 @@ bool can_add_job(TimePoint now, const Path& path, JobPriority priority) {
          std::ranges::count(jobs, false, &PendingJob::is_acknowledged) <
              kMaxRequestJobCount - (reserved_count + kLiveJobCount) / 2 &&
          count_pending_packets(path, priority) < compute_window_packet_count(now, path, priority);
-}
-
-bool must_delay_job(TimePoint now, const Path& path, JobPriority priority) {
-  return !is_urgent(priority) && get_link_loss(now, path) > kCongestionLoss;
 }
 
 // A lost share counts as that share of a second.

@@ -14,8 +14,6 @@ constexpr bool is_urgent(JobPriority priority) { return priority < JobPriority::
 // The most packets that may be pending in jobs of at least `priority`.
 [[nodiscard]] int compute_window_packet_count(TimePoint now, const Path& path, JobPriority priority);
 [[nodiscard]] bool can_add_job(TimePoint now, const Path& path, JobPriority priority);
-// Whether the sender's link overflows, and `priority` is not urgent.
-[[nodiscard]] bool must_delay_job(TimePoint now, const Path& path, JobPriority priority);
 // How long a new job would take.
 [[nodiscard]] Duration estimate_job_duration(TimePoint now, const Path& path, JobPriority priority);
 // Returns null if no good source has room for a job.

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "fetch/schedule/repair_policy.h"
 #include "replicate/origin_preference.h"
 
 namespace braidcast {
@@ -12,11 +11,8 @@ namespace {
 constexpr int kStandingPartCount = 8;  // How far the jobs at the origin run ahead.
 constexpr int kStandingRequestCopyCount = 3;
 constexpr int kCommitRequestCopyCount = 2;
-constexpr int kMaxCopiedPacketCount = 240;
-constexpr double kPresumedLoss = 0.05;     // A seeder's paths have no link in common whose loss it could measure.
 constexpr Duration kRetryInterval = 40ms;  // While the sources' limits refuse a job.
 constexpr Duration kCommitGracePeriod = 250ms;
-constexpr int kUrgentRoundCount = 3;
 constexpr double kCostPerJob = 0.03;  // Also the range of the random term, which spreads jobs over equal sources.
 // A peer's pending jobs are limited to what a round trip carries at this multiple of the stream's rate. The first peer
 // to announce a backlog would otherwise send all of it to each of its clients, while the others are idle.
@@ -54,13 +50,10 @@ TimePoint LiveScheduler::schedule_jobs(TimePoint now) {
   return next_time;
 }
 
-PathList LiveScheduler::rank_sources(TimePoint now, const Download& download) {
-  const bool is_urgent = state_.compute_round_count(now, download.deadline) <= kUrgentRoundCount;
+PathList LiveScheduler::rank_sources() {
   absl::InlinedVector<std::pair<double, const Path*>, 12> costs;
   for (const Path* path : state_.senders) {
-    if (now + path->get_rtt() * 9 / 10 > download.deadline) continue;
-    const Duration delay =
-        path->get_estimates().get_timeout_margin() + path->get_backlog() + path->get_rtt() / (is_urgent ? 1 : 10);
+    const Duration delay = path->get_estimates().get_timeout_margin() + path->get_backlog() + path->get_rtt() / 10;
     const double job_count = static_cast<double>(path->get_jobs().size()) + random_.draw_fraction();
     costs.emplace_back(state_.estimate_loss(*path) + to_seconds(delay) + kCostPerJob * job_count, path);
   }
@@ -86,33 +79,21 @@ void LiveScheduler::request_standing_jobs(TimePoint now, const Path& origin, con
 }
 
 void LiveScheduler::request_missing_packets(TimePoint now, const Download& download) {
-  const int missing_count = download.get_missing_count();
-  if (missing_count == 0) return;
-  const int round_count = state_.compute_round_count(now, download.deadline);
-  PathList sources = rank_sources(now, download);
+  if (download.get_missing_count() == 0) return;
+  PathList sources = rank_sources();
   const int part_count = download.get_known_part_count();
   // Seeders that begin with different parts can exchange them.
   const int first_index = static_cast<int>(random_.draw_index(part_count));
-  for (int offset = 0; offset < part_count && !sources.empty(); ++offset) {
+  for (int offset = 0; offset < part_count; ++offset) {
     const int part_index = (first_index + offset) % part_count;
-    const PacketMask missing = download.get_missing_packets(part_index);
-    const PacketMask repeated = missing & download.get_parts()[part_index].requested_twice;
-    for (const PacketMask packets : {repeated, missing & ~repeated}) {
-      if (packets == 0) continue;
-      const int copy_count = std::clamp(kMaxCopiedPacketCount / missing_count, 1,
-                                        compute_repair_copy_count(kPresumedLoss, round_count, packets == repeated));
-      PathList copy_sources = sources;
-      for (int copy_index = 0; copy_index < copy_count; ++copy_index) {
-        request_copy(now, download, part_index, packets, copy_sources);
-        std::ranges::rotate(copy_sources, copy_sources.begin() + 1);
-      }
-      // Whole parts go to the sources in turn.
-      if (std::popcount(packets) > kPacketsPerPart / 4) std::ranges::rotate(sources, sources.begin() + 1);
-    }
+    const PacketMask packets = download.get_missing_packets(part_index);
+    if (packets != 0) request_part(now, download, part_index, packets, sources);
+    // Whole parts go to the sources in turn.
+    if (std::popcount(packets) > kPacketsPerPart / 4) std::ranges::rotate(sources, sources.begin() + 1);
   }
 }
 
-void LiveScheduler::request_copy(TimePoint now, const Download& download, int part_index, PacketMask packets,
+void LiveScheduler::request_part(TimePoint now, const Download& download, int part_index, PacketMask packets,
                                  const PathList& sources) {
   const SegmentNumber segment = download.get_segment();
   const PartDownload& part = download.get_parts()[part_index];
@@ -120,7 +101,6 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
   const bool prefers_origin = (part.requested & packets) == 0 && std::ranges::any_of(sources, [&](const Path* path) {
                                 return path->is_origin() && path->holds_part(segment, part_index);
                               });
-  const int request_copy_count = compute_request_copy_count(state_, state_.compute_round_count(now, download.deadline));
   for (const bool accepts_any_source : {false, true}) {
     for (const Path* path : sources) {
       if (!path->holds_part(segment, part_index) || is_reserved_for_origin(state_, *path, segment, part_index))
@@ -130,7 +110,7 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
       const PacketMask avoided =
           accepts_any_source ? 0 : part.find_packets_of_sender(packets, path->get_id()) & ~part.pending;
       const PacketMask selected = select_lowest_packets(packets & ~avoided, path->get_available_count(now));
-      if (selected != 0) request_packets(now, *path, download, part_index, selected, request_copy_count);
+      if (selected != 0) request_packets(now, *path, download, part_index, selected, 1);
       packets &= ~selected;
       if (packets == 0) return;
     }
@@ -141,22 +121,20 @@ void LiveScheduler::request_copy(TimePoint now, const Download& download, int pa
 TimePoint LiveScheduler::request_commit(TimePoint now, const Download& download) {
   if (download.has_commit()) return kNever;
   const SegmentNumber segment = download.get_segment();
-  const int round_count = state_.compute_round_count(now, download.deadline);
-  const Duration grace_period = round_count > kUrgentRoundCount ? kCommitGracePeriod : 0ms;
   TimePoint expected_time = segment < state_.newest_segment ? kDistantPast : kNever;
   if (download.has_end()) expected_time = download.get_end_known_time();
-  const Duration retry_interval = std::max(state_.round_duration, grace_period);
-  const TimePoint request_time = std::max(expected_time + grace_period, download.commit_request_time + retry_interval);
+  const Duration retry_interval = std::max(state_.round_duration, kCommitGracePeriod);
+  const TimePoint request_time =
+      std::max(expected_time + kCommitGracePeriod, download.commit_request_time + retry_interval);
   const bool is_announced = now >= download.commit_request_time + state_.round_duration &&
                             std::ranges::any_of(state_.senders, [&](const Path* path) {
                               return !path->is_origin() && path->holds_part(segment, kCommitPartIndex);
                             });
   if (now < request_time && !is_announced) return request_time;
-  int copy_count = compute_repair_copy_count(kPresumedLoss, round_count - 1, true);
-  for (const Path* path : rank_sources(now, download)) {
+  for (const Path* path : rank_sources()) {
     if (!path->holds_part(segment, kCommitPartIndex) || path->get_available_count(now) == 0) continue;
     jobs_.add_commit_job(now, *path, segment, now + retry_interval + path->get_rtt(), kCommitRequestCopyCount);
-    if (--copy_count == 0) break;
+    break;
   }
   return now + retry_interval;
 }

@@ -16,10 +16,10 @@ class LiveScheduler {
 
  private:
   // Best first.
-  [[nodiscard]] PathList rank_sources(TimePoint now, const Download& download);
+  [[nodiscard]] PathList rank_sources();
   void request_standing_jobs(TimePoint now, const Path& origin, const Download& download);
   void request_missing_packets(TimePoint now, const Download& download);
-  void request_copy(TimePoint now, const Download& download, int part_index, PacketMask packets,
+  void request_part(TimePoint now, const Download& download, int part_index, PacketMask packets,
                     const PathList& sources);
   TimePoint request_commit(TimePoint now, const Download& download);
   void request_packets(TimePoint now, const Path& path, const Download& download, int part_index, PacketMask packets,
