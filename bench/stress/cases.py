@@ -3,6 +3,7 @@
 import math
 import statistics
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -48,8 +49,11 @@ def start_steady_audience(deployment: Deployment, viewer_count: float) -> tuple[
 
 
 def format_skips(*audiences: Audience) -> str:
+    """Also names the promises that were violated."""
     reports = [audience.read_report() for audience in audiences]
-    return " of ".join(str(sum(report[key] for report in reports)) for key in ("skipped_segments", "viewer_segments"))
+    counts = " of ".join(str(sum(report[key] for report in reports)) for key in ("skipped_segments", "viewer_segments"))
+    violations = sum((Counter(report["violations"]) for report in reports), Counter[str]())
+    return ", ".join([counts, *(f"{count} `{promise}` violations" for promise, count in violations.items())])
 
 
 def measure_demand(demand_ratio: float, deployment: Deployment, capacity: int) -> Row:

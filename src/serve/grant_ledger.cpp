@@ -62,7 +62,8 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
     if (accepts_viewers_) rate = std::min(rate, total_capacity_ * kMaxSeederShare - seeder_committed_rate_);
   } else if ((is_playing && cpu_limit_.has_reserve) || cpu_limit_.admits_new_viewers) {
     const bool has_reserve = is_playing && !is_shedding_ && cpu_limit_.has_reserve;
-    rate = get_viewer_capacity() * (has_reserve ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
+    const DataRate capacity = has_reserve && !cpu_limit_.is_settled ? capacity_ : get_viewer_capacity();
+    rate = capacity * (has_reserve ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
   }
   return rate < kMinPartialRate ? DataRate{} : round_rate(rate);
 }

@@ -34,6 +34,7 @@ struct CpuLimit {
   bool admits_new_viewers = true;
   bool has_reserve = true;  // For playing viewers whose sender has failed.
   bool has_recent_saturation = false;
+  bool is_settled = true;  // Otherwise `capacity` is too uncertain to refuse a playing viewer.
 };
 
 class GrantLedger {

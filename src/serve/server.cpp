@@ -9,6 +9,7 @@ namespace {
 
 // The client has repeated an older Hello or Request during a stall, so a reply would only be more work.
 constexpr Duration kMaxAnsweredAge = 500ms;
+constexpr DataSize kResetCost{30'000};  // As media of the same CPU time.
 
 // More than the interval of a viewer's polls.
 constexpr Duration kStallGracePeriod = 1s;
@@ -164,6 +165,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   if (!index) {
     if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
     MessageBuffer buffer;
+    cpu_.add_setup_work(kResetCost);
     output_.send_unauthenticated_reply(now, datagram.source, encode_message(Reset{request->connection_id}, buffer));
     return;
   }

@@ -48,7 +48,8 @@ void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
   ledger_.set_cpu_limit({.capacity = cpu_.get_capacity(),
                          .admits_new_viewers = !cpu_.has_deficit(),
                          .has_reserve = now - shedding_time_ > kReserveClosureDuration,
-                         .has_recent_saturation = cpu_.has_recent_saturation()});
+                         .has_recent_saturation = cpu_.has_recent_saturation(),
+                         .is_settled = cpu_.is_settled()});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
   shed_new_sessions(now);
   if (!cpu_.is_overloaded()) return;

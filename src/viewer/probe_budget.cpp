@@ -9,6 +9,8 @@ namespace {
 constexpr int kFirstContactProbeCount = 36;
 constexpr int kMinJoinProbeCount = 6;
 constexpr int kMaxJoinProbeCount = 12;
+// A pool that is short of CPU time could not carry its viewers after a failure that called for more.
+constexpr int kBusyPoolProbeCount = 6;
 constexpr DataSize kProbeSize = kMaxIpPacketSize;
 constexpr Duration kOverloadMemory = 10s;
 
@@ -36,7 +38,9 @@ int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration)
     return taken_count;
   }
   if (now - overload_time_ > kOverloadMemory) return count;
-  return senders_.get_fetcher().is_playing() ? take_tokens(now, playing_bucket_, count, candidate_count, 500ms)
+  const int max_playing_count =
+      senders_.get_state().pool_delay > 0ms ? std::min(candidate_count, kBusyPoolProbeCount) : candidate_count;
+  return senders_.get_fetcher().is_playing() ? take_tokens(now, playing_bucket_, count, max_playing_count, 500ms)
                                              : take_tokens(now, joining_bucket_, count, max_join_count, 1s);
 }
 

@@ -61,6 +61,14 @@ TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
   EXPECT_EQ(get_mean_figure(report, 18, "played_segments_per_s"), 840);
 }
 
+TEST(CpuOverloadTest, RestartOfAllSeedersCostsNoSkip) {
+  const Report report = simulate_pool(
+      17, 420, 420, "[2, 4]", R"({at_s = 9.3, duration_s = 0.2, action = "kill", target = "edge", count = "all"})");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_GT(get_mean_figure(report, 6, "utilization"), 0.78);
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
 TEST(CpuOverloadTest, BacklogOfATakeoverDrainsOnLossyLinks) {
   const Report report = simulate_lossy_pool(R"({at_s = 11.8, action = "kill", target = "active_publisher"})");
   EXPECT_GT(get_mean_figure(report, 8, "utilization"), 0.75);
