@@ -8,9 +8,7 @@ namespace {
 // Above this, the failover traffic of one other sender can exceed a sender's spare capacity.
 constexpr double kQueueingUtilization = 0.85;
 // When a busy sender restarts, the Hellos of all its viewers wait in its queue, and a repetition only lengthens that.
-constexpr Duration kQueuedHelloTimeout = 1s;
-constexpr Duration kLossyHelloTimeout = 400ms;
-constexpr double kMaxCleanLoss = 0.02;
+constexpr Duration kQueuedHelloTimeout = 500ms;
 
 constexpr int kMaxKeptPacketCount = 8;  // A repair up to this size is not worth a cancellation.
 
@@ -150,7 +148,7 @@ void Path::record_pause(TimePoint now) {
 
 TimePoint Path::get_next_send_time() const {
   if (!connection_ && status_.load.is_cpu_limited && get_unanswered_time() != kNever)
-    return get_last_send_time() + (get_loss() > kMaxCleanLoss ? kLossyHelloTimeout : kQueuedHelloTimeout);
+    return get_last_send_time() + kQueuedHelloTimeout;
   return connection_ && request_copy_count_ > 0 ? kDistantPast : get_poll_time();
 }
 

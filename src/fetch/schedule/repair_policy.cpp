@@ -10,7 +10,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxRequestCopyCount = 6;
-constexpr int kCpuBacklogCopyCount = 3;  // Of the repairs in the last round but one.
+constexpr int kCpuBacklogCopyCount = 3;
+constexpr Duration kLongPoolDelay = 1100ms;
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
 constexpr double kMaxBatchFraction = 0.6;
 constexpr double kSaturatedBatchFraction = 0.3;
@@ -43,6 +44,13 @@ TimePoint compute_due_time(const FetchState& state, const Download& download, Ti
   const TimePoint ingest_end_time = download.ingest_time + state.profile.get_segment_duration();
   if (reserve_time < ingest_end_time + 2 * state.rtt || state.pool_delay > 0ms) return due_time;
   return std::min(due_time, std::max(reserve_time - 3 * state.round_duration, ingest_end_time));
+}
+
+// In a long backlog all lossy viewers reach their last rounds, and their copies would take the CPU time that drains it.
+int compute_cpu_copy_limit(const FetchState& state, int round_count) {
+  if (state.pool_delay > kLongPoolDelay) return round_count <= 1 ? kCpuBacklogCopyCount : 1;
+  if (!has_cpu_backlog(state) || round_count <= 1) return kMaxCopyCount;
+  return round_count == 2 ? kCpuBacklogCopyCount : 1;
 }
 
 }  // namespace
@@ -125,10 +133,9 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
-  if (has_cpu_backlog(state) && batch.round_count > 1)
-    batch.max_copy_count = std::min(batch.max_copy_count, batch.round_count == 2 ? kCpuBacklogCopyCount : 1);
   if (state.link.get_pacing_rate() < state.profile.get_rate() * 2)
     batch.max_copy_count = std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count));
+  batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&

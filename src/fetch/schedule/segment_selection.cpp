@@ -130,7 +130,7 @@ class FeasibilityTest {
     int stored_count = 0;
     for (const PartDownload& part : forecast.download->get_parts())
       stored_count += std::popcount(part.get_stored_mask());
-    return now_ - forecast.end_time > kMaxCpuBacklogLag && stored_count < forecast.likely_count / 2;
+    return now_ - forecast.end_time > kMaxCpuBacklogLag && stored_count < forecast.likely_count * 0.8;
   }
 
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
