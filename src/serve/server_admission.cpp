@@ -15,7 +15,7 @@ constexpr double kRefusalRatePerConnection = 0.25;
 constexpr Duration kMinRetryDelay = 500ms;
 
 // As media of the same CPU time. An opening includes the small first bursts.
-constexpr DataSize kWelcomeCost{44'000};
+constexpr DataSize kWelcomeCost{32'000};
 constexpr DataSize kOpeningCost{64'000};
 
 constexpr double kCpuLimitedUtilization = 0.6;
