@@ -147,3 +147,6 @@ Sizing the receive buffer from `latency_ms` would miss an encoder that asks for 
 
 Two earlier series had single medians up to 18% lower (pipe and RTP at 4 Mbit/s), which is about the spread between runs.
 The framer and the segmenter alone, in memory, took 9.6 to 15.6 Gbit/s, against 8.0 to 14.3.
+
+The checks for hidden losses and duplicates cost UDP 11 to 16%: medians of 924 against 1,038 at 4 Mbit/s, and 1,784 against
+2,114 at 30 Mbit/s (cd8dd4e and eae6ca3). A 4 Mbit/s feed takes 0.4% of a core.

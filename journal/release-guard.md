@@ -30,5 +30,6 @@ before their first segment, so the guard started their players up to 0.8 s early
 segment of a viewer that joins within the stream now has the 200 ms guard. A viewer that can still play the stream's first
 segment keeps the adaptive one, because a miss there is a skip.
 
-The 23 scenarios with stalls then had 227 ms. Most of the rest is a clock estimate that tightens by 80 to 130 ms after the
-start, when a link's round trip falls, followed by a segment that needs its whole deadline.
+The 23 scenarios with stalls then had 227 ms, and the whole search at cd8dd4e had 305 ms, in 8 scenarios. In the three that
+were traced, the clock estimate tightens by 80 to 130 ms after the start,
+when a link's round trip falls, and a later segment needs its whole deadline.
