@@ -64,7 +64,8 @@ std::optional<Ticket> Handshaker::accept_welcome(TimePoint now, const Datagram& 
                 .upload_cap = welcome.upload_cap,
                 .available_rate = std::min(welcome.available_rate, welcome.upload_cap),
                 .load = welcome.load,
-                .clock = welcome.clock};
+                .clock = welcome.clock,
+                .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0};
 }
 
 }  // namespace braidcast

@@ -18,6 +18,7 @@ struct Ticket {
   DataRate available_rate;
   ServerLoad load;
   ClockReading clock;
+  SegmentNumber published_segment = 0;  // The newest that the seeder held.
 
   // Leaves time to retransmit the opening request.
   [[nodiscard]] bool is_valid(TimePoint now) const { return now - hello_time < kWelcomeLifetime - 5s; }

@@ -12,12 +12,22 @@ namespace {
 constexpr Duration kDeadlineTolerance = 100ms;  // More than the clock estimate usually moves.
 // Without bursts there is no Status to carry the next commit, so the senders are asked to announce it.
 constexpr Duration kIdleDuration = 1500ms;
-// A seeder that is several hops from the publisher has all parts this long after the commit.
+// A seeder that is several hops from the publisher has a part this long after the first.
 constexpr Duration kMaxReplicationDelay = 400ms;
+constexpr Duration kStallMargin = 300ms;  // Beyond the time of two parts. It covers a lost request.
 // A playing viewer's requests are its only keep-alives, and its polls back off so that a stalled pool can recover.
 constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
 constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stalled pool.
 constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
+
+// From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
+TimePoint compute_lag_time(const FetchState& state, const Path& path) {
+  const Edge& edge = path.get_status().edge;
+  const Download* download = find_download(state.downloads, edge.segment + (edge.is_last_part ? 1 : 0));
+  if (download == nullptr) return kNever;
+  return download->get_known_time(edge.is_last_part ? 0 : edge.part_index + 1) + kMaxReplicationDelay +
+         state.pool_delay + std::max<Duration>(path.get_rtt() - state.shortest_rtt, 0ms);
+}
 
 }  // namespace
 
@@ -77,6 +87,18 @@ void ViewerFetcher::supply_packets(TimePoint now, PacketHeader header, ByteView 
   schedule_timeout(now);
 }
 
+TimePoint ViewerFetcher::get_commit_due_time() const {
+  const Duration duration = state_.profile.get_segment_duration();
+  TimePoint part_time = kDistantPast;
+  for (const Download& download : state_.downloads) {
+    if (const int count = download.get_known_part_count())
+      part_time = std::max(part_time, download.get_known_time(count - 1));
+  }
+  const Duration part_interval = duration * kPacketsPerPart / state_.profile.get_mean_packet_count();
+  return std::clamp(part_time + 2 * part_interval + kStallMargin + 2 * state_.pool_delay,
+                    get_newest_commit_time() + duration, get_newest_commit_time() + duration * 3 / 2);
+}
+
 void ViewerFetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
   state_.has_played = state_.has_played || is_played;
@@ -87,11 +109,8 @@ void ViewerFetcher::report_segment(bool is_played) {
 void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
-  // A sender that was cut off within a segment holds only its first parts.
-  const bool lacks_end =
-      !status.edge.is_last_part && now - get_newest_commit_time() > path.get_rtt() + kMaxReplicationDelay;
-  const SegmentNumber held_segment = status.edge.segment - (lacks_end && status.edge.segment > 0 ? 1 : 0);
-  if (!status.omits_edge) path.set_lagging(is_behind(now, held_segment, path.get_rtt()));
+  if (!status.omits_edge)
+    path.set_lagging(is_behind(now, status.edge.segment, path.get_rtt()) || now >= compute_lag_time(state_, path));
   epoch_gate_.classify_sender(now, path, state_.paths);
   // One pass after the burst's reordered packets then handles all of it.
   schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));

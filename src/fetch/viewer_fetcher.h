@@ -25,10 +25,8 @@ class ViewerFetcher final : public Fetcher {
   void reserve_packets(SegmentNumber segment, int part_index, PacketMask packets);
   // Stores those of the reserved packets in `part_bytes` that match the part's manifest, and fetches the others.
   void supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes);
-  // After this, the next commit is overdue.
-  [[nodiscard]] TimePoint get_commit_due_time() const {
-    return get_newest_commit_time() + get_state().profile.get_segment_duration() * 3 / 2;
-  }
+  // After this, the next commit is overdue. That is sooner if parts have stopped too.
+  [[nodiscard]] TimePoint get_commit_due_time() const;
 
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);

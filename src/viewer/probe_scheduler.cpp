@@ -7,6 +7,8 @@ namespace {
 
 constexpr int kSurveyProbeCount = 7;
 constexpr int kShortageProbeCount = 3;
+// If commits stop, some of the first probes must reach a seeder that is not cut off together with the senders.
+constexpr Duration kStallSearchDuration = 200ms;
 // A failure that starves the viewer may have taken most of the pool, so at first it probes all of its candidates.
 constexpr int kSweepProbeCount = 12;
 constexpr Duration kSweepDuration = 1s;
@@ -48,6 +50,9 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
   if (is_urgent && now - urgent_probe_time_ >= urgent_interval) {
     urgent_probe_time_ = now;
     int probe_count = shortage == Shortage::kNone && !needs_grants ? 1 : kShortageProbeCount;
+    if (now - urgency_start_time_ < kStallSearchDuration && state.pool_delay == 0ms &&
+        now > senders_.get_fetcher().get_commit_due_time())
+      probe_count = kShortageProbeCount;
     if (shortage == Shortage::kRate && senders_.find_failure_time(now) != kDistantPast &&
         now - urgency_start_time_ < kSweepDuration)
       probe_count = kSweepProbeCount;

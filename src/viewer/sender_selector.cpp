@@ -103,6 +103,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
     probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
+  if (is_playing && !is_commit_overdue) next_timeout_ = std::min(next_timeout_, fetcher_.get_commit_due_time() + 1ms);
 }
 
 // A Welcome that was sent after the senders fell silent shows both that the link works and that its seeder is alive.

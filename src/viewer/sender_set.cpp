@@ -106,8 +106,14 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   // Seeders often fail together, so a ticket from before a sender fell silent may be that of a dead one.
   const TimePoint failure_time = find_failure_time(now);
   const bool is_pool_full = lacks_grants() || lacks_headroom();
+  // They are also cut off together, and only a segment that a lagging sender lacked shows that a candidate is not.
+  for (const auto& path : get_state().paths) {
+    const Edge& edge = path->get_status().edge;
+    if (path->is_lagging()) lacked_segment_ = std::max(lacked_segment_, edge.segment + (edge.is_last_part ? 1 : 0));
+  }
+  lacked_segment_ = std::min(lacked_segment_, get_state().newest_segment);
   Candidate* best_candidate = nullptr;
-  std::tuple<bool, bool, double> best_score;
+  std::tuple<bool, bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
     if (!candidate.ticket.is_valid(now) || candidate.ticket.available_rate < kTokenRate ||
         candidate.ticket.clock.epoch < get_state().newest_epoch || !candidate.is_eligible(now, shortage) ||
@@ -116,7 +122,8 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
     }
     const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||
                           (is_pool_full && !has_fresh_offer(now, candidate));
-    const std::tuple score{is_stale, now < candidate.avoided_until, ranking.compute_score(candidate)};
+    const std::tuple score{candidate.ticket.published_segment < lacked_segment_, is_stale,
+                           now < candidate.avoided_until, ranking.compute_score(candidate)};
     if (best_candidate == nullptr || score < best_score) {
       best_candidate = &candidate;
       best_score = score;

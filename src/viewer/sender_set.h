@@ -58,6 +58,7 @@ class SenderSet {
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
   ContactMonitor contact_;
+  SegmentNumber lacked_segment_ = 0;
   std::array<TimePoint, 2> corruption_times_{kDistantPast, kDistantPast};  // When the last two corrupt senders left.
 };
 

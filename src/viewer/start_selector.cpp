@@ -10,8 +10,9 @@ namespace {
 constexpr SegmentNumber kMaxInitialSegmentCount = 3;
 // From a stream's first byte until every seeder has its first commit.
 constexpr Duration kMaxFirstCommitDelay = 2s;
-constexpr Duration kMaxStartupAge = 25s;  // Within the seeders' window.
-constexpr Duration kMaxStartDelay = 2s;   // A viewer that is still behind by then would not gain by waiting.
+constexpr Duration kMaxStartupAge = 25s;           // Within the seeders' window.
+constexpr Duration kMinBufferWithoutSurplus = 3s;  // What the default live delay leaves after a commit.
+constexpr Duration kMaxStartDelay = 2s;            // A viewer that is still behind by then would not gain by waiting.
 
 }  // namespace
 
@@ -50,15 +51,17 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   if (!offset) return std::nullopt;
   const TimePoint deadline{published_.ingest_time.time_since_epoch() - *offset + live_delay_};
   const int round_count = state.compute_round_count(now + transfer_duration, deadline);
-  if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
-    // The oldest segment that is still ahead of its deadline. The fetcher leaves out those that it cannot complete.
-    const Duration spare_time = std::clamp<Duration>(deadline - now - state.rtt, 0s, kMaxStartupAge);
-    selection_time_ = now;
+  const auto find_oldest_segment = [&](Duration min_time_left) {
+    const Duration spare_time = std::clamp<Duration>(deadline - now - min_time_left, 0s, kMaxStartupAge);
     return published_.segment -
            std::min<SegmentNumber>(spare_time / segment_duration, published_.segment - published_.epoch);
+  };
+  if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
+    selection_time_ = now;
+    return find_oldest_segment(state.rtt);  // The fetcher leaves out those that it cannot complete.
   }
   // Without spare capacity, a late segment would delay the next, which counts as a skip if it fails.
-  if (round_count >= (has_small_senders(state) ? 4 : 3)) return published_.segment;
+  if (round_count >= (has_small_senders(state) ? 4 : 3)) return find_oldest_segment(kMinBufferWithoutSurplus);
   if (state.compute_round_count(now + transfer_duration, deadline + segment_duration) >= 3 ||
       published_.segment > deferred_segment_) {
     return published_.segment + 1;

@@ -45,6 +45,33 @@ TEST(SchedulerTest, StartsWithinASegmentOfItsFirstTransfer) {
   EXPECT_EQ(report.total.stall_ms, 0);
 }
 
+TEST(SchedulerTest, LongLiveDelayDoesNotDelayTheStartFromSmallSenders) {
+  const Report report = simulate_scenario(R"(duration_s = 24
+      stream = {live_delay_ms = 10000}
+      seeders = [{name = "edge", count = 12, upload_cap_mbps = 6}]
+      viewers = [{name = "home", count = 6, join_s = [10, 14], loss_percent = 5, rtt_ms = 200}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+  EXPECT_LT(report.total.startup_ms.max, 5000);
+}
+
+// An eighth of the viewers have all four senders in that site.
+TEST(SchedulerTest, SkipsNothingWhenAllSendersAreCutOffFromThePublisher) {
+  for (const double time_s : {6.1, 6.5}) {
+    const Report report = simulate_scenario(fmt::format(R"(duration_s = 11
+        publisher = {{site = "east"}}
+        seeders = [{{name = "near", site = "east", count = 12, upload_cap_mbps = 60}},
+                   {{name = "far", site = "north", count = 18, upload_cap_mbps = 60}}]
+        viewers = [{{name = "home", count = 40, join_s = [0, 2], loss_percent = 6, rtt_ms = 250}}]
+        faults = [{{action = "split", target = "north", at_s = {}}}])",
+                                                        time_s))
+                              .report;
+    EXPECT_TRUE(check_report(report));
+    EXPECT_EQ(report.total.skipped_segments, 0);
+  }
+}
+
 TEST(SchedulerTest, CleanLinkNeedsFewMessages) {
   EXPECT_LT(count_messages_per_segment(simulate_viewers(40, "count = 8, rtt_ms = [20, 300]")), 13.5);
 }
