@@ -29,6 +29,18 @@ TimePoint compute_lag_time(const FetchState& state, const Path& path) {
          state.pool_delay + std::max<Duration>(path.get_rtt() - state.shortest_rtt, 0ms);
 }
 
+// If only failed senders have jobs for a part, no packet shows that it exists, and those jobs never time out. An edge
+// does, but its part index is not signed and can make honest senders look late, so it counts only near the deadline.
+void mark_announced_part(TimePoint now, FetchState& state, const Path& path) {
+  const Edge& edge = path.get_status().edge;
+  Download* download = find_download(state.downloads, edge.segment);
+  if (download == nullptr || download->get_known_part_count() == 0 || download->has_end() ||
+      edge.part_index * kPacketsPerPart >= state.profile.get_high_packet_count() ||
+      state.compute_round_count(now, download->deadline) > kScarceRoundCount + 1)
+    return;
+  download->mark_known(now, edge.part_index);
+}
+
 }  // namespace
 
 ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
@@ -111,6 +123,7 @@ void ViewerFetcher::apply_status(TimePoint now, Path& path) {
   if (!receive_edge(now, status)) path.get_reputation().add_corrupt_packet(now);
   if (!status.omits_edge)
     path.set_lagging(is_behind(now, status.edge.segment, path.get_rtt()) || now >= compute_lag_time(state_, path));
+  mark_announced_part(now, state_, path);
   epoch_gate_.classify_sender(now, path, state_.paths);
   // One pass after the burst's reordered packets then handles all of it.
   schedule_timeout(std::min(now + kReorderingWindow, path.get_next_send_time()));
