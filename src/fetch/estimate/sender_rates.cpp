@@ -102,6 +102,14 @@ RateAllocation allocate_rates(const FetchState& state) {
     if (weight >= 1) established_rate += compute_max_path_rate(state, *path);
   }
   std::ranges::stable_sort(order, {}, &std::pair<double, const Path*>::first);
+  // Seeders often fail together, so repairs go first to those that were heard after one that may have.
+  TimePoint failure_time = kDistantPast;
+  for (const auto& path : state.paths) {
+    if (path->is_suspected() || path->get_liveness().has_lost_request())
+      failure_time = std::max(failure_time, path->get_last_receive_time());
+  }
+  std::ranges::stable_partition(
+      order, [&](const auto& entry) { return entry.second->get_last_receive_time() > failure_time; });
 
   const DataRate demand = compute_wire_rate(state);
   RateAllocation senders;

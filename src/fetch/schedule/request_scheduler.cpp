@@ -13,6 +13,15 @@ constexpr int kProbePacketCount = 6;     // Enough for an arrival rate despite r
 constexpr Duration kMinProbeInterval = 150ms;
 constexpr double kMaxProbeShare = 0.2;  // Of the stream's rate.
 
+// A sender merges the jobs of one burst, so a further copy of these might not be sent.
+PacketMask find_unsent_packets(TimePoint now, const Path& path, SegmentNumber segment, int part_index) {
+  PacketMask packets = 0;
+  for (const PendingJob& job : path.get_jobs()) {
+    if (job.segment == segment && job.part_index == part_index && job.send_time >= now) packets |= job.packets;
+  }
+  return packets;
+}
+
 }  // namespace
 
 TimePoint RequestScheduler::schedule_jobs(TimePoint now) {
@@ -63,7 +72,7 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
   const TimePoint now = pass.now;
   // The first copy goes to one of the first two senders, and one failure must not take the next copy too.
   const std::size_t first_index = copy_index == 0 ? 0 : copy_index + 1;
-  // The first cycle over the senders honors who lost a packet; the second takes anyone.
+  // The first cycle over the senders avoids one that lost a packet or has a copy of it; the second takes anyone.
   for (std::size_t step = 0; step < 2 * pass.senders.size(); ++step) {
     const SenderRate& sender = pass.senders[(first_index + step) % pass.senders.size()];
     const Path& path = *sender.path;
@@ -80,8 +89,10 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
                        .request_copy_count = compute_request_copy_count(state_, batch.round_count)};
     for (int index = 0; index < std::ssize(batch.packets); ++index) {
       PacketMask packets = batch.packets[index];
-      if (step < pass.senders.size() && copy_index == 0)
-        packets = filter_repairs(state_, download.get_parts()[index], packets, path);
+      if (step < pass.senders.size()) {
+        packets = copy_index == 0 ? filter_repairs(state_, download.get_parts()[index], packets, path)
+                                  : packets & ~find_unsent_packets(now, path, download.get_segment(), index);
+      }
       batch.packets[index] &= ~burst.add_packets(download, index, packets);
     }
     if (burst.packet_count > 0) rotation_.charge_sender(sender, now, bursts_.request_burst(now, path, burst));
