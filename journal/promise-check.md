@@ -22,7 +22,7 @@ All figures are of real processes on one machine, a 32-core AMD EPYC virtual mac
 | Ciphertext on the wire, no key in a log | `confidentiality` | Sampled packets and all logs. |
 | No crash, exit status 0 on SIGTERM and at the end of a stream, `watch` under 30 MB | `processes` | Exit statuses and `VmHWM`. |
 
-The 62 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
+The 64 scenarios typically have 8 seeders, half of them with two threads, 6 `watch` viewers (three of them on emulated
 links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Every run also applies 49 mutations to
 copies of its records, at least one per check, and does not pass unless each is detected.
 

@@ -10,6 +10,7 @@ from record import FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE
 
 FRAME_RATE = 25
 FEED_PORT = 5000
+NULL_PID = 0x1FFF
 SRT_LATENCY_S = 0.12
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
 ENCODER_OPTIONS = {"keyframes_1s": "-g 25", "keyframes_2s": "-g 50",
@@ -36,6 +37,11 @@ def list_frame_hashes(stream):
     return [line.split()[-1] for line in output.splitlines() if not line.startswith(b"#")]
 
 
+def has_media(payload):
+    return any(int.from_bytes(payload[offset + 1:offset + 3], "big") & NULL_PID != NULL_PID
+               for offset in range(0, len(payload), TS_PACKET_SIZE))
+
+
 class Feed:
     """One publisher's connection to its encoder. `state` is "media", "lost" or "filler"."""
 
@@ -43,6 +49,7 @@ class Feed:
         self.transport, self.lag_s, self.encoder_index = transport, lag_s, encoder_index
         self.destination = (address, FEED_PORT)
         self.state = "media"
+        self.datagram_count, self.duplicate_period = 0, None  # One datagram of each period is sent twice.
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
@@ -64,6 +71,10 @@ class Feed:
             payload = FILLER_PACKET * (len(payload) // TS_PACKET_SIZE)
         if self.transport != "pipe":
             self.socket.sendto(payload, self.destination)
+            self.datagram_count += 1
+            # docs/encoders.md exempts a duplicate that has only null packets.
+            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0 and has_media(payload):
+                self.socket.sendto(payload, self.destination)
             return
         # An encoder queues what its pipe does not accept.
         queue = self.queue

@@ -240,12 +240,13 @@ def run_revocation(deployment, injector):
     deployment.add_refused_viewer("revoked2", token_path, 0)
 
 
-def run_pool_stalls(deployment, injector):
+def run_pool_stalls(deployment, injector, has_standby=False):
     """All seeders stop for 1 s, eight times, with and without the publisher. No skip is permitted."""
-    seeders = start_stream(deployment, cap_mbps=30, load_arguments=["--emulate-link", MATCH_LINKS])
+    seeders = start_stream(deployment, cap_mbps=30, has_standby=has_standby,
+                           load_arguments=["--emulate-link", MATCH_LINKS])
     for index in range(8):
         injector.sleep_for(7)
-        with injector.pause_nodes(seeders + ["publisher0"] * (index % 2)):
+        with injector.pause_nodes(seeders + [injector.find_active_publisher()] * (index % 2)):
             time.sleep(1)
 
 
@@ -297,6 +298,7 @@ SCENARIOS = PUBLISHER_SCENARIOS | {function.__name__.removeprefix("run_"): funct
     run_small_caps, run_overload, run_access_control, run_half_pool_failure, run_overload_and_failure,
     run_publisher_return, run_tight_restoration, run_pool_stalls, run_link_outages]} | {
     "browser_revocation": run_revocation,
+    "pool_stalls_with_standby": functools.partial(run_pool_stalls, has_standby=True),
     "late_publisher_return": functools.partial(run_publisher_return, outages_s=(2.5, 4, 5)),
     **{behavior: functools.partial(run_corruption, behavior=behavior)
        for behavior in ["withhold_media", "replay_media", "falsify_time", "overstate_capacity",
