@@ -8,7 +8,7 @@ namespace {
 // Above this, the failover traffic of one other sender can exceed a sender's spare capacity.
 constexpr double kQueueingUtilization = 0.85;
 // When a busy sender restarts, the Hellos of all its viewers wait in its queue, and a repetition only lengthens that.
-constexpr Duration kQueuedHelloTimeout = 500ms;
+constexpr Duration kQueuedHelloTimeout = 700ms;
 
 constexpr int kMaxKeptPacketCount = 8;  // A repair up to this size is not worth a cancellation.
 

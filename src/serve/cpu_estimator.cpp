@@ -101,7 +101,9 @@ bool CpuEstimator::has_steady_load() const {
          mean.send_rate > mean.committed_rate * kMinGrantUsage;
 }
 
-bool CpuEstimator::has_recent_delay() const { return interval_start_ - delay_time_ < kMinInterval * kSampleCount; }
+bool CpuEstimator::has_recent_delay() const {
+  return delay_time_ != kDistantPast && interval_start_ - delay_time_ < kMinInterval * kSampleCount;
+}
 
 bool CpuEstimator::has_lasting_saturation() const { return saturated_count_ == kThroughputSampleCount; }
 

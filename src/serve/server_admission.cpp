@@ -23,7 +23,8 @@ constexpr double kCpuLimitedUtilization = 0.6;
 // An older Hello has waited behind others, and not only for a time slice.
 constexpr Duration kMinQueuedHelloAge = 30ms;
 constexpr Duration kFullHelloAge = 100ms;
-constexpr float kMaxHandshakeUtilization = 0.85F;
+// Handshakes end, so they must not make the seeder look full, which would slow its viewers down.
+constexpr float kMaxHandshakeUtilization = 0.84F;
 constexpr Duration kOpeningMemory = 500ms;
 // The delay of established viewers' bursts up to which Hellos precede them.
 constexpr Duration kMaxHandshakeBacklog = 200ms;
@@ -218,7 +219,8 @@ bool Server::shed_connection(TimePoint now) {
 }
 
 ServerLoad Server::get_load(TimePoint now) const {
-  return {.utilization = static_cast<float>(ledger_.get_utilization()),
+  const float max_utilization = has_startup_backlog() ? kMaxHandshakeUtilization : 1;
+  return {.utilization = std::min(static_cast<float>(ledger_.get_utilization()), max_utilization),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
           .is_draining = scheduler_.get_content().is_draining,
           .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),

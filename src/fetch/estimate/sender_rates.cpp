@@ -20,6 +20,7 @@ constexpr Duration kHighBacklog = 200ms;
 // Senders that lack CPU time are asked for more than that share, and serve the viewers that are furthest behind first.
 constexpr double kCpuBacklogFactor = 1.5;
 constexpr Duration kMaxCpuBacklog = 700ms;  // A longer queue would leave too few rounds for repairs.
+constexpr double kNegligibleLoss = 0.005;
 
 constexpr double kSmallCapRatio = 3.5;  // Of the stream's rate. A larger sender averages over enough viewers.
 
@@ -56,8 +57,10 @@ DataRate compute_sustainable_rate(const Path& path) {
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
-  const double factor =
-      state.pool_delay > 0ms && state.has_played && path.get_backlog() < kMaxCpuBacklog ? kCpuBacklogFactor : 1;
+  const double factor = state.pool_delay > 0ms && state.has_played &&
+                                (path.get_backlog() < kMaxCpuBacklog || state.link.get_loss() < kNegligibleLoss)
+                            ? kCpuBacklogFactor
+                            : 1;
   const DataRate rate = state.policy.grants ? compute_sustainable_rate(path) * factor : kUnlimitedRate;
   return std::max(std::min(path.get_usable_rate(), rate), kMinRate);
 }
