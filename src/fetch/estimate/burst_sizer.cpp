@@ -63,12 +63,13 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
     shrink_evidence_ = 0;
     probe_count_ = 0;
     is_presumed_ = false;
-    change_time_ = shrink_time_ = now;
+    has_shrunk_ = true;
+    change_time_ = now;
     return;
   }
   if (max_burst_size_ >= std::clamp(2 * overflow_size_, kInitialBurstSize, kMaxBurstPacketCount))
     overflow_size_ = kPacketsPerPart;
-  if (shrink_time_ == kDistantPast && shrink_evidence_ == 0 && probe_count_ >= kStartupProbeCount) {
+  if (!has_shrunk_ && shrink_evidence_ == 0 && probe_count_ >= kStartupProbeCount) {
     probe_count_ = 0;
     max_burst_size_ = std::min(2 * max_burst_size_, kMaxBurstPacketCount);
   }

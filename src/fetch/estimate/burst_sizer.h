@@ -19,10 +19,6 @@ class BurstSizer {
   [[nodiscard]] bool is_limited() const { return overflow_size_ < kMaxBurstPacketCount / 2; }
   // Whether the latest bursts lost their ends more often than random loss usually causes.
   [[nodiscard]] bool has_lost_tails() const { return shrink_evidence_ > 1 || overflow_size_ < kPacketsPerPart; }
-  // Whether the limit has fallen since `time`, and can fall further.
-  [[nodiscard]] bool is_shrinking(TimePoint time) const {
-    return shrink_time_ > time && max_burst_size_ > kMinBurstSize;
-  }
   // Whether even the smallest bursts have recently overflowed, beyond reasonable doubt.
   [[nodiscard]] bool is_overflowing() const { return overflow_evidence_ > kOverflowThreshold; }
   // For an overflow that the ends of bursts cannot show, because the senders split them.
@@ -30,7 +26,8 @@ class BurstSizer {
     is_presumed_ = !is_confirmed();
     max_burst_size_ = kMinBurstSize;
     overflow_size_ = kMinBurstSize + 1;
-    change_time_ = shrink_time_ = now;
+    has_shrunk_ = true;
+    change_time_ = now;
   }
   // Discards the evidence of an overflow, once the rate that caused it has been lowered.
   void clear_overflow() { overflow_evidence_ = 0; }
@@ -45,7 +42,7 @@ class BurstSizer {
   int overflow_size_ = kPacketsPerPart;  // The size that last overflowed.
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   int tail_loss_count_ = 0;              // Bursts in succession.
-  TimePoint shrink_time_ = kDistantPast;
+  bool has_shrunk_ = false;
   bool is_presumed_ = false;  // Only shrink_to_minimum has set the limit.
   double shrink_evidence_ = 0;
   double overflow_evidence_ = 0;

@@ -33,9 +33,7 @@ constexpr double kMaxEmptyQueueDelayMs = 1;
 constexpr double kMinProvisionalPacketCount = 100;
 // A queue that stands this long counts even if the loss gives no evidence, as under CoDel.
 constexpr int kPersistentIntervalCount = 12;
-// A viewer that receives this much of the link's capacity has built the queue itself, and pacing is the remedy.
-constexpr double kSaturationRatio = 0.9;
-constexpr Duration kSaturationMemory = 1500ms;  // Its queue and its losses outlast a large segment by this much.
+constexpr Duration kOwnQueueMemory = 1500ms;  // The mean delay outlasts the viewer's oversized bursts by this much.
 // Backing off removes the evidence, so the verdict is held, and twice as long each time that it proves right again.
 constexpr int kMinHoldIntervalCount = 8;
 constexpr int kMaxHoldIntervalCount = 64;
@@ -107,15 +105,9 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
       is_overflowing &&
       ((mean_delay_ms_ > kMinStandingDelayMs && (!may_have_jitter_ || interval_loss_ > kMinCrowdedQueueLoss)) ||
        (is_contended_ && interval_loss_ > kMaxRandomLoss));
-  // After a second verdict, a full link more likely means that the viewer has displaced other flows.
-  const bool may_be_alone = hold_interval_count_ <= kMinHoldIntervalCount;
-  if (may_be_alone && link_capacity_ && delivery_rate_ > *link_capacity_ * kSaturationRatio) {
-    saturation_time_ = now;
-    is_contended_ = false;
-  }
   const bool is_long = is_full || has_standing_queue();
   const bool is_shared = is_below_capacity_ && mean_delay_ms_ > kMinStandingDelayMs && has_unexplained_loss();
-  const bool is_standing = now - saturation_time_ > kSaturationMemory && (is_long || is_shared);
+  const bool is_standing = now - own_queue_time_ > kOwnQueueMemory && (is_long || is_shared);
   standing_interval_count_ = std::clamp(standing_interval_count_ + (is_standing ? 1 : -1), 0, kPersistentIntervalCount);
   if (is_standing) {
     quiet_interval_count_ = 0;
@@ -143,7 +135,7 @@ void CongestionDetector::add_idle_period(Duration duration) {
 }
 
 void CongestionDetector::discard_evidence(TimePoint end_time) {
-  saturation_time_ = end_time;
+  own_queue_time_ = end_time;
   recent_loss_.clear_packets();
   if (!has_baseline()) baseline_loss_.clear_packets();
   unconfirmed_intervals_ = {};

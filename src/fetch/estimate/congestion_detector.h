@@ -12,7 +12,6 @@ inline constexpr double kMaxRandomLoss = 0.12;
 // The link is contended when other flows keep a queue standing on it. Loss beyond the baseline, which is the loss
 // without such a queue, is then congestion. Delay alone may be jitter and loss alone may be random, so both are needed.
 // Until the baseline is known, the loss of the requests stands in for it, because a full downlink drops none of those.
-// A queue that stands while the viewer receives nearly the whole capacity is its own.
 class CongestionDetector {
  public:
   // `is_overflowing` is the verdict of the BurstSizer. Returns whether the burst ended a measurement interval.
@@ -20,7 +19,6 @@ class CongestionDetector {
 
   // The queueing delay that most paths have. A longer one on a few paths is their seeders', not the home link's.
   void set_common_delay(Duration delay) { common_delay_ = delay; }
-  void set_link_capacity(std::optional<DataRate> capacity) { link_capacity_ = capacity; }
   void set_uplink_loss(const LossEstimator& loss) { uplink_loss_ = loss; }
   // `is_below_capacity` says that the pacing rate is below a measured capacity.
   void set_pacing(bool is_paced, bool is_below_capacity) {
@@ -86,8 +84,7 @@ class CongestionDetector {
   TimePoint interval_start_time_ = kDistantPast;
   TimePoint last_burst_time_ = kDistantPast;
   DataRate delivery_rate_;
-  std::optional<DataRate> link_capacity_;
-  TimePoint saturation_time_ = kDistantPast;  // When the viewer last filled the link by itself.
+  TimePoint own_queue_time_ = kDistantPast;  // Until then, the viewer's oversized bursts arrive.
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;

@@ -7,6 +7,8 @@
 
 namespace braidcast {
 
+inline constexpr double kLinkUtilization = 0.96;  // The part of a measured capacity that media may take.
+
 // Estimates the rate of the home link from the rates at which the packets of bursts arrive.
 class LinkCapacityEstimator {
  public:

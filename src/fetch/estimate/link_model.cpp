@@ -16,25 +16,15 @@ constexpr double kPolicedShareCount = 0.6;
 constexpr Duration kShortQueueDelay = 15ms;
 constexpr double kMaxFlowCount = 20;
 
-// Of the measured capacity: for media, for media and Statuses, and for media if the measurements disagree.
-constexpr double kLinkUtilization = 0.96;
+// Of the measured capacity: for media and Statuses, and for media if the measurements disagree.
 constexpr double kPacingUtilization = 0.98;
 constexpr double kInexactUtilization = 0.9;
 constexpr double kShallowUtilization = 0.5;  // More must be shown to pass a shallow queue.
-// Of the stream's rate. Beside other flows, a limit at a lower delivery rate would starve the viewer.
+// Of the stream's rate. A link below this cannot carry the stream and its repairs.
 constexpr double kMinSaturatedRateFactor = 1.1;
-constexpr double kMinDisplacedRateFactor = 0.8;
 constexpr int kPolicedIntervalCount = 5;
-constexpr double kMinOverflowLoss = 0.1;
-// Loss this high for this many intervals is an overload whatever its pattern, because no repair could make up for it.
-constexpr double kSevereLoss = 0.35;
-constexpr int kSevereIntervalCount = 3;
-constexpr double kUnrecoveredFraction = 0.2;
 // Bursts for this long after a new limit were planned under the old one.
 constexpr Duration kPlanningHorizon = 200ms;
-// After an overflow the limit rises by the stream's rate in this time, slowly at first. Each new overflow lengthens it.
-constexpr Duration kMinRecoveryDuration = 6s;
-constexpr Duration kMaxRecoveryDuration = 120s;
 constexpr Duration kIdleDuration = 1s;
 
 // Multiples of the stream's rate, for a backlog.
@@ -67,10 +57,7 @@ bool LinkModel::needs_trains() const {
 }
 
 DataRate LinkModel::get_expected_rate() const {
-  return link_loss_.get_packet_count() < kPacketsPerPart && overflow_time_ == kDistantPast &&
-                 recovery_time_ == kDistantPast && !is_constrained_
-             ? std::min(stream_rate_ * kMaxPacingFactor, link_rate_)
-             : expected_rate_;
+  return is_starting_ ? std::min(stream_rate_ * kMaxPacingFactor, link_rate_) : expected_rate_;
 }
 
 void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) {
@@ -83,7 +70,6 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   // A probe may overflow a short queue that paced packets pass.
   if (sample.is_probe) return;
   activity_time_ = now;
-  if (algorithm_ != kTfrc && sample.send_time < overflow_time_ + kPlanningHorizon) return;
   if (sample.is_train) {
     capacity_.renew_estimate(now);
   } else {
@@ -97,6 +83,7 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
     timed_sample.queue_delay = path.get_rtt() - path.get_estimates().get_base_rtt();
   pacing_search_.add_burst(now, timed_sample, get_demand(), get_random_loss());
   link_loss_.add_packets(packet_count, lost_count);
+  if (link_loss_.get_packet_count() >= kPacketsPerPart) is_starting_ = false;
   const PacketMask lost = sample.requested & ~sample.received;
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));
   if (detector_.add_burst(now, sample, burst_sizer_.is_overflowing())) finish_interval(now);
@@ -148,19 +135,15 @@ bool LinkModel::is_limited() const {
 void LinkModel::clear_limits(TimePoint now) {
   recovery_time_ = now;
   detector_.clear_verdict();
-  overflow_time_ = kDistantPast;
+  overflow_limiter_.remove_limit();
   breaker_.remove_limit();
   capacity_ = {};
-  severe_interval_count_ = 0;
   burst_sizer_.clear_overflow();
   link_loss_.clear_packets();
 }
 
-void LinkModel::finish_interval(TimePoint now) {
-  const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
-  flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
-  const double excess_loss = std::min(detector_.get_interval_excess_loss(), 2 * (max_common_loss_ - get_random_loss()));
-  // A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
+// A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
+void LinkModel::detect_policer_contention(TimePoint now) {
   if (is_policed()) detector_.clear_baseline();
   const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
   policed_interval_count_ = is_policer_shared ? policed_interval_count_ + 1 : 0;
@@ -173,36 +156,21 @@ void LinkModel::finish_interval(TimePoint now) {
   }
   if (is_policer_shared && (policed_interval_count_ >= kPolicedIntervalCount || detector_.is_contended()))
     detector_.mark_contended();
-  // Loss from oversized bursts ends without a lower rate.
-  const bool is_severe = excess_loss > kSevereLoss && !burst_sizer_.is_shrinking(now - 2s);
-  severe_interval_count_ = is_severe ? severe_interval_count_ + 1 : 0;
-  const bool was_lossy = std::exchange(is_lossy_, excess_loss > kMinOverflowLoss);
-  const DataRate previous_rate = std::exchange(delivery_rate_, detector_.get_delivery_rate());
-  const DataRate mean_rate = (previous_rate + delivery_rate_) / 2;
-  peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_rate);
-  const bool is_overloaded =
-      ((burst_sizer_.is_overflowing() || (burst_sizer_.is_confirmed() && mean_rate < stream_rate_)) && was_lossy &&
-       is_lossy_) ||
-      severe_interval_count_ >= kSevereIntervalCount;
-  if (!is_overloaded || (detector_.is_contended() && severe_interval_count_ == 0)) return;
-  // What a policer delivers under overload is its rate. An overload that survives that limit is other flows' too, even
-  // if their queue has been full for so long that it looks like the path's base delay.
-  const double recovery = get_overflow_recovery(now);
-  // Paced packets overflow a link that carries the stream only while they catch up.
-  const bool is_displaced = recovery < 2 && mean_rate > stream_rate_ * kMinDisplacedRateFactor &&
-                            mean_rate < stream_rate_ * kMinSaturatedRateFactor;
-  if (is_displaced || recovery < kUnrecoveredFraction || now - overflow_time_ < 2s) detector_.mark_contended();
-  recovery_duration_ = recovery < 2 ? std::min(recovery_duration_ * 4, kMaxRecoveryDuration) : kMinRecoveryDuration;
-  severe_interval_count_ = 0;
-  is_lossy_ = false;
-  // Bursts that collide in a queue of a few packets overflow it too. If the whole stream still arrives, a rate that the
-  // link has carried since the last overflow is the better estimate.
-  const bool has_carried_stream = mean_rate > stream_rate_ * kLinkUtilization;
-  // A viewer that requested less than its limit has not measured the link, so the limit falls only as the loss demands.
-  const DataRate min_rate = std::min(pacing_rate_, stream_rate_) * (1 - 1.5 * excess_loss);
-  overflow_rate_ = (has_carried_stream ? peak_delivery_rate_ : std::max(mean_rate, min_rate)) * kLinkUtilization;
-  peak_delivery_rate_ = {};
-  overflow_time_ = now;
+}
+
+void LinkModel::finish_interval(TimePoint now) {
+  const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
+  flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
+  const double excess_loss = std::min(detector_.get_interval_excess_loss(), 2 * (max_common_loss_ - get_random_loss()));
+  detect_policer_contention(now);
+  const DataRate delivery_rate = detector_.get_delivery_rate();
+  const bool is_overflowing =
+      burst_sizer_.is_overflowing() || (burst_sizer_.is_confirmed() && delivery_rate < stream_rate_);
+  const bool had_recent_limit = overflow_limiter_.has_recent_limit(now);
+  if (!overflow_limiter_.add_interval(now, {excess_loss, delivery_rate, is_overflowing, detector_.is_contended()}))
+    return;
+  // An overload that survives the limit is other flows' too, even if their queue passes for the path's base delay.
+  if (had_recent_limit) detector_.mark_contended();
   burst_sizer_.clear_overflow();
   link_loss_.clear_packets();
 }
@@ -214,17 +182,15 @@ void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) 
 
 void LinkModel::update_link_rate(TimePoint now) {
   if (algorithm_ == kTfrc) return;
-  const double recovery = get_overflow_recovery(now);
-  const DataRate limit = std::min(
-      breaker_.get_rate(), recovery < 2 ? overflow_rate_ + stream_rate_ * (recovery * recovery) : kUnlimitedRate);
+  const DataRate limit = std::min(breaker_.get_rate(), overflow_limiter_.get_rate(now, stream_rate_));
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
   const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
   link_rate_ = std::min(limit, capacity.value_or(kUnlimitedRate) * kLinkUtilization);
-  is_constrained_ = link_rate_ < stream_rate_ * 2 || has_shallow_queue();
+  const bool is_constrained = link_rate_ < stream_rate_ * 2 || has_shallow_queue();
+  if (is_constrained) is_starting_ = false;
   // Requests that are paced below a measured capacity build no queue, so one that stands is other flows'.
-  detector_.set_link_capacity(is_exact ? std::nullopt : capacity);
-  detector_.set_pacing(is_constrained_, is_constrained_ && is_exact);
-  detector_.set_jitter(is_constrained_ && capacity && !is_exact);
+  detector_.set_pacing(is_constrained, is_constrained && is_exact);
+  detector_.set_jitter(is_constrained && capacity && !is_exact);
 
   // A burst shows no more of the link than the rate at which it left.
   const DataRate burst_rate =

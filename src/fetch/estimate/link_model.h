@@ -6,6 +6,7 @@
 #include "fetch/estimate/congestion_detector.h"
 #include "fetch/estimate/link_capacity_estimator.h"
 #include "fetch/estimate/link_recovery_detector.h"
+#include "fetch/estimate/overflow_limiter.h"
 #include "fetch/estimate/pacing_rate.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
@@ -61,9 +62,7 @@ class LinkModel {
   }
   [[nodiscard]] DataRate get_demand() const { return stream_rate_ / (1 - get_random_loss()); }
   void finish_interval(TimePoint now);
-  [[nodiscard]] double get_overflow_recovery(TimePoint now) const {
-    return to_seconds(now - overflow_time_) / to_seconds(recovery_duration_);
-  }
+  void detect_policer_contention(TimePoint now);
   void clear_limits(TimePoint now);
   void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
   void update_link_rate(TimePoint now);
@@ -77,29 +76,23 @@ class LinkModel {
   BurstSizer burst_sizer_;
   CongestionDetector detector_;
   LinkRecoveryDetector recovery_detector_;
+  OverflowLimiter overflow_limiter_;
+  CircuitBreaker breaker_;
   DataRate stream_rate_;
   DataRate link_rate_ = kUnlimitedRate;
   DataRate pacing_rate_ = DataRate::from_mbps(100);
   DataRate expected_rate_ = pacing_rate_;
   PacingRate pacing_search_;
   LinkCapacityEstimator capacity_;
-  DataRate sender_cap_;                      // Of the last burst that measured the capacity.
-  TimePoint own_loss_time_ = kDistantPast;   // Until then, oversized bursts arrive.
-  DataRate overflow_rate_ = kUnlimitedRate;  // What was delivered when the smallest bursts last overflowed.
-  TimePoint overflow_time_ = kDistantPast;
+  DataRate sender_cap_;                     // Of the last burst that measured the capacity.
+  TimePoint own_loss_time_ = kDistantPast;  // Until then, oversized bursts arrive.
   TimePoint evidence_time_ = kDistantPast;  // Earlier bursts were planned under limits that have fallen since.
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
-  CircuitBreaker breaker_;
   TimePoint recovery_time_ = kDistantPast;
-  Duration recovery_duration_ = 1s;
-  DataRate delivery_rate_;
-  DataRate peak_delivery_rate_;  // Over two intervals, since the last overflow.
-  double max_common_loss_ = 1;   // That of the cleanest path. More loss on others is their senders'.
-  bool is_constrained_ = false;
-  bool is_lossy_ = false;
+  double max_common_loss_ = 1;  // That of the cleanest path. More loss on others is their senders'.
+  bool is_starting_ = true;     // No part has measured the link yet.
   int policed_interval_count_ = 0;
-  int severe_interval_count_ = 0;
   double flow_count_ = 8;
 };
 

@@ -17,10 +17,6 @@ constexpr double kMaxQuietLoss = 0.17;         // A queue that is always full pa
 constexpr int kMinJobSize = 4;                 // Random loss may take all of a smaller job.
 constexpr Duration kMaxBurstGap = 1s;
 
-constexpr double kSlowShareGain = 1.0 / 8;
-constexpr double kMinSlowShare = 0.2;  // More than one slow burst.
-constexpr Duration kSlowMemory = 5s;
-
 constexpr Duration kMinHoldDuration = 2s;
 constexpr Duration kMaxHoldDuration = 128s;
 constexpr int kHoldGrowth = 4;
@@ -35,13 +31,7 @@ bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, D
                             sample.arrival_rate.value_or(stream_rate) < stream_rate * kSlowRateFactor;
   if (now - last_burst_time_ > kConfirmationDuration) hold_duration_ = {};
   if (now - std::exchange(last_burst_time_, now) > kMaxBurstGap || is_congested) run_ = {};
-  if (sample.arrival_rate) {
-    const bool is_slow = *sample.arrival_rate < stream_rate * kFastRateFactor;
-    slow_share_ += ((is_slow ? 1 : 0) - slow_share_) * kSlowShareGain;
-    if (slow_share_ > kMinSlowShare) slow_time_ = now;
-  }
-  // After a wrong verdict, fast bursts are evidence only on a link that was measured to be slow.
-  if (is_congested || (hold_duration_ > 0s && now - slow_time_ > kSlowMemory)) return false;
+  if (is_congested) return false;
   run_.start_time = std::min(run_.start_time, now);
   run_.loss.add_packets(packet_count, packet_count - std::popcount(sample.received));
   if (sample.arrival_rate > stream_rate * kFastRateFactor) ++run_.fast_burst_count;

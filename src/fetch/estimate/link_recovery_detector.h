@@ -6,8 +6,8 @@ namespace braidcast {
 
 // Notices that a home link which limited the viewer carries the stream again, sooner than the limits expire.
 //
-// Bursts then meet no queue and arrive faster than the stream. They may also do so in a pause of other flows, or from a
-// policer's bucket, so each wrong verdict lengthens the time until the next.
+// Bursts then meet no queue and arrive faster than the stream. They may also do so in a pause of other flows, so
+// each wrong verdict lengthens the time until the next.
 class LinkRecoveryDetector {
  public:
   // Reports a job that was sent under a limit. Returns whether the limits should end.
@@ -22,8 +22,6 @@ class LinkRecoveryDetector {
   };
 
   QuietRun run_;
-  double slow_share_ = 0;  // Of the latest bursts.
-  TimePoint slow_time_ = kDistantPast;
   TimePoint last_burst_time_ = kDistantPast;
   TimePoint recovery_time_ = kDistantPast;
   Duration hold_duration_{};

@@ -32,9 +32,9 @@ TEST(LinkRecoveryDetectorTest, QueuedSlowOrLossyBurstsKeepTheLimits) {
   }
 }
 
-TEST(LinkRecoveryDetectorTest, LinkThatIsNeverSlowGetsOneVerdict) {
+TEST(LinkRecoveryDetectorTest, EachWrongVerdictQuadruplesTheTimeUntilTheNext) {
   LinkRecoveryDetector detector;
-  EXPECT_EQ(list_verdicts(detector, kFastBurst, 0s, 40s), std::vector<Duration>{300ms});
+  EXPECT_EQ(list_verdicts(detector, kFastBurst, 0s, 40s), (std::vector<Duration>{300ms, 2400ms, 10'500ms}));
 }
 
 TEST(LinkRecoveryDetectorTest, LinkThatWasSlowGetsAFurtherVerdict) {
