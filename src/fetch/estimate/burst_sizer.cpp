@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "protocol/node.h"
 
@@ -13,6 +14,7 @@ constexpr double kTailEvidence = 0.53;
 constexpr double kHeadEvidence = -1.2;
 constexpr double kNeutralEvidence = -0.01;  // Lets old evidence expire.
 constexpr double kShrinkThreshold = 6.5;
+constexpr double kSettledShrinkThreshold = 4;
 constexpr double kMaxOverflowEvidence = 16;
 
 constexpr int kCertainTailLossCount = 5;
@@ -21,6 +23,7 @@ constexpr int kStartupProbeCount = 3;  // Until the first overflow, so that a jo
 constexpr int kMinProbeCount = 8;
 constexpr Duration kFastGrowthInterval = 900ms;
 constexpr Duration kSlowGrowthInterval = 5s;
+constexpr Duration kSettledGrowthInterval = 60s;  // To the size that overflowed. Each attempt loses about 100 packets.
 
 }  // namespace
 
@@ -53,7 +56,8 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
   const bool is_certain = tail_loss_count_ >= kCertainTailLossCount;
   shrink_evidence_ = std::max(shrink_evidence_ + evidence, 0.0);
 
-  if (shrink_evidence_ > kShrinkThreshold || is_certain) {
+  if (shrink_evidence_ > (is_settled_ ? kSettledShrinkThreshold : kShrinkThreshold) || is_certain) {
+    if (std::exchange(has_grown_, false) && is_confirmed()) is_settled_ = true;
     tail_loss_count_ = 0;
     overflow_size_ = std::min(max_burst_size_, std::max(packet_count + sample.burst_offset, max_burst_size_ / 2));
     // What the burst delivered before its tail is an estimate of what fits.
@@ -67,8 +71,10 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
     change_time_ = now;
     return;
   }
-  if (max_burst_size_ >= std::clamp(2 * overflow_size_, kInitialBurstSize, kMaxBurstPacketCount))
+  if (max_burst_size_ >= std::clamp(2 * overflow_size_, kInitialBurstSize, kMaxBurstPacketCount)) {
     overflow_size_ = kPacketsPerPart;
+    is_settled_ = false;
+  }
   if (!has_shrunk_ && shrink_evidence_ == 0 && probe_count_ >= kStartupProbeCount) {
     probe_count_ = 0;
     max_burst_size_ = std::min(2 * max_burst_size_, kMaxBurstPacketCount);
@@ -77,9 +83,13 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
   if (now - change_time_ < (is_near_overflow ? kSlowGrowthInterval : kFastGrowthInterval)) return;
   // A limit takes effect with the next segment, so it rises only once bursts of about its size have arrived.
   if (shrink_evidence_ > kShrinkThreshold / 2 || probe_count_ < kMinProbeCount) return;
+  const int size = max_burst_size_ + (is_near_overflow ? 1 + max_burst_size_ / 6 : max_burst_size_ / 2);
+  if (is_settled_ && max_burst_size_ < overflow_size_ && size >= overflow_size_ &&
+      now - change_time_ < kSettledGrowthInterval)
+    return;
   probe_count_ = 0;
-  max_burst_size_ += is_near_overflow ? 1 + max_burst_size_ / 6 : max_burst_size_ / 2;
-  max_burst_size_ = std::min(max_burst_size_, kMaxBurstPacketCount);
+  has_grown_ = true;
+  max_burst_size_ = std::min(size, kMaxBurstPacketCount);
   change_time_ = now;
 }
 

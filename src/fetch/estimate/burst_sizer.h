@@ -43,6 +43,8 @@ class BurstSizer {
   int probe_count_ = 0;                  // Bursts near the limit since it changed.
   int tail_loss_count_ = 0;              // Bursts in succession.
   bool has_shrunk_ = false;
+  bool has_grown_ = false;    // Since the limit last fell.
+  bool is_settled_ = false;   // A shallow queue has overflowed again after the limit grew.
   bool is_presumed_ = false;  // Only shrink_to_minimum has set the limit.
   double shrink_evidence_ = 0;
   double overflow_evidence_ = 0;
