@@ -100,10 +100,19 @@ Dropping every repeated datagram would damage intact streams: x264's filler data
 | rule | result |
 | --- | --- |
 | A repeat that breaks the counters, the packet alignment or the PCR is dropped. One that fits waits for the next datagram. | Single duplicates are removed. Of a complete second copy, up to 12,240 of 27,035 packets passed, in runs of 16. |
-| Also, after four consecutive duplicates, the next datagram in the original's order is dropped. | Chosen. No packet of a complete copy passed in two ordinary streams, 0 to 400 ms late. Of 1,947 single duplicates, 43 packets did, which show as counter errors. |
+| Also, after four consecutive duplicates, the next datagram in the original's order is dropped. | No packet of a complete copy passed in two ordinary streams, 0 to 400 ms late. Of 1,947 single duplicates, 43 packets did, which show as counter errors. |
 
-In streams that repeat themselves, duplicates still pass, and the wrong copy of filler can be dropped. The log names the
-duplicates.
+The last option is in 83e8c75, and was removed again, because it discards genuine data. After a loss, a stream's own
+repetition breaks the counters exactly as a duplicate does. The table counts, of 300 single lost datagrams, those after which
+genuine ones were dropped, and those of them that then went unmarked.
+
+| guard | slate with filler data | other result |
+| --- | --- | --- |
+| None | 277, 17 | |
+| No datagram whose packets resemble each other is dropped. | 4, 0 | An all-intra still picture: 183, 94 |
+| Also, nothing is dropped for 10 s after a confirmed repetition. | 0, 0 | A black picture: 4, 0. A complete second copy of an ordinary stream switched the filter off. |
+
+Duplicates therefore pass, and the log and `/health` name the continuity errors.
 
 ## A loss that both feeds share
 

@@ -8,7 +8,6 @@
 
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/stream_hub.h"
-#include "media/sources/duplicate_filter.h"
 #include "media/ts/format_check.h"
 #include "media/ts/length_checker.h"
 #include "media/ts/packet_framer.h"
@@ -130,13 +129,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     segmenter.append_packets(now, result.packets, continuity);
   };
   PacketGenerator generator(input);
-  DuplicateFilter filter;
   PacketFramer framer;
   while (input.remaining_bytes() > 0) {
-    const Bytes datagram = generator.generate_data();
-    for (int count = input.ConsumeIntegralInRange(1, 2); count > 0; --count) filter.add_datagram({now, datagram});
-    while (const std::optional<PacketRun> run = filter.take_datagram(now))
-      append_packets(framer.append_data(run->packets));
+    append_packets(framer.append_data(generator.generate_data()));
     now += input.ConsumeIntegral<std::uint8_t>() * 10ms;
     segmenter.process_timeouts(now);
     assert_invariant(segmenter.get_next_timeout() > now, "no timeout is due after process_timeouts");

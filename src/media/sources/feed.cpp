@@ -48,18 +48,14 @@ void Feed::receive_message(const SenderMessage& message, const std::optional<Rtp
   last_message_time_ = message.arrival_time;
   if (rtp_ && rtp_packet) {
     rtp_->receive_packet(message.arrival_time, *rtp_packet);
+    process_timeouts(message.arrival_time);
   } else {
     const bool has_overflowed = std::exchange(overflow_time_, kDistantPast) != kDistantPast;
-    const Continuity continuity = has_overflowed ? Continuity::kBroken : message.continuity;
-    duplicate_filter_.add_datagram({message.arrival_time, message.bytes, continuity});
+    append_data(message.arrival_time, message.bytes, has_overflowed ? Continuity::kBroken : message.continuity);
   }
-  process_timeouts(message.arrival_time);
 }
 
 void Feed::process_timeouts(TimePoint now) {
-  while (const std::optional<PacketRun> datagram = duplicate_filter_.take_datagram(now)) {
-    append_data(datagram->ingest_time, datagram->packets, datagram->continuity);
-  }
   while (const std::optional<PacketRun> run = rtp_ ? rtp_->take_payload(now) : std::nullopt) {
     const bool has_overflowed =
         run->continuity == Continuity::kAfterLoss && run->ingest_time - overflow_time_ < RtpReceiver::kMergeTimeout;
@@ -67,9 +63,7 @@ void Feed::process_timeouts(TimePoint now) {
   }
 }
 
-TimePoint Feed::get_next_timeout() const {
-  return std::min(get_horizon() + (rtp_ ? get_max_wait(get_horizon()) : DuplicateFilter::kMaxHoldDuration), kNever);
-}
+TimePoint Feed::get_next_timeout() const { return std::min(get_horizon() + get_max_wait(get_horizon()), kNever); }
 
 void Feed::continue_from(const Feed& previous) {
   const auto displacement = has_overlap(previous) ? previous.index_.find_displacement(index_) : std::nullopt;

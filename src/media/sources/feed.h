@@ -4,7 +4,6 @@
 #include <string>
 #include <utility>
 
-#include "media/sources/duplicate_filter.h"
 #include "media/sources/rtp_receiver.h"
 #include "media/ts/filler_gate.h"
 #include "media/ts/packet_framer.h"
@@ -46,12 +45,9 @@ class Feed {
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // The arrival time of the oldest message that is not yet in the queue, or kNever.
-  [[nodiscard]] TimePoint get_horizon() const {
-    return rtp_ ? rtp_->get_next_arrival_time() : duplicate_filter_.get_next_arrival_time();
-  }
+  [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
   [[nodiscard]] Duration get_max_wait(TimePoint time) const { return rtp_ ? rtp_->get_max_wait(time) : Duration{}; }
   [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
-  [[nodiscard]] TimePoint get_last_duplicate_time() const { return duplicate_filter_.get_last_duplicate_time(); }
   // Whether both had media at the same time, and so are not one sender that restarted or changed its address.
   [[nodiscard]] bool has_overlap(const Feed& previous) const { return first_media_time_ < previous.last_media_time_; }
   [[nodiscard]] bool has_packets() const { return index_.get_size() > 0; }
@@ -66,7 +62,6 @@ class Feed {
   std::set<std::pair<std::string, std::uint32_t>>
       senders_;  // Addresses and SSRCs. Copies may differ in both (RFC 7198).
   std::optional<RtpReceiver> rtp_;
-  DuplicateFilter duplicate_filter_;  // Without RTP.
   PacketFramer framer_;
   MediaDetector media_detector_;
   SpliceIndex index_;

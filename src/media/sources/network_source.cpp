@@ -74,9 +74,6 @@ void NetworkSource::route_message(const SenderMessage& message) {
     feeds_.erase(copy);
   }
   feed->receive_message(message, rtp_packet);
-  if (feed->get_last_duplicate_time() == message.arrival_time && duplicate_warning_limiter_.admit_warning(now_)) {
-    context_.log_warning(fmt::format("input from {} has duplicated datagrams; discarding them", message.sender));
-  }
   if (const std::optional<std::string> format = feed->identify_unsupported_format()) {
     report_problem(Problem::kFormat,
                    fmt::format("input from {} is {}; expected MPEG-TS with 188-byte packets (ffmpeg: -f mpegts, or -f "

@@ -49,7 +49,6 @@ class NetworkSource : public Source {
   TimePoint problem_time_ = kDistantPast;
   std::map<Problem, WarningLimiter> problem_warning_limiters_;
   WarningLimiter standby_warning_limiter_;
-  WarningLimiter duplicate_warning_limiter_;
   WarningLimiter switch_log_limiter_;
 };
 

@@ -153,10 +153,11 @@ void StreamMonitor::observe_clock(const ClockSample& clock) {
     }
     problems_.erase(Problem::kPacketLoss);
     if (window_loss_count_ > 0) {
-      report_problem(Problem::kPacketLoss,
-                     fmt::format("input has {} continuity counter error(s) in {:.0f} s: packets are lost before the "
-                                 "publisher; srt:// repairs such loss",
-                                 window_loss_count_, to_seconds(duration)));
+      report_problem(
+          Problem::kPacketLoss,
+          fmt::format("input has {} continuity counter error(s) in {:.0f} s: packets are lost or duplicated before the "
+                      "publisher; srt:// repairs such loss",
+                      window_loss_count_, to_seconds(duration)));
     }
   }
   window_start_ = clock.position;

@@ -85,51 +85,21 @@ TEST(NetworkSourceTest, ContinuesAtTheNextByteFromACopyOfTheFeed) {
   }
 }
 
-// Sends a datagram every 2 ms, and every `duplicate_period`-th again after `delay`. Returns the source's output.
-Bytes send_with_duplicates(const Bytes& stream, std::size_t datagram_size, int duplicate_period, Duration delay) {
+// After a loss, filler data equals earlier datagrams and breaks the counters, as a duplicate would.
+TEST(NetworkSourceTest, KeepsRepeatedDatagramsAfterALoss) {
+  StreamBuilder builder;
+  const Bytes stream = builder.build_pes(builder.video_pid, 0s, Bytes(100'000, 0xFF));
   ScriptedSource source;
-  for (std::size_t index = 0; index * datagram_size < stream.size(); ++index) {
-    const ByteView rest = ByteView(stream).subspan(index * datagram_size);
-    const Bytes datagram(rest.begin(), rest.first(std::min(datagram_size, rest.size())).end());
+  Bytes expected;
+  for (std::ptrdiff_t index = 0; index < 70; ++index) {
+    if (index == 30) continue;
+    const Bytes datagram(stream.begin() + index * 1316, stream.begin() + (index + 1) * 1316);
     source.add_message(index * 2ms, "encoder", datagram);
-    if ((index + 1) % duplicate_period == 0) source.add_message(index * 2ms + delay, "encoder", datagram);
+    append_bytes(expected, datagram);
   }
   Bytes output;
   for (const PacketRun& run : source.read_runs()) append_bytes(output, run.packets);
-  return output;
-}
-
-TEST(NetworkSourceTest, DiscardsDuplicatedPlainDatagrams) {
-  StreamBuilder builder;
-  Random random(1);
-  Bytes stream;
-  for (Duration time{}; time < 2s; time += 40ms) {
-    Bytes frame(10'000);
-    for (std::uint8_t& byte : frame) byte = static_cast<std::uint8_t>(random.draw_between(0, 255));
-    append_bytes(stream, builder.build_pes(builder.video_pid, time, frame));
-  }
-  for (const std::size_t datagram_size : {1316, 1472}) {
-    for (const int duplicate_period : {1, 23}) {
-      // After 31 ms, a duplicate of 1,316 bytes continues the counter.
-      for (const Duration delay : {0ms, 5ms, 31ms, 499ms}) {
-        EXPECT_TRUE(send_with_duplicates(stream, datagram_size, duplicate_period, delay) == stream)
-            << datagram_size << " bytes, period " << duplicate_period << ", " << to_milliseconds(delay) << " ms";
-      }
-    }
-  }
-}
-
-TEST(NetworkSourceTest, KeepsDatagramsThatTheStreamItselfRepeats) {
-  StreamBuilder builder;
-  Bytes stream;
-  for (Duration time{}; time < 1s; time += 40ms) {
-    builder.counters[kPatPid] = 0;
-    append_bytes(stream, join_bytes({builder.build_tables(), builder.build_frame(time, true, 50'000),
-                                     builder.build_packets(kNullPid, Bytes(5520), false)}));
-  }
-  for (const std::size_t datagram_size : {188, 1001, 1316, 1472}) {
-    EXPECT_TRUE(send_with_duplicates(stream, datagram_size, INT_MAX, 0s) == stream) << datagram_size;
-  }
+  EXPECT_TRUE(output == expected);
 }
 
 TEST(NetworkSourceTest, KeepsArrivalTimesAndMarksAnOverflowThatAnotherSenderReveals) {
