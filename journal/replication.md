@@ -401,3 +401,76 @@ The aim of under 20 is out of reach while the first two rows stand, for the reas
 a segment if half a round trip and its transfer fit. A viewer that keeps `live_edge` loses another half to its clock, and
 the pool needs its utilization times 1 s. The audit's `late_publisher_return` has the same bound, and had 5 violations in
 15 items (real processes, seed 811, 50e84df).
+
+## The remaining hostile failures, traced
+
+Hostile seeds 8,200,001 to 8,202,000 at eae6ca3.
+
+### `replication`
+
+| seed | cause | result |
+| --- | --- | --- |
+| 8201351 | The publisher returned with 0.85 s left, and sent 52 seeders the newest segments first. | f82459f: 7 of 10 simulation seeds failed before, and none after. |
+| 8201070 | Three survivors of about 3 Mbit/s, without a publisher, need 1 s to find each other among 40. | It fails 8 of 40 seeds. Three times the probe rate, five times the search rate, or both, each leave 5; not kept. |
+| 8200327 | The sole holder sends first copies for nearly all of the 2 s, and the last second copy is 150 ms late. | Remains. |
+| 8201276 | A restarted publisher and then the pool need about 90 Mbit in 4.5 s from one holder of at most 25 Mbit/s. | Remains. This is a calculation, not a trace. |
+| 8200171 | The checker proves 12 of its 16 violations impossible. | Remains. |
+
+A first remedy for 8201351 applied only to invited seeders. It failed with caps of 3 Mbit/s, whose probe interval exceeds
+an invitation's lifetime.
+
+`--ranges repeated` also showed segments published with too small a quorum. An isolated seeder tried four random relays,
+abandoned its only relay after one loss, and expired meanwhile. With 0ac3cd6 that is the first violation in 1 of 100
+scenarios instead of 3.
+
+### `recovery`
+
+The classes above were assigned by parameters, and are misleading. Of the 57 scenarios around an outage of the publisher or
+the pool, the first violation shows:
+
+| what happened | scenarios, about |
+| --- | --- |
+| The segment was published with over 2 s left, and the viewer gave it up. In the traced cases it was still fetching an older one, at little more than the stream's rate. | 18 |
+| The live delay is 2 s. | 9 |
+| The outage ended under 500 ms before the deadline. | 15 |
+| It ended 0.5 to 1.3 s before, or the cause is another. | 15 |
+
+A family of 200 scenarios cuts off the only publisher for 1.5 to 4.5 s, at 10 to 50% utilization. All 84 that fail leave a
+segment under 0.92 s, and about 50 under 0.5 s. Each row is one change, and none was kept.
+
+| change | failing of 200 | violations | skips |
+| --- | --- | --- | --- |
+| none | 84 | 264 | 2,457 |
+| Seeders fetch the backlog oldest first. The rows below include this. | 84 | 262 | 2,420 |
+| Fed seeders ask no peer under half of the origin's rate | 84 | 262 | 2,420 |
+| No sender counts as lagging for 500 ms after commits resume | 85 | 263 | 2,413 |
+| A viewer's standing jobs keep the predicted deadline, so that the next segment's do not overtake them | 81 | 252 | 2,323 |
+| The seeder derives those deadlines from the ingest time | 79 | 252 | 2,365 |
+
+On 300 fresh scenarios the last two lowered the failures from 122 to 118 and 115. The viewer's version changed nothing in
+148 runs of failing hostile scenarios. The audit's `late_publisher_return` had 4 violations in 23 items on real processes
+(seed 841).
+
+### Fresh seeds
+
+On hostile seeds 8,400,001 to 8,400,500, eae6ca3 fails `recovery` in 20 scenarios and da64c48 in 18, which is no measurable
+gain. Both fail `replication` in two. One is impossible. In 8400420 a sole holder has no publisher, and the last second copy
+is 83 ms late.
+
+### Code that was removed
+
+Each rule of the backfill was switched off by itself, on 60 scenarios of `--ranges tight` and on 80 with lossy holders, half
+of which overstate their caps tenfold. Counts are violations of `replication`.
+
+| without | tight, from 31 | lossy, from 99 | decision |
+| --- | --- | --- | --- |
+| delaying jobs that are not urgent on an overflowing link | 30 | 97 | removed |
+| inferring sent jobs from later ones | 33 | 98 | kept: two more lossy scenarios fail |
+| polling a silent sender | 31 | 104 | kept |
+| using an idle lossy source | 31 | 104 | kept |
+| copies of the last repairs | 33 | | kept |
+| the penalty for a saturated peer | 36 | | kept |
+
+da64c48 also removed the lower priority of discarded segments, and the live scheduler's rules for its last rounds, which
+deadlines of over 2 s hardly ever reach. The module has 2,358 lines, with the seeder's half of the fetcher that has moved
+in. Reaching 1,400 would mean giving up cooperative restoration.
