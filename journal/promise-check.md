@@ -27,7 +27,7 @@ links of 2% and 60 ms, 5% and 150 ms, 10% and 300 ms) and 30 `load` viewers. Eve
 copies of its records, at least one per check, and does not pass unless each is detected.
 
 Not checked: a full disk
-or a closed pipe; the HTTP and CDN outputs; RTP; variable bit rates; CPU overload; loss between seeders; pools of more than 9.
+or a closed pipe; the HTTP and CDN outputs; variable bit rates; CPU overload; loss between seeders; pools of more than 9.
 Native viewers' links use the product's own `--emulate-link`. source-byte-checks.md has the later checks and runs.
 
 ## Findings

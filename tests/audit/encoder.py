@@ -4,13 +4,14 @@ import concurrent.futures
 import contextlib
 import os
 import socket
+import struct
 import subprocess
 
-from record import FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE
+from record import FEED_DATAGRAM_SIZE, FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SIZE, TS_PACKET_SIZE
 
 FRAME_RATE = 25
 FEED_PORT = 5000
-NULL_PID = 0x1FFF
+RTP_VERSION_AND_TYPE = 0x8021  # Version 2, with MPEG-TS.
 SRT_LATENCY_S = 0.12
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
 ENCODER_OPTIONS = {"keyframes_1s": "-g 25", "keyframes_2s": "-g 50",
@@ -37,11 +38,6 @@ def list_frame_hashes(stream):
     return [line.split()[-1] for line in output.splitlines() if not line.startswith(b"#")]
 
 
-def has_media(payload):
-    return any(int.from_bytes(payload[offset + 1:offset + 3], "big") & NULL_PID != NULL_PID
-               for offset in range(0, len(payload), TS_PACKET_SIZE))
-
-
 class Feed:
     """One publisher's connection to its encoder. `state` is "media", "lost" or "filler"."""
 
@@ -53,7 +49,7 @@ class Feed:
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
-                               "pipe": "-"}[transport]
+                               "rtp": f"rtp://{address}:{FEED_PORT}", "pipe": "-"}[transport]
         self.delay_s = lag_s + (SRT_LATENCY_S if transport == "srt" else 0)
         if transport == "srt":
             self.destination = (f"127.0.{address.split('.')[2]}.1", FEED_PORT)
@@ -65,15 +61,17 @@ class Feed:
         self.pipe, self.queue = popen.stdin, bytearray()
 
     def send_payload(self, payload):
+        self.datagram_count += 1
         if self.state == "lost":
             return
         if self.state == "filler":
             payload = FILLER_PACKET * (len(payload) // TS_PACKET_SIZE)
+        if self.transport == "rtp":
+            timestamp = self.datagram_count * FEED_DATAGRAM_SIZE * 8 * 90_000 // SOURCE_BIT_RATE
+            payload = struct.pack("!HHII", RTP_VERSION_AND_TYPE, self.datagram_count % 2**16, timestamp, 1) + payload
         if self.transport != "pipe":
             self.socket.sendto(payload, self.destination)
-            self.datagram_count += 1
-            # docs/encoders.md exempts a duplicate that has only null packets.
-            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0 and has_media(payload):
+            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0:
                 self.socket.sendto(payload, self.destination)
             return
         # An encoder queues what its pipe does not accept.

@@ -77,8 +77,8 @@ def run_packet_loss(deployment, injector):
 
 
 def run_duplicated_datagrams(deployment, injector):
-    """Each feed has its own duplicated datagrams, through three takeovers. No loss is permitted."""
-    start_stream(deployment, has_standby=True, feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
+    """Each RTP feed has its own duplicated datagrams, through three takeovers. No loss is permitted."""
+    start_stream(deployment, has_standby=True, transport="rtp", feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
     injector.sleep_for(2)
     for feed in deployment.feeds.values():
         feed.duplicate_period = injector.generator.randrange(20, 200)
