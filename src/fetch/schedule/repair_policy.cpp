@@ -141,8 +141,7 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
       batch.round_count <= kScarceRoundCount)
     batch.due_time = now;
-  const bool has_spare_capacity =
-      !is_saturated && state.pool_delay == 0ms && state.link.get_pacing_rate() > state.profile.get_rate() * 2;
+  const bool has_spare_capacity = !is_saturated && state.link.get_pacing_rate() > state.profile.get_rate() * 2;
   // A short live delay outlasts no stall anyway.
   const bool is_old = now - download.ingest_time > state.profile.get_segment_duration() * 7 / 4;
   if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&
