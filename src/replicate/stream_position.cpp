@@ -27,10 +27,11 @@ void StreamPosition::observe_commit(const Commit& commit) {
 
 bool StreamPosition::accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier) {
   const SegmentDescriptor& descriptor = reminder.commit.descriptor;
-  if (now < next_reminder_time || descriptor.epoch <= epoch || !newest_commit ||
-      descriptor.timeline == newest_commit->descriptor.timeline) {
+  if (now < next_reminder_time || descriptor.epoch <= epoch || !newest_commit) return false;
+  // The sides of a split network share a timeline. One must not fence the other while both publish.
+  if (descriptor.timeline == newest_commit->descriptor.timeline &&
+      reminder.commit.get_end_position() > newest_commit->descriptor.position)
     return false;
-  }
   next_reminder_time = now + kMinReminderInterval;
   if (!verify_record(reminder.commit, verifier)) return false;
   observe_commit(reminder.commit);

@@ -13,8 +13,13 @@ class EpochReminder {
 
   // `edge` is a sender's newest segment.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);
+  // `other` is the newest commit of `seeder`. In a split network it shows that the viewer's side has failed, and that
+  // the side with the lower epoch continues.
+  void add_welcome(TimePoint now, const Endpoint& seeder, const Commit& other);
 
  private:
+  [[nodiscard]] bool is_reminder_due(TimePoint now) const;
+
   const ViewerFetcher& fetcher_;
   NodeOutput& output_;
   TimePoint next_send_time_ = kDistantPast;

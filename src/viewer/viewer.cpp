@@ -112,6 +112,7 @@ void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& 
   playout_.add_welcome(now, welcome);
   playout_.add_ticket(ticket);
   selector_.add_welcome(now, ticket, welcome);
+  if (welcome.newest_commit) epoch_reminder_.add_welcome(now, ticket.endpoint, *welcome.newest_commit);
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {

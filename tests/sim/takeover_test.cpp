@@ -43,6 +43,18 @@ void expect_reported_duration(const SimulationResult& result, Duration min_durat
   }
 }
 
+TEST(TakeoverTest, FailureOfTheHigherSideOfASplitCostsNothing) {
+  const Report report = simulate_scenario(R"(duration_s = 20
+      publisher = {standby = true, site = "east", standby_site = "west"}
+      seeders = [{name = "near", site = "east", count = 5, upload_cap_mbps = 100},
+                 {name = "far", site = "west", count = 5, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 16, loss_percent = 2, rtt_ms = 60}]
+      faults = [{action = "split", target = "west", at_s = 6.4}, {action = "kill", target = "standby", at_s = 11.6}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
 TEST(TakeoverTest, LostFeedSplitAndLostSiteCostNothing) {
   for (const auto& [action, target] :
        {std::pair{"lose_feed", "publisher"}, {"split", "east"}, {"split", "west"}, {"kill", "east"}}) {
