@@ -81,6 +81,7 @@ the viewer's single packets lose about 1%. The equation allows the stream at tha
 | e2b7a75, and catching up at 5 times the stream's rate, not 8 | 13.0% | 10.9% |
 | e2b7a75, and fast growth after a first overflow | 14.4% | 11.9% |
 
+e2b7a75 has a cost: 65.7 sends per segment against 63.2, in 200 scenarios of the hostile search.
 Remembering a policer for 5 minutes gained 0.1 points, and a floor at the largest burst that had passed gained nothing.
 The options that gain more would cost seeders messages, let random loss shrink bursts, or slow every start. Two causes
 remain:
@@ -131,3 +132,65 @@ Three cases showed no gain but stay, because these scenarios lack what they guar
 
 The guess that half of the model was dead was wrong. With `OverflowLimiter` as a class of its own and the additions above,
 it has 1,221 lines and 101 constants, from 1,183 and 104. A model of 600 lines with one state was not built.
+
+## Results at 68bbdc4
+
+Failing runs and skipped segments, on 40 seeds from 9301. The last column is one `braidcast lab` run each.
+
+| scenario of the test | f2dcd1d | eae6ca3 | 68bbdc4 | real processes: skipped |
+| --- | --- | --- | --- | --- |
+| `PacedLinkTest`, jitter | 2, 60 | 15, 75 | 0, 20 | 0 of 322 |
+| `PacedLinkTest`, 2 s delay | 9, 33 | 10, 49 | 2, 7 | 0 of 325 |
+| `PacedLinkTest`, short queue | 0, 6 | 0, 28 | 0, 14 | |
+| `SmallSeederTest.LargeSegments` | 6, 55 | 7, 91 | 1, 25 | 0 of 188 |
+
+On real processes on a busy machine, 60 s of `shared_policer` took 0.9 to 1.1 TCP shares per sender, and 2.0 in
+`small_bucket`. Of 480 segments each, `four_flows` skipped 1, `eight_flows` 75 and `small_bucket` 145.
+
+Below, f2dcd1d → 68bbdc4 with `braidcast sim scenarios/NAME.toml --seed N`, from seed 9301. `worst_link` ran for 200 s.
+All runs of 68bbdc4 keep their promises and limits. In `every_fault`, only the publisher's outage of 3 s causes skips,
+which f2dcd1d counted as one segment. Where measured (`every_fault`, `queue_depths`, `wireless`), eae6ca3 already had
+the more frequent sender changes; their cause was not traced.
+
+| scenario | group | runs | segments | skipped | overhead % | TCP shares | sender changes per 1,000 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| clean_link | home | 1 | 70077 | 0 → 0 | 5.7 → 5.8 |  | 1 → 1 |
+| every_fault | home | 3 | 44819 | 300 → 1200 | 9.0 → 9.7 |  | 32 → 44 |
+| herding | early | 1 | 172078 | 0 → 0 | 8.0 → 9.3 |  | 5 → 16 |
+| herding | kickoff | 1 | 119518 | 0 → 0 | 8.7 → 9.0 |  | 4 → 6 |
+| link_outage | brief | 1 | 23357 | 3 → 0 | 10.7 → 9.9 |  | 21 → 39 |
+| link_outage | long | 1 | 23506 | 3503 → 2893 | 15.2 → 13.7 |  | 31 → 36 |
+| low_delay_failover | home | 1 | 141012 | 0 → 0 | 11.9 → 12.5 |  | 57 → 69 |
+| low_delay_worst_link | far | 1 | 117481 | 0 → 1 | 34.4 → 35.9 |  | 7 → 16 |
+| match | home | 1 | 344262 | 0 → 0 | 11.5 → 12.4 |  | 9 → 27 |
+| mid_segment_death | far | 1 | 141665 | 0 → 0 | 11.4 → 11.5 |  | 54 → 68 |
+| near_saturation | home | 1 | 11308 | 0 → 0 | 11.8 → 11.9 |  | 118 → 124 |
+| overload | late | 1 | 38916 | 31888 → 31921 | 24.8 → 20.7 |  | 10 → 10 |
+| overload | watching | 1 | 81863 | 0 → 0 | 7.9 → 7.8 |  | 2 → 3 |
+| queue_depths | codel | 1 | 17523 | 0 → 0 | 8.7 → 8.9 |  | 2 → 16 |
+| queue_depths | deep | 1 | 17569 | 0 → 0 | 9.0 → 9.0 |  | 3 → 13 |
+| queue_depths | policed | 1 | 17484 | 0 → 0 | 8.7 → 11.2 |  | 3 → 39 |
+| queue_depths | shallow | 1 | 17428 | 0 → 0 | 9.8 → 13.0 |  | 7 → 59 |
+| repair_storm | home_loss | 1 | 88213 | 0 → 0 | 15.6 → 15.8 |  | 14 → 30 |
+| repair_storm | path_loss | 1 | 88540 | 0 → 0 | 10.9 → 10.7 |  | 19 → 27 |
+| shared_bottleneck | crowded_codel | 3 | 10800 | 8286 → 7218 | 85.7 → 51.2 | 0.9 → 1.1 | 15 → 54 |
+| shared_bottleneck | crowded_drop_tail | 3 | 10791 | 9008 → 7825 | 126.1 → 74.5 | 0.8 → 1.0 | 86 → 122 |
+| shared_bottleneck | narrow | 3 | 10716 | 4103 → 3266 | 10.2 → 7.5 |  | 16 → 15 |
+| shared_bottleneck | policed | 3 | 10798 | 4567 → 3856 | 27.6 → 20.0 |  | 59 → 23 |
+| shared_bottleneck | tcp_neighbor | 3 | 21599 | 0 → 0 | 6.8 → 7.3 | 0.3 → 0.3 | 7 → 28 |
+| shared_bottleneck | wifi_and_tcp | 3 | 21600 | 0 → 0 | 9.0 → 8.8 | 1.0 → 1.1 | 2 → 2 |
+| shared_policer | crowded_deep | 3 | 2880 | 0 → 1766 | 19.0 → 27.8 | 7.1 → 1.1 | 8 → 3 |
+| shared_policer | crowded_shallow | 3 | 2880 | 0 → 1858 | 19.9 → 34.1 | 7.9 → 1.1 | 8 → 2 |
+| shared_policer | eight_flows | 3 | 2880 | 0 → 33 | 9.8 → 9.8 | 2.1 → 1.2 | 20 → 5 |
+| shared_policer | four_flows | 3 | 2880 | 0 → 2 | 9.0 → 9.2 | 1.9 → 1.2 | 23 → 10 |
+| shared_policer | small_bucket | 3 | 2880 | 0 → 384 | 11.8 → 9.3 | 10.3 → 3.1 | 5 → 2 |
+| small_caps | home | 3 | 2082 | 0 → 0 | 8.2 → 8.3 |  | 35 → 44 |
+| startup | clean | 1 | 5120 | 0 → 0 | 6.1 → 6.5 |  | 7 → 6 |
+| startup | home | 1 | 7337 | 0 → 0 | 12.2 → 13.1 |  | 6 → 12 |
+| wifi_outages | fast | 3 | 7920 | 3311 → 0 | 45.1 → 10.5 |  | 48 → 42 |
+| wifi_outages | slow | 3 | 7920 | 1750 → 0 | 55.8 → 13.5 |  | 62 → 78 |
+| wireless | jitter | 1 | 23250 | 0 → 0 | 8.9 → 9.2 |  | 10 → 26 |
+| wireless | loss_bursts | 1 | 23447 | 0 → 0 | 11.9 → 12.4 |  | 12 → 45 |
+| wireless | reordering | 1 | 23363 | 0 → 0 | 8.6 → 9.0 |  | 2 → 9 |
+| worst_link | burst_loss | 1 | 19595 | 0 → 0 | 16.0 → 17.5 |  | 6 → 24 |
+| worst_link | independent_loss | 1 | 78400 | 0 → 0 | 18.0 → 18.4 |  | 1 → 11 |
