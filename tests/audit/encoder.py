@@ -11,6 +11,7 @@ from record import FEED_DATAGRAM_SIZE, FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SI
 
 FRAME_RATE = 25
 FEED_PORT = 5000
+MEDIA_PIDS = (0x100, 0x101)
 RTP_VERSION_AND_TYPE = 0x8021  # Version 2, with MPEG-TS.
 SRT_LATENCY_S = 0.12
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
@@ -38,6 +39,12 @@ def list_frame_hashes(stream):
     return [line.split()[-1] for line in output.splitlines() if not line.startswith(b"#")]
 
 
+def has_media(payload):
+    """Returns whether a packet has an audio or video payload."""
+    headers = [struct.unpack_from("!xHB", payload, offset) for offset in range(0, len(payload), TS_PACKET_SIZE)]
+    return any(pid_field & 0x1FFF in MEDIA_PIDS and control & 0x10 for pid_field, control in headers)
+
+
 class Feed:
     """One publisher's connection to its encoder. `state` is "media", "lost" or "filler"."""
 
@@ -45,6 +52,7 @@ class Feed:
         self.transport, self.lag_s, self.encoder_index = transport, lag_s, encoder_index
         self.destination = (address, FEED_PORT)
         self.state = "media"
+        self.is_losing, self.has_lost_media = False, False
         self.datagram_count, self.duplicate_period = 0, None  # One datagram of each period is sent twice.
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -62,7 +70,10 @@ class Feed:
 
     def send_payload(self, payload):
         self.datagram_count += 1
-        if self.state == "lost":
+        # A publisher ignores a loss of null packets alone, so each loss lasts until it has taken media.
+        self.is_losing = self.state == "lost" or (self.is_losing and not self.has_lost_media)
+        self.has_lost_media = self.is_losing and (self.has_lost_media or has_media(payload))
+        if self.is_losing:
             return
         if self.state == "filler":
             payload = FILLER_PACKET * (len(payload) // TS_PACKET_SIZE)
