@@ -54,9 +54,6 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (is_restoration(segment.copied_priority) && has_awaited_origin_) segment.origin_rank = 0;
   }
   if (!segments.empty()) next_update_time_ = now + kMinUpdateInterval;
-  std::erase_if(segments, [&](const BackfillSegment& segment) {
-    return !scope.has_spare_cpu && segment.holder_only_priority == JobPriority::kSpareCopy;
-  });
   fetcher_.set_backfill_segments(now, std::move(segments));
 }
 

@@ -34,9 +34,6 @@ class Server {
   // where it is scarcer than the upload cap, and an overload sheds viewers.
   void record_thread_times(TimePoint now, const ThreadTimes& times);
 
-  // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
-  [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
-
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
 
@@ -86,6 +83,8 @@ class Server {
   void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
+  // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
+  [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   DataRate upload_cap_;
