@@ -32,7 +32,11 @@ void SkipReporter::detect_pause(TimePoint now) {
 }
 
 bool SkipReporter::has_passed(const TimelineEntry& entry) const {
-  return entry.descriptor && entry.descriptor->timeline == timeline_ && entry.descriptor->position < min_position_;
+  if (!has_begun() || !can_measure_gap(entry)) return false;
+  const SegmentDescriptor& descriptor = entry.descriptor.value();
+  if (descriptor.timeline == timeline_) return descriptor.position < min_position_;
+  // A site that restarts during a network split begins a timeline that overlaps the other side's.
+  return position_ + measure_timeline_gap(entry) < min_position_ - kMaxEstimateError;
 }
 
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
@@ -124,7 +128,12 @@ bool SkipReporter::can_measure_gap(const TimelineEntry& entry) const {
 Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   if (descriptor.timeline == timeline_) return descriptor.position - position_;
-  // Its publisher knew of no predecessor. The stream's timestamps relate the two exactly, if they continue.
+  return std::max<Duration>(measure_timeline_gap(entry), 0s);
+}
+
+// Its publisher knew of no predecessor. The stream's timestamps relate the two exactly, if they continue.
+Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
+  const SegmentDescriptor& descriptor = entry.descriptor.value();
   Duration gap = find_ingest_time(entry).value() - ingest_time_;
   if (played_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
     const Duration known_duration =
@@ -133,7 +142,7 @@ Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
         measure_timestamp_step(played_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
     if (step) gap = *step - known_duration;
   }
-  return std::max<Duration>(gap, 0s);
+  return gap;
 }
 
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {

@@ -48,6 +48,8 @@ class SkipReporter {
   [[nodiscard]] bool can_measure_gap(const TimelineEntry& entry) const;
   // The media up to `entry` that is neither played nor reported. May be negative. Requires can_measure_gap.
   [[nodiscard]] Duration measure_gap(const TimelineEntry& entry) const;
+  // The same for an entry of another timeline. Negative if the two overlap.
+  [[nodiscard]] Duration measure_timeline_gap(const TimelineEntry& entry) const;
   // The same, up to the earliest of the entries after the first.
   [[nodiscard]] std::optional<Duration> measure_later_gap(Entries entries) const;
   void report_skip(SegmentNumber segment, SkipReason reason, Duration duration);

@@ -55,6 +55,18 @@ TEST(TakeoverTest, FailureOfTheHigherSideOfASplitCostsNothing) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+TEST(TakeoverTest, SiteThatRestartsDuringASplitRepeatsNoMedia) {
+  const Report report = simulate_scenario(R"(duration_s = 28
+      publisher = {standby = true, site = "east", standby_site = "west", standby_offset_ms = 300}
+      seeders = [{name = "near", site = "east", count = 5, upload_cap_mbps = 100},
+                 {name = "far", site = "west", count = 5, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 16, loss_percent = 2, rtt_ms = 60}]
+      faults = [{action = "split", target = "west", at_s = 4.5, duration_s = 15},
+                {action = "kill", target = "west", at_s = 4.6, duration_s = 3}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+}
+
 TEST(TakeoverTest, LostFeedSplitAndLostSiteCostNothing) {
   for (const auto& [action, target] :
        {std::pair{"lose_feed", "publisher"}, {"split", "east"}, {"split", "west"}, {"kill", "east"}}) {
