@@ -150,9 +150,22 @@ Real processes on 24 cores of one machine, with a load average of 25 to 145 from
 | d01af2d | 602 | 59 of 62 | `clock_regression`, `late_publisher_return`. `takeovers_srt_1s` is inconclusive: `load` skipped 57 segments after a site's loss, while processes waited 227 ms for a CPU. |
 | d01af2d | 603 | 6 of 6 | |
 | 7050bc4 | 604 | 60 of 62 | `late_publisher_return`, and Chromium in `browser_publisher_faults`. |
+| 68bbdc4 | 605 | 54 of 64 | On 8 cores. `packet_loss`, `late_publisher_return`, and eight browser scenarios that overloaded those cores. |
+| 3fb5fb9 | 606 | 52 of 53 | On 8 cores, without browsers. `late_publisher_return`. |
+| a9b1805 | 607 | 63 of 64 | On 22 cores, with four browser scenarios at a time. `late_publisher_return`. |
 
 With seeds 602 to 604, recorded viewers skipped 0 of 12,276 segments in the 162 takeovers of `takeovers_*`, and `load`
-57 of 61,406.
+57 of 61,406. With seeds 605 to 607 and as many takeovers, they skipped 0 of 12,296 and 0 of 61,504.
+
+| check | violations with seed 607 | items |
+| --- | --- | --- |
+| `integrity` | 0 | 27,493 |
+| `gap_reports` | 0 | 22,761 |
+| `deadline` | 0 | 23,292 |
+| `live_edge` | 0 | 23,086 |
+| `replication` | 0 | 4,249 |
+| `upload_cap` | 0 | 2,684 |
+| `recovery` | 2 | 461 |
 
 What went wrong in the harness:
 
@@ -192,3 +205,41 @@ viewers each, played and reported media added up to within 1 ms.
 **`load`'s "later media".** In a split network whose two feeds had different holes, the lower epoch published media that
 the higher one lacked. `load` cannot know of a split, so it now accepts an epoch that continues. It still reports one that
 begins below an earlier number, and each viewer's own order is checked as before. `sim` and `lab` keep the strict check.
+
+## The failures with seeds 605 to 607
+
+- **`late_publisher_return`** broke `recovery` 1, 1 and 2 times, always for the viewer at 10% and 300 ms. The first two
+  segments were published 0.45 and 0.66 s before their deadlines. It remains open.
+- **`packet_loss`** lost two datagrams that had 14 null packets and nothing else. The publisher ignores that by design, so the
+  segment lacked them although the standby had them. The docs now say so, and each loss of the audit lasts until it has
+  taken audio or video. No check changed.
+- **Sixteen browsers on 8 cores** made processes wait up to 0.4 s for a CPU. Five scenarios were inconclusive, and three
+  failed with four plays that were 0.05 to 0.9 s late. All 11 browser scenarios passed with seed 607 and `--jobs 4`.
+
+## Findings of an independent review
+
+**A site that restarts during a split repeated media.** Its publisher begins a new timeline with a higher epoch, which
+overlaps the other side's. Viewers clamped the negative gap to 0, played 1 to 2 s again, and reported played media as
+skipped. eae6ca3 does the same. A segment of another timeline now counts as passed if it starts before the played
+media ends.
+
+These are 600 simulated splits of two sites with five seeders each. The higher side's publisher, feed, seeders or whole
+site fails, or a third of the viewers is paused or cut off, or both.
+
+| scenarios with | 1ff647b | a9b1805 |
+| --- | --- | --- |
+| media played twice | 35 | 0 |
+| a wrong gap duration | 76 | 32, of which 31 are under 10 ms, with two encoders |
+| a skip that is reported late | 30 | 26 |
+| more skips than `recovery` permits | 18 | 18 |
+| later media published under a lower number | 175 | 175 |
+
+The skips of the viewers without a fault rose from 3,407 to 3,604. The remaining violations are not diagnosed.
+
+| suspicion | result |
+| --- | --- |
+| The filter for duplicated plain datagrams drops genuine ones. | Confirmed. In a test picture with x264's filler, 277 of 300 single losses cost further datagrams, and 17 then left no counter error. The filter was removed. |
+| `frame_num` shows losses in intact streams. | Only at a splice without an IDR picture, which becomes a reported gap. 28 loops that start at an IDR picture were unchanged. |
+| The faster detection causes takeovers when the pool stalls. | No. In 360 simulated pauses and partitions of 0.25 to 1 s, takeovers fell from 24 to 12, and skips from 36 to 0. |
+| A false age of the Hello makes viewers play late. | Not with one liar among 13 simulated seeders. Twelve liars caused 7 late plays, but could also falsify their clocks. |
+| Packets that are encrypted again reuse a keystream or carry wrong bytes. | By reading, no: they never leave the viewer, and must match the signed manifest. |
