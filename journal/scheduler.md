@@ -94,6 +94,53 @@ The five modes are in f2dcd1d, and the start without a check of the next segment
 | Fewer last-round copies on a narrow link | 7 of 12 runs break `recovery`, against 1 |
 | Other pacing margins and drain times under jitter | No difference beyond noise in 20 seeds |
 
+## Senders that fail together
+
+Seed 8300909 of `--ranges brief` cut all four senders of a viewer off from the publisher. They still answered, so the viewer
+probed 1.5 s after its last commit, one seeder at a time, and then replaced them with seeders of the same site. The case was
+enriched: 18 of 30 seeders are cut off, with 60 viewers at 6 to 10% and 220 to 300 ms, on 60 seeds.
+
+| step (7c15069) | skips |
+| --- | --- |
+| Before | 227 |
+| A sender lags once it lacks a part for 400 ms, instead of a commit for that and a round trip. | 178 |
+| Candidates whose Welcome proves the lacking segment come first. | 125 |
+| The commit is overdue sooner if parts have stopped too, a timer runs at that moment, and three probes leave at once. | 6 |
+| The same without the first, the second or the third of these | 32, 14, 28 |
+| Fresh seeds, before and after | 229, 5 |
+
+A shorter lag time, a timer for it, and a delay before the replacement gained nothing or lost. The earlier probes turned a 1 s
+stall at 80% CPU from under 20 skips into 1,977, so they wait while seeders lack CPU time.
+
+At a 2 s delay, with 4 of 12 seeders killed at once on 40 seeds:
+
+| option | skips |
+| --- | --- |
+| Before | 159 |
+| A sender's edge proves a part near the deadline, so that the dead senders' jobs for it time out (9015ed1). | 81 |
+| Instead, those jobs time out by the predicted time of the part, with the next option. | 88, and 1% more packets |
+| Repairs prefer senders that were heard after a suspected one (0f59096). | 144 alone, 76 with 9015ed1 |
+| Copies avoid a sender that has one, because it merges them (0f59096). | 85, within the noise; it fixed one traced skip |
+
+With a live delay of 10 s and small senders, a viewer started with the newest segment and played after 8 s. It now takes the
+oldest that has 3 s left (7c15069).
+
+These showed no gain on the 123 hostile scenarios that either version had failed, where 72 to 75 fail with another seed:
+
+| option | failing scenarios |
+| --- | --- |
+| Six other reserves and tolerances in `select_segments` | 69 to 77 |
+| Smaller batches of copies | 72, 76 |
+| Other range sizes near the deadline | 72, 73 |
+| Of two feasible selections of one size, the later one | 76, 78 |
+
+## What limits the messages
+
+In `clean_link` with seeders of full size, 8.9 bursts and 3.5 requests remain of 20.5 messages. A segment needs 8.2 bursts,
+and four connections need 1.8 keep-alives a second, so only jobs that stand for several seconds could reach half. In `match`,
+18.2 remain of 34.9. Without the early repairs that keep the reserve for an outage it would be 16.7, and without the copies
+against a stall 17.7. Skips outrank messages, so both stay.
+
 ## What is still worse than f2dcd1d
 
 - The hostile search at 472d100: 112 `recovery` failures of 2,000, against 82.

@@ -99,3 +99,20 @@ From the third commit, and without that vote, 160 splits from seed 51000 skipped
 Starting a waiting viewer at the first announcement, instead of the first commit, is what lets it play the first segment
 at a 2 s delay. At 4 s it seemed to raise the skips of later viewers in a full pool (13 against 4 in 64 seeds, not isolated
 from the other changes), so it applies only when the commit would leave under three repair rounds.
+
+## The higher side of a split fails
+
+In seed 8700401 of `--ranges brief`, the standby's side of a split fell below three seeders. Its viewers never return to a lower
+epoch, so they skipped until the network healed, although the other side published all along. They now send their last commit
+to a seeder whose Welcome shows later media in a lower epoch, and that side continues from it in a new epoch (1ff647b). The
+seeder accepts it only if its own side is a whole segment ahead.
+
+| 100 scenarios with a split, and 0.3 to 5 s later a failure of the standby or its seeders | before | after |
+| --- | --- | --- |
+| skips | 5,335 | 2,087 |
+| scenarios that break `recovery` | 6 | 3 |
+| that break `deadline` | 23 | 1 |
+| with later media under a lower number, which the checker counts as `integrity` | 61 | 4 |
+
+In two of the three, the higher side failed before its first commit, so its viewers had nothing signed that a publisher accepts.
+A Reminder with the epoch's record would cover that. The remaining `integrity` reports were not traced to viewers.

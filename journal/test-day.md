@@ -49,6 +49,11 @@ for 60 s, with a seeder killed every second and one publisher kill.
   segment was handed over 408 ms late. The checker reads the clock again at the hand-over, so a preemption after the
   viewer's own check explains that one; it was not traced.
 
+Commit 68bbdc4 has the [faster takeover](takeover-budget.md). With the layout of the first two rows, it skipped 0 of 104,197, with
+no violation. On 24 of those machines it then repeated the second run in three sites: `load` skipped 0 of 112,112, and the
+recorded viewers 0 of 2,626. The split had moved the active publisher, so that run's power loss hit the standby's site. A
+first attempt began 23 s after its start time and was stopped before any fault.
+
 ## A whole match
 
 Commit 5007e46, for 90 minutes on ten machines of 1 or 2 cores: two publishers with feeds 200 ms apart, 12 seeders of
@@ -109,5 +114,5 @@ bootstrap seeders averaged 45% of their CPU, against 23% for the others.
 
 ## Cost
 
-All runs on real machines and the large simulations used about 910 core-hours. The 1,000 machines took 741, of which 345
+All runs on real machines and the large simulations used 940 core-hours. The 1,000 machines took 741, of which 345
 were their start.
