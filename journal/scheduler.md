@@ -143,16 +143,27 @@ against a stall 17.7. Skips outrank messages, so both stay.
 
 ## What is still worse than f2dcd1d
 
-- The hostile search at 472d100: 112 `recovery` failures of 2,000, against 82.
-- A link of 1.27 times the demand with 29 ms of jitter, 10% loss and a 3 s delay breaks `recovery` in 5 of 20 seeds,
-  against none. At a 2 s delay on a narrow link, both versions do in 5 of 12. The tests of these two cases in
-  `paced_link_test.cpp` therefore change their result with unrelated changes.
-- Overhead at 472d100: 14.8% against 10.0% in the shallow queues of `queue_depths`, 11.4% against 9.1% behind its policers,
-  and 9.6% against 8.1% for the early viewers of `herding`.
-- Under loss in bursts at 300 ms, about 3 of 4,000 joins skip one of their first segments.
+- The hostile search at 1ff647b: 101 `recovery` failures of 2,000, against 82. Each version ran with its own checker, and the
+  newer one also counts the segments of a viewer that starts late, so the two counts are not strictly comparable. Most of the
+  traced cases are at the limit of a link or of the pool.
+- Overhead in six groups of viewers, which [link-model.md](link-model.md) lists.
+
+## Under a CPU backlog
+
+Eight seeders, viewers on the links of `match`, and a 1 s stall of the pool.
+
+| option | skips |
+| --- | --- |
+| Copies against a stall also while seeders report a shortage of CPU time (68bbdc4), at 65% CPU in 10 runs | 42 to 6, for 3% more messages |
+| A repetition of unacknowledged jobs in their last six rounds, at 82% in 18 runs | 156 to 110 |
+| That, and a 1.6 times higher rate in `select_segments` | 84 |
+| Copies of requests in the last two rounds, in 8 runs | 73 to 2,605 |
+
+The last three were not kept: `recovery` still broke in most runs.
 
 ## Code
 
-`src/fetch` has 6,100 lines, from 6,741, and with `src/viewer` 349 constants, from 386. The aims were 4,500 and 193: the
-link model kept nearly all of its cases. Only `Fetcher` and its `JobTable` hold a mutable `FetchState`, though others
-still change its paths and downloads.
+`src/fetch` has 6,618 lines, from 6,741, and with `src/viewer` 367 constants, from 386. The aims were 4,500 and 193. The modes'
+lines went into the link model, most of whose cases showed a gain when each was removed, and into the response to overload.
+Since ec94e8b, a const `FetchState` gives only const paths, each role has its own fetcher and job monitor instead of a flag, and
+`Path` leaves liveness and jobs to classes of their own.
