@@ -115,4 +115,4 @@ seeder accepts it only if its own side is a whole segment ahead.
 | with later media under a lower number, which the checker counts as `integrity` | 61 | 4 |
 
 In two of the three, the higher side failed before its first commit, so its viewers had nothing signed that a publisher accepts.
-A Reminder with the epoch's record would cover that. The remaining `integrity` reports were not traced to viewers.
+A Reminder with the epoch's record might cover that. The remaining `integrity` reports were not traced to viewers.

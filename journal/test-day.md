@@ -104,12 +104,13 @@ publishers, and 998 of 2 cores with three seeders each. All four runs, in their 
 | `test_day_faults` | 4e9f684 | 1,422 of 16,560,697 | 10 |
 | its first 60 s | c1e4b1a | 301 of 9,431,645 | 1 |
 | `test_day_faults` | ef02516 | 29 of 16,616,017 | 0 |
+| `test_day_faults` | 1ff647b | 0 of 16,584,459 | 0 |
 | `match_200k_faults` | 4e9f684 | 1 of 20,565,218 | 0 |
 | `match_200k_faults` | 31a0a6b | 1 of 20,577,512 | 0 |
 | `match_1m` | 31a0a6b | 9 of 42,188,524 | 0 |
 
-In the later runs of `test_day_faults`, and in `match_1m`, every skip is at the takeover, as on real machines. So the time
-that the successor's backlog needs to cross a large pool is the next thing to shorten. With a million viewers, the three
+At c1e4b1a and ef02516, and in `match_1m`, every skip was at the takeover, as on real machines. The
+[faster takeover](takeover-budget.md) removed those of `test_day_faults`. With a million viewers, the three
 bootstrap seeders averaged 45% of their CPU, against 23% for the others.
 
 ## Cost
