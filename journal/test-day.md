@@ -107,6 +107,7 @@ publishers, and 998 of 2 cores with three seeders each. All four runs, in their 
 | `test_day_faults` | 1ff647b | 0 of 16,584,459 | 0 |
 | `match_200k_faults` | 4e9f684 | 1 of 20,565,218 | 0 |
 | `match_200k_faults` | 31a0a6b | 1 of 20,577,512 | 0 |
+| `match_200k_faults` | a9b1805 | 0 of 20,630,578 | 0 |
 | `match_1m` | 31a0a6b | 9 of 42,188,524 | 0 |
 
 At c1e4b1a and ef02516, and in `match_1m`, every skip was at the takeover, as on real machines. The
