@@ -34,7 +34,7 @@ inline constexpr std::size_t kAmplificationLimit = 3;
 // copies that byte from the nonce into the ID, so that it selects one thread for the handshake and the connection.
 using ConnectionId = std::uint64_t;
 
-inline constexpr std::uint8_t kProtocolVersion = 2;
+inline constexpr std::uint8_t kProtocolVersion = 3;
 
 // Starts a connection, or probes a candidate. The server keeps no state for it. Authenticated with the handshake key,
 // and padded so that the Welcome, with the members asked for, is at most three times its size.
