@@ -75,6 +75,7 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
     return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
   };
   if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now))) return true;
+  if (is_named(kEndOfInputFlag) && input.has_further_media) return true;
   // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
   // precede the standby nor displace it while the seeders still report the new epoch as idle.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;

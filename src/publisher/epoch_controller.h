@@ -19,7 +19,8 @@ struct InputState {
   TimePoint last_loss_time = kDistantPast;
   TimePoint resume_time = kNever;  // The end of the latest stall.
   bool has_ended = false;
-  bool has_same_feed = false;  // It contains published segments.
+  bool has_same_feed = false;      // It contains published segments.
+  bool has_further_media = false;  // It continues after the newest one.
 
   void record_arrival(TimePoint time) {
     first_arrival_time = std::min(first_arrival_time, time);
