@@ -36,6 +36,7 @@ class Input::Reader {
       : context_(std::move(context)),
         source_(open_source(location, context_)),
         kind_(source_->get_kind()),
+        gate_(kind_ == InputKind::kPipe),
         segmenter_(kind_, [this](InputEvent event) { forward_event(std::move(event)); }),
         is_reading_(kind_ == InputKind::kNetwork),
         thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
@@ -44,6 +45,7 @@ class Input::Reader {
     if (is_reading || kind_ == InputKind::kFile) is_reading_ = is_reading;
   }
   void drain_backlog() { should_drain_backlog_ = true; }
+  void read_unpaced(Duration total_duration) { unpaced_duration_ = total_duration; }
   [[nodiscard]] InputKind get_kind() const { return kind_; }
   [[nodiscard]] std::string get_problem() const {
     const std::scoped_lock lock(problem_mutex_);
@@ -62,8 +64,10 @@ class Input::Reader {
     }
   }
 
-  void wait_until_reading(const std::stop_token& stop) const {
+  void wait_until_reading(const std::stop_token& stop) {
+    const bool is_paced = is_reading_ && total_duration_ >= unpaced_duration_.load();
     while (!is_reading_ && !stop.stop_requested()) std::this_thread::sleep_for(kMaxWait);
+    if (!is_paced && kind_ == InputKind::kFile) source_->resume_pacing();
   }
 
   // Returns false at the end of the stream.
@@ -79,6 +83,7 @@ class Input::Reader {
     for (PacketRun& run : data.runs) forward_run(std::move(run));
     input_time_ = std::max(input_time_, std::min(data.horizon, loss_detector_.get_hold_time()));
     if (data.is_end) {
+      segmenter_.append_packets(input_time_, gate_.flush_queue({}).packets);
       segmenter_.finish_stream(input_time_);
       return false;
     }
@@ -93,14 +98,15 @@ class Input::Reader {
     const std::optional<PacketRun> passed =
         kind_ == InputKind::kFile ? std::move(run) : gate_.filter_run(std::move(run));
     if (!passed) return;
-    if (!std::exchange(stall_cause_, {}).empty()) {
+    if (gate_.is_open() && !std::exchange(stall_cause_, {}).empty()) {
       context_.log_info(fmt::format("input resumed after {:.1f} s", to_seconds(input_time_ - last_media_time_)));
     }
-    last_media_time_ = input_time_;
+    if (gate_.is_open()) last_media_time_ = input_time_;
     segmenter_.append_packets(input_time_, passed->packets, passed->continuity);
   }
 
-  void forward_event(InputEvent event) const {
+  void forward_event(InputEvent event) {
+    if (const auto* end = std::get_if<SegmentEnd>(&event)) total_duration_ += end->duration;
     if (const auto* gap = std::get_if<InputGap>(&event)) {
       context_.log_warning(fmt::format("input has a gap: {:.2f} s of media are missing", to_seconds(gap->duration)));
     }
@@ -150,6 +156,8 @@ class Input::Reader {
   TimePoint problem_update_time_ = kDistantPast;
   mutable std::mutex problem_mutex_;
   std::string problem_;
+  Duration total_duration_{};  // Of the segments so far.
+  std::atomic<Duration> unpaced_duration_{};
   std::atomic<bool> should_drain_backlog_ = false;
   std::atomic<bool> is_reading_;
   std::jthread thread_;
@@ -163,6 +171,8 @@ Input::~Input() = default;
 void Input::set_reading(bool is_reading) { reader_->set_reading(is_reading); }
 
 void Input::drain_backlog() { reader_->drain_backlog(); }
+
+void Input::read_unpaced(Duration total_duration) { reader_->read_unpaced(total_duration); }
 
 InputKind Input::get_kind() const { return reader_->get_kind(); }
 

@@ -25,6 +25,8 @@ class Input {
   // Call it before the first set_reading(true). If a live encoder writes to the pipe, what it has queued by then is
   // dated back from its live edge instead of paced. Telling such an encoder from `cat FILE` takes at least 0.5 s.
   void drain_backlog();
+  // Reads a regular file without pacing until the durations of all its SegmentEnd events add up to `total_duration`.
+  void read_unpaced(Duration total_duration);
 
   [[nodiscard]] InputKind get_kind() const;
   // Why viewers do not get an intact stream from this input, or an empty string.

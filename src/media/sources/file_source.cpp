@@ -22,6 +22,7 @@ FileSource::FileSource(const std::string& path)
   if (isatty(file_.get()) != 0) throw UserError("input {} is a terminal; expected a pipe from an encoder", name_);
   if (S_ISREG(status.st_mode)) {
     kind_ = InputKind::kFile;
+    file_offset_ = lseek(file_.get(), 0, SEEK_CUR);
     Bytes prefix;
     while (!is_format_checked_) prefix = read_data({}).bytes;
     pending_bytes_ = std::move(prefix);
@@ -31,8 +32,10 @@ FileSource::FileSource(const std::string& path)
 FileData FileSource::read_data(Duration timeout) {
   if (!wait_for_descriptor(file_.get(), POLLIN, timeout)) return {};
   Bytes bytes = std::exchange(pending_bytes_, {});
-  const ssize_t size = read(file_.get(), buffer_.data(), buffer_.size());
+  const ssize_t size = kind_ == InputKind::kFile ? pread(file_.get(), buffer_.data(), buffer_.size(), file_offset_)
+                                                 : read(file_.get(), buffer_.data(), buffer_.size());
   if (size < 0 && errno != EAGAIN && errno != EINTR) throw UserError("cannot read input {}: {}", name_, format_errno());
+  file_offset_ += std::max<ssize_t>(size, 0);
   bytes.insert(bytes.end(), buffer_.begin(), buffer_.begin() + std::max<ssize_t>(size, 0));
   if (!is_format_checked_) {
     if (size != 0 && bytes.size() < kFormatProbeSize) {

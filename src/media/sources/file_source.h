@@ -24,6 +24,7 @@ class FileSource {
   std::string name_;
   FileDescriptor file_;
   InputKind kind_ = InputKind::kPipe;
+  off_t file_offset_ = 0;         // That of the descriptor does not move, so that standard input can be read again.
   Bytes buffer_ = Bytes(65'536);  // The capacity of a pipe.
   Bytes pending_bytes_;           // Read for the format check, and not yet returned.
   bool is_format_checked_ = false;

@@ -16,11 +16,13 @@ class PacedSource : public Source {
 
   [[nodiscard]] InputKind get_kind() const override { return file_.get_kind(); }
   SourceData read_data(Duration timeout) override;
-  void drain_backlog() override;
+  void drain_backlog() override { needs_live_edge_ = true; }
+  void resume_pacing() override { pacer_.resume_at(now_ = context_.read_clock()); }
 
  private:
   // Updates now_, and handles a pause if more than `expected_wait` has passed since the previous call.
   void advance_clock(Duration expected_wait);
+  void end_probe();
   // Returns the number of discarded bytes.
   std::size_t read_file(Duration timeout);
 
@@ -29,7 +31,9 @@ class PacedSource : public Source {
   PacketFramer framer_;
   Pacer pacer_;
   std::optional<BacklogProbe> probe_;
-  TimePoint now_ = kNever;
+  TimePoint now_ = context_.read_clock();
+  bool has_started_ = false;
+  bool needs_live_edge_ = false;
   bool has_file_ended_ = false;
 };
 

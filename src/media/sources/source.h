@@ -44,6 +44,8 @@ class Source {
   virtual SourceData read_data(Duration timeout) = 0;
   // See Input::drain_backlog.
   virtual void drain_backlog() {}
+  // A file's next packets are due now, whether it is behind its clock or ahead of it.
+  virtual void resume_pacing() {}
   // What has recently kept an encoder's stream out, or an empty string.
   [[nodiscard]] virtual std::string get_problem() const { return {}; }
 };

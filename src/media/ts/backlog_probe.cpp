@@ -22,15 +22,19 @@ bool CatchUpDetector::has_caught_up(MediaClockReading reading) {
   return reading.time - best_reading_.time >= kGainTimeout;
 }
 
+bool BacklogProbe::has_writer_continued() const {
+  return last_reading_.time - detector_.get_best_reading().time > kGainTimeout / 5;
+}
+
 bool BacklogProbe::append_packets(TimePoint now, ByteView packets) {
   append_bytes(packets_, packets);
   visit_packets(packets, [&](TsPacket packet) {
-    if (const std::optional<ClockSample> clock = parser_.read_packet(packet).clock) position_ = clock->position;
+    if (const std::optional<ClockSample> clock = clock_.read_packet(packet)) last_reading_ = {now, clock->position};
   });
-  const MediaClockReading reading{now, position_};
+  const MediaClockReading reading{now, last_reading_.position};
   if (compute_gain(live_edge_, reading) > 0s || packets_.empty()) live_edge_ = reading;
   is_live_ = detector_.has_caught_up(reading);
-  return is_live_ || position_ > kMaxBacklogDuration || packets_.size() > kMaxBacklogSize ||
+  return is_live_ || reading.position > kMaxBacklogDuration || packets_.size() > kMaxBacklogSize ||
          now - start_time_ > kMaxProbeDuration;
 }
 

@@ -2,7 +2,7 @@
 // difference is that it runs out.
 #pragma once
 
-#include "media/ts/stream_parser.h"
+#include "media/ts/pacing_clock.h"
 
 namespace braidcast {
 
@@ -17,6 +17,7 @@ class CatchUpDetector {
   explicit CatchUpDetector(MediaClockReading start) : best_reading_(start) {}
 
   bool has_caught_up(MediaClockReading reading);
+  [[nodiscard]] MediaClockReading get_best_reading() const { return best_reading_; }
 
  private:
   MediaClockReading best_reading_;  // The last one that gained on real time.
@@ -34,14 +35,16 @@ class BacklogProbe {
   [[nodiscard]] std::optional<MediaClockReading> get_live_edge() const {
     return is_live_ ? std::optional(live_edge_) : std::nullopt;
   }
+  // Whether the writer has kept sending after its backlog, unlike one that has copied a file and keeps the pipe open.
+  [[nodiscard]] bool has_writer_continued() const;
   [[nodiscard]] ByteView get_packets() const { return packets_; }
 
  private:
   TimePoint start_time_;
   CatchUpDetector detector_;
   MediaClockReading live_edge_;
-  StreamParser parser_;
-  Duration position_{};
+  PacingClock clock_;
+  MediaClockReading last_reading_;
   Bytes packets_;
   bool is_live_ = false;
 };

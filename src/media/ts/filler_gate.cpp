@@ -6,6 +6,13 @@
 #include <utility>
 
 namespace braidcast {
+namespace {
+
+constexpr Duration kMaxFrameInterval = 10s;
+// The filler between two frames reaches the viewers in a burst, which must fit one segment.
+constexpr std::size_t kMaxFillerSize = 3 << 20;
+
+}  // namespace
 
 bool MediaDetector::read_packets(ByteView packets) {
   bool has_media = false;
@@ -22,15 +29,27 @@ bool MediaDetector::read_packets(ByteView packets) {
 }
 
 std::optional<PacketRun> FillerGate::filter_run(PacketRun run) {
+  const TimePoint now = last_run_time_ = run.ingest_time;
   if (run.continuity >= Continuity::kNewSender) queue_.clear();
   continuity_ = std::max(continuity_, run.continuity);
-  while (!queue_.empty() && run.ingest_time - queue_.front().ingest_time > kMaxQueueDuration) queue_.pop_front();
-
-  if (detector_.read_packets(run.packets)) last_media_time_ = run.ingest_time;
-  if (run.ingest_time - last_media_time_ > kOpenDuration) {
-    queue_.push_back(std::move(run));
-    return std::nullopt;
+  if (!is_lossless_ && (now - last_media_time_ > kMaxFrameInterval || filler_size_ > kMaxFillerSize)) {
+    while (!queue_.empty() && now - queue_.front().ingest_time > kMaxQueueDuration) queue_.pop_front();
   }
+
+  if (detector_.read_packets(run.packets)) last_media_time_ = now;
+  if (now - last_media_time_ <= kOpenDuration) {
+    filler_start_time_ = kNever;
+    filler_size_ = 0;
+    return flush_queue(std::move(run));
+  }
+  filler_start_time_ = std::min(filler_start_time_, now);
+  filler_size_ += run.packets.size();
+  if (is_lossless_ && now - filler_start_time_ >= kMaxQueueDuration) return flush_queue(std::move(run));
+  queue_.push_back(std::move(run));
+  return std::nullopt;
+}
+
+PacketRun FillerGate::flush_queue(PacketRun run) {
   Bytes filler;
   for (; !queue_.empty(); queue_.pop_front()) append_bytes(filler, queue_.front().packets);
   run.packets.insert(run.packets.begin(), filler.begin(), filler.end());
