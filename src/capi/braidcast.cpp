@@ -13,16 +13,14 @@
 namespace braidcast {
 namespace {
 
+// The seeders' names are not yet resolved.
 ViewerConfig make_viewer_config(std::string_view link_text, int live_delay_ms) {
   if (live_delay_ms != 0 && (live_delay_ms < kMinLiveDelayMs || live_delay_ms > kMaxLiveDelayMs)) {
     throw UserError("live_delay_ms is {}; expected 0 or {} to {}", live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs);
   }
   const StreamLink link = parse_stream_link(link_text);
   if (link.seeders.empty()) throw UserError("link is a token without seeders; expected a braidcast:// link");
-  ViewerConfig config{.token = link.token,
-                      .entropy = generate_secret(),
-                      .bootstrap_seeders = resolve_endpoints("a seeder in the link", link.seeders),
-                      .bootstrap_addresses = link.seeders};
+  ViewerConfig config{.token = link.token, .entropy = generate_secret(), .bootstrap_addresses = link.seeders};
   if (live_delay_ms != 0) config.live_delay = live_delay_ms * 1ms;
   return config;
 }
@@ -34,6 +32,7 @@ class EmbeddedViewer {
   ~EmbeddedViewer() { stop_viewer(); }
 
   void stop_viewer() {
+    stop_source_.request_stop();
     loop_.post_task([this] { viewer_->begin_shutdown(); });
   }
 
@@ -61,8 +60,13 @@ class EmbeddedViewer {
       if (std::holds_alternative<FinishedEvent>(event)) loop_.request_stop();
     };
     try {
-      const ViewerConfig config = make_viewer_config(link, live_delay_ms);
+      ViewerConfig config = make_viewer_config(link, live_delay_ms);
       content_secret_ = config.token.content_secret;
+      {
+        // A name lookup cannot be canceled, and a read must not wait for it.
+        const std::stop_callback end_reads(stop_source_.get_token(), [this] { queue_.push_event(FinishedEvent{}); });
+        config.bootstrap_seeders = resolve_endpoints("a seeder in the link", config.bootstrap_addresses);
+      }
       viewer_.emplace(loop_, NodeHostConfig{.handle_event = handle_event}, config);
       loop_.run_until_stopped();
     } catch (const std::exception& error) {
@@ -76,6 +80,7 @@ class EmbeddedViewer {
   EventTranslator translator_;
 
   EventQueue queue_;
+  std::stop_source stop_source_;
   Secret content_secret_{};  // Set before the first event is queued.
   EventLoop loop_;
   std::optional<HostedViewer> viewer_;  // The viewer thread's, and set while `loop_` runs.
