@@ -27,9 +27,10 @@ void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
   }
 }
 
-void PlaybackReporter::cancel_writes(SegmentNumber first_segment, const std::string& reason) {
+void PlaybackReporter::cancel_writes(SegmentNumber last_segment, const std::string& reason) {
+  confirm_writes(last_segment);
   for (Report& report : pending_reports_) {
-    if (report.segment.number < first_segment || !report.skip_reason.empty()) continue;
+    if (!report.skip_reason.empty()) continue;
     report.skip_reason = reason;
     count_skip(report);
   }

@@ -17,8 +17,8 @@ class PlaybackReporter {
   void add_queued_segment(const PlayerSegment& segment);
   // Reports the queued segments up to `last_segment` as played.
   void confirm_writes(SegmentNumber last_segment);
-  // Reports the queued segments from `first_segment` on as skipped.
-  void cancel_writes(SegmentNumber first_segment, const std::string& reason);
+  // Reports the queued segments up to `last_segment` as played, and the others as skipped.
+  void cancel_writes(SegmentNumber last_segment, const std::string& reason);
   // Logs and counts the skip at once. Its event waits for the reports of the queued segments.
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "common/error.h"
+#include "media/outputs/player_queue.h"
 #include "runtime/log.h"
 #include "runtime/output_check.h"
 #include "runtime/role_metrics.h"
@@ -16,6 +17,12 @@ constexpr Duration kDelayWarningInterval = 30s;
 constexpr Duration kRestartDelay = 500ms;
 // How long a stalled player can delay the exit after a signal.
 constexpr Duration kShutdownTimeout = 3s;
+// The same after the end of the stream.
+constexpr Duration kOutputEndTimeout = 30s;
+// An HLS player is up to this far behind the end of the playlist.
+constexpr Duration kHlsEndTimeout = 12s;
+// A later segment shows an output's lag sooner, unless the stream has paused or ended.
+constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
 constexpr const char* kStalledReason = "player_stalled";
 
 }  // namespace
@@ -26,7 +33,9 @@ WatchSession::WatchSession(const WatchConfig& config)
       process_(config.role),
       status_timer_(get_loop(), [this] { update_status(); }),
       restart_timer_(get_loop(), [this] { start_viewer(); }),
-      shutdown_timer_(get_loop(), [this] { finish_output("the player did not read the rest of the output"); }),
+      shutdown_timer_(
+          get_loop(),
+          [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
       reporter_(process_.get_event_log()),
       status_tracker_(read_clock(), config.viewer.live_delay) {
   start_viewer();
@@ -50,6 +59,11 @@ void WatchSession::open_file_output(const std::string& path) {
   };
   const auto handle_completion = [this](std::string error) {
     get_loop().post_task([this, error = std::move(error)] {
+      if (error.empty() && viewer_error_.empty() && !is_shutting_down_) {
+        shutdown_timer_.set_deadline(kNever);
+        exit_deadline_ = read_clock() + kHlsEndTimeout;
+        return update_status();
+      }
       finish_output(error);
       viewer_->begin_shutdown();
     });
@@ -109,8 +123,7 @@ void WatchSession::end_stream() {
 
 void WatchSession::finish_output(const std::string& error) {
   // A slow player must not get a segment that is reported as skipped.
-  if (file_output_) reporter_.confirm_writes(file_output_->cancel_writes());
-  reporter_.cancel_writes(0, "write_failed");
+  if (file_output_) reporter_.cancel_writes(file_output_->cancel_writes(), "write_failed");
   process_.finish_run(viewer_error_);
   process_.finish_run(error);
 }
@@ -124,12 +137,23 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   }
   const bool starts_next_stream = last_segment_ != 0 && last_segment_ == ended_stream_segment_;
   last_segment_ = commit.descriptor.segment;
-  const PlayerSegment segment{last_segment_,   media,
-                              commit.flags,    event.follows_gap || release_gate_.follows_skip() || starts_next_stream,
-                              commit.duration, commit.descriptor.ingest_time};
+  const PlayerSegment segment{last_segment_,
+                              media,
+                              commit.flags,
+                              event.follows_gap || release_gate_.follows_skip() || starts_next_stream,
+                              commit.duration,
+                              commit.descriptor.timeline,
+                              commit.descriptor.position,
+                              commit.group};
   status_tracker_.record_play(read_clock());
-  if (cdn_origin_) cdn_origin_->write_segment(segment, commit.group);
+  if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
   const bool is_served = (http_output_ && http_output_->write_segment(segment)) || cdn_origin_;
+  if (file_output_ && file_output_->get_initial_end().has_passed(segment)) {
+    needs_keyframe_ = segment.position + segment.duration > file_output_->get_initial_end().position;
+    return health_.record_play(read_clock());
+  }
+  needs_keyframe_ = needs_keyframe_ && !segment.flags.starts_with_keyframe;
+  if (needs_keyframe_) return report_skip(segment.number, format_skip_reason(SkipReason::kNoKeyframe), commit.duration);
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
     return report_skip(segment.number, kStalledReason, commit.duration);
@@ -140,17 +164,18 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
-  drop_stalled_segments();
+  if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
+  drop_stalled_segments(PlayerQueue::kMaxLag);
   health_.record_skip(read_clock());
   reporter_.report_skip(segment, reason, duration);
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.
-void WatchSession::drop_stalled_segments() {
+void WatchSession::drop_stalled_segments(Duration max_lag) {
   if (!file_output_) return;
-  const std::optional<SegmentNumber> first_segment = file_output_->drop_stalled_segments();
-  if (first_segment) reporter_.cancel_writes(*first_segment, kStalledReason);
+  const std::optional<SegmentNumber> last_segment = file_output_->drop_stalled_segments(max_lag);
+  if (last_segment) reporter_.cancel_writes(*last_segment, kStalledReason);
 }
 
 void WatchSession::begin_shutdown() {
@@ -163,8 +188,13 @@ void WatchSession::begin_shutdown() {
 void WatchSession::update_status() {
   const TimePoint now = read_clock();
   status_timer_.set_deadline(now + kStatusInterval);
-  if (reporter_.has_pending_skip()) drop_stalled_segments();
+  drop_stalled_segments(reporter_.has_pending_skip() ? PlayerQueue::kMaxLag : kMaxEventDelay);
+  if (exit_deadline_ &&
+      (now >= exit_deadline_ || is_shutting_down_ || !(http_output_ && http_output_->has_hls_player()))) {
+    return finish_output("");
+  }
   const ViewerStatistics statistics = get_statistics();
+  if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);
   if (status.state != StreamState::kDelayTooShort || now - delay_warning_time_ < kDelayWarningInterval) return;
@@ -179,6 +209,9 @@ void WatchSession::update_status() {
 MonitorSnapshot WatchSession::take_snapshot() {
   const ViewerStatistics statistics = get_statistics();
   MonitorSnapshot snapshot{.health_problem = health_.describe_problem(read_clock())};
+  if (snapshot.health_problem.empty() && cdn_origin_ && !cdn_origin_->is_current()) {
+    snapshot.health_problem = "the CDN origin does not have the live playlist";
+  }
   snapshot.add_metric("viewer_played_segments_total", reporter_.get_played_count(), "Segments handed to the player");
   snapshot.add_metric("viewer_skipped_segments_total", reporter_.get_skipped_count(), "Segments reported as skipped");
   snapshot.add_metric("viewer_delay_seconds", to_seconds(statistics.playout_delay),

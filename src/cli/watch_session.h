@@ -43,7 +43,7 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
-  void drop_stalled_segments();
+  void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();
   [[nodiscard]] MonitorSnapshot take_snapshot();
@@ -51,7 +51,9 @@ class WatchSession {
   ViewerConfig viewer_config_;
   bool outlives_stream_;
   bool is_shutting_down_ = false;
-  std::string viewer_error_;  // Ends the run once the file output has written and reported its queue.
+  bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
+  std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
+  std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;

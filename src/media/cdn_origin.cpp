@@ -5,18 +5,17 @@
 #include <absl/strings/strip.h>
 
 #include "common/error.h"
-#include "media/outputs/hls_playlist.h"
-#include "media/outputs/http_server.h"
-#include "media/outputs/table_cache.h"
+#include "media/outputs/media_response.h"
+#include "media/outputs/origin_content.h"
+#include "runtime/http_server.h"
 
 namespace braidcast {
 namespace {
 
 constexpr const char* kSecretHeader = "X-Origin-Secret";
 constexpr std::size_t kMinSecretSize = 16;
-constexpr std::size_t kMaxConnectionCount = 128;
-// An origin that has played nothing for this long may be cut off, so the CDN should ask another.
-constexpr Duration kMaxPlaylistAge = 1500ms;
+constexpr std::size_t kMaxConnectionCount = 256;
+constexpr Duration kShutdownTimeout = 1s;
 // Half the target duration, the shortest interval at which a player reloads (RFC 8216, Section 6.3.4).
 constexpr const char* kPlaylistCacheControl = "public, max-age=1";
 constexpr const char* kMediaSegmentCacheControl = "public, max-age=120, immutable";
@@ -37,10 +36,9 @@ std::vector<std::string> parse_cdn_secrets(std::string_view text) {
   if (secrets.empty()) throw UserError("the file is empty; expected one secret per line");
   for (std::string& secret : secrets) {
     absl::StripAsciiWhitespace(&secret);
-    if (secret.size() < kMinSecretSize || !std::ranges::all_of(secret, absl::ascii_isgraph) ||
-        secret.find('%') != std::string::npos) {  // httplib percent-decodes header values.
+    if (secret.size() < kMinSecretSize || !std::ranges::all_of(secret, absl::ascii_isgraph)) {
       throw UserError(
-          "a line of {} bytes is not a secret; expected at least {} printable ASCII characters without spaces or %, "
+          "a line of {} bytes is not a secret; expected at least {} printable ASCII characters without spaces, "
           "such as the output of \"openssl rand -hex 32\"",
           secret.size(), kMinSecretSize);
     }
@@ -53,50 +51,45 @@ class CdnOrigin::Server {
   explicit Server(const CdnOriginConfig& config)
       : secret_digests_(hash_secrets(config.secrets)),
         read_clock_(config.read_clock),
-        server_({config.host, config.port, kMaxConnectionCount}, std::bind_front(&Server::handle_request, this)) {}
+        server_({"--cdn-origin", config.host, config.port, kMaxConnectionCount, 0, kShutdownTimeout},
+                std::bind_front(&Server::handle_request, this)) {}
 
   [[nodiscard]] std::string get_url() const { return server_.get_url(); }
 
-  void write_segment(const PlayerSegment& segment, const GroupPosition& position) {
+  // Calls a method of the content with the current time and `arguments`.
+  auto call_content(auto method, const auto&... arguments) {
     const std::lock_guard lock(mutex_);
-    playlist_.append_segment(segment, position, table_cache_.find_missing_tables(*segment.media));
-    write_time_ = read_clock_();
-  }
-
-  void end_stream() {
-    const std::lock_guard lock(mutex_);
-    playlist_.end_stream();
+    return std::invoke(method, content_, read_clock_(), arguments...);
   }
 
  private:
-  void handle_request(const httplib::Request& request, httplib::Response& response) {
+  HttpResponse handle_request(const HttpRequest& request) {
     // The time to compare digests reveals nothing about a secret.
-    if (std::ranges::count(secret_digests_, hash_secret(request.get_header_value(kSecretHeader))) == 0) {
-      return server_.set_error(response, 403, fmt::format("expected a line of --cdn-secret-file in {}", kSecretHeader));
+    if (std::ranges::count(secret_digests_, hash_secret(request.get_header(kSecretHeader))) == 0) {
+      return make_http_error(403, fmt::format("expected a line of --cdn-secret-file in {}", kSecretHeader));
     }
-    response.set_header("Access-Control-Allow-Origin", "*");  // The CDN decides who may watch.
-    if (!server_.require_method(request, response, "GET")) return;
-    const std::lock_guard lock(mutex_);
-    if (request.path == "/stream.m3u8") return serve_playlist(response);
-    server_.set_media_segment(response, playlist_.find_media_segment(request.path));
-    if (response.status == 200) response.set_header("Cache-Control", kMediaSegmentCacheControl);
+    const bool is_playlist = request.path == "/stream.m3u8";
+    HttpResponse response = check_http_method(request, "GET")
+                                .value_or(is_playlist ? serve_playlist()
+                                                      : make_media_segment_response(call_content(
+                                                            &OriginContent::find_media_segment, request.path)));
+    response.headers.emplace("Access-Control-Allow-Origin", "*");  // The CDN decides who may watch.
+    if (response.status == 200) {
+      response.headers.emplace("Cache-Control", is_playlist ? kPlaylistCacheControl : kMediaSegmentCacheControl);
+    }
+    return response;
   }
 
-  void serve_playlist(httplib::Response& response) const {
-    const std::optional<std::string> text = playlist_.format_playlist();
-    if (!text || (!playlist_.has_ended() && read_clock_() - write_time_ > kMaxPlaylistAge)) {
-      return server_.set_error(response, 503, "this origin has not played all of the last seconds of the stream");
-    }
-    response.set_header("Cache-Control", kPlaylistCacheControl);
-    server_.set_content(response, kPlaylistType, *text);
+  HttpResponse serve_playlist() {
+    const std::optional<std::string> text = call_content(&OriginContent::format_playlist);
+    if (!text) return make_http_error(503, "this origin has not played all of the last seconds of the stream");
+    return make_http_response(kPlaylistType, *text);
   }
 
   std::vector<Sha256Digest> secret_digests_;
-  std::function<std::chrono::steady_clock::time_point()> read_clock_;
+  std::function<TimePoint()> read_clock_;
   std::mutex mutex_;
-  HlsPlaylist playlist_;
-  TableCache table_cache_;
-  std::chrono::steady_clock::time_point write_time_;
+  OriginContent content_;
   HttpServer server_;
 };
 
@@ -106,10 +99,16 @@ CdnOrigin::~CdnOrigin() = default;
 
 std::string CdnOrigin::get_playlist_url() const { return server_->get_url() + "stream.m3u8"; }
 
-void CdnOrigin::write_segment(const PlayerSegment& segment, const GroupPosition& position) {
-  server_->write_segment(segment, position);
+void CdnOrigin::write_segment(const PlayerSegment& segment, TimePoint due_time) {
+  server_->call_content(&OriginContent::add_segment, segment, due_time);
 }
 
-void CdnOrigin::end_stream() { server_->end_stream(); }
+void CdnOrigin::end_stream() { server_->call_content(&OriginContent::end_stream); }
+
+void CdnOrigin::confirm_end(TimePoint contact_time) {
+  server_->call_content(&OriginContent::confirm_end, contact_time);
+}
+
+bool CdnOrigin::is_current() const { return server_->call_content(&OriginContent::is_current); }
 
 }  // namespace braidcast

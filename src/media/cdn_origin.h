@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/player_segment.h"
+#include "runtime/clock.h"
 
 namespace braidcast {
 
@@ -13,7 +14,7 @@ struct CdnOriginConfig {
   std::string host;
   std::uint16_t port = 0;            // 0 selects a free port.
   std::vector<std::string> secrets;  // A request must carry one of them.
-  std::function<std::chrono::steady_clock::time_point()> read_clock = std::chrono::steady_clock::now;
+  std::function<TimePoint()> read_clock = braidcast::read_clock;
 };
 
 // Returns the lines of a --cdn-secret-file. Throws a UserError that contains none of them.
@@ -29,9 +30,11 @@ class CdnOrigin {
 
   [[nodiscard]] std::string get_playlist_url() const;
 
-  // `position` is the one that the publisher signed.
-  void write_segment(const PlayerSegment& segment, const GroupPosition& position);
+  // See OriginContent.
+  void write_segment(const PlayerSegment& segment, TimePoint due_time);
   void end_stream();
+  void confirm_end(TimePoint contact_time);
+  [[nodiscard]] bool is_current() const;
 
  private:
   class Server;

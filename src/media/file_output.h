@@ -4,42 +4,50 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 
+#include "media/outputs/position_file.h"
 #include "media/player_segment.h"
 
 namespace braidcast {
 
-// Writes segments to a file or pipe on its own thread. Call the methods from one thread; only cancel_writes blocks.
+// Writes whole segments to a file or pipe on its own thread. Call the methods from one thread.
 class FileOutput {
  public:
   // Both are called on the output's thread.
   struct Handlers {
     // A segment that is not empty has been written in full.
     std::function<void(SegmentNumber)> handle_write;
-    // Called at most once: with an empty string when everything is written after close_stream, or with the message of
-    // a write error, such as a full disk or a closed pipe.
+    // Called at most once: with an empty string when everything is written after close_stream, and a file is on disk,
+    // or with the message of a write error, such as a full disk or a closed pipe.
     std::function<void(std::string error)> handle_completion;
   };
 
-  // `path` is "-" for standard output. It appends to an existing recording. Throws UserError as open_recording does.
+  // `path` is "-" for standard output. It appends to an existing recording. Throws as open_output_target does.
   FileOutput(const std::string& path, Handlers handlers);
   // Cancels the remaining writes.
   ~FileOutput();
 
+  // What the recording held when it was opened. Pass no segment that this has passed.
+  [[nodiscard]] const RecordingEnd& get_initial_end() const { return initial_end_; }
+
   // Returns false if the segment is dropped because the reader has fallen behind; report it as skipped. Segments are
   // then dropped until the reader has caught up and one starts with a keyframe.
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
-  // If the reader of a pipe has fallen behind, drops the queued segments of which nothing is written, and returns the
-  // first of them. The pipe is enlarged for the rest of the current segment, so its write ends without the reader.
-  std::optional<SegmentNumber> drop_stalled_segments();
+  // If a segment has waited for over `max_lag`, decides the outcome of all queued segments. It returns the last one
+  // that the output gets, or 0, and drops the later ones. A reader gets the rest of a segment that has begun.
+  std::optional<SegmentNumber> drop_stalled_segments(Duration max_lag);
   void close_stream();
-  // Stops writing, also within a segment, and returns the last segment that was written in full, or 0. It waits for the
-  // thread, and no handler is called afterwards.
+  // Drops the queued segments, and returns the last one that was written in full, or 0. It waits up to 1 s for the
+  // current write, and no handler is called afterwards.
   SegmentNumber cancel_writes();
 
  private:
   class Writer;
-  std::unique_ptr<Writer> writer_;
+
+  std::shared_ptr<Writer> writer_;  // A thread that a disk blocks outlives the output.
+  RecordingEnd initial_end_;
+  std::thread thread_;
 };
 
 }  // namespace braidcast

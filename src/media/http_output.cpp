@@ -3,28 +3,33 @@
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
+#include <atomic>
+
 #include "media/outputs/browser_feed.h"
-#include "media/outputs/http_server.h"
+#include "media/outputs/media_response.h"
 #include "media/outputs/origin_check.h"
 #include "media/outputs/page_statistics.h"
 #include "media/outputs/stream_hub.h"
 #include "media/outputs/web_assets.h"
+#include "runtime/clock.h"
+#include "runtime/http_server.h"
 
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kMaxConnectionCount = StreamHub::kMaxPlayerCount + 16;
+constexpr std::size_t kMaxConnectionCount = 256;
+// A player that is not dropping segments has read the last one by then.
+constexpr Duration kShutdownTimeout = PlayerQueue::kMaxLag + 1500ms;
+// An HLS player makes a request in each target duration.
+constexpr Duration kHlsIdleTimeout = HlsPlaylist::kTargetDuration + 1s;
 constexpr Duration kFirstPlaylistTimeout = 30s;
 // The default grows to several seconds of media, which would hide a stalled player from its queue.
 constexpr int kSendBufferSize = 128 << 10;
 
-const httplib::Headers kIsolationHeaders{
+const HttpHeaders kIsolationHeaders{
     {"Content-Security-Policy",
      "default-src 'self'; media-src 'self' blob:; img-src 'self' data:; frame-ancestors 'none'"},
     {"Cross-Origin-Resource-Policy", "same-origin"}};
-
-const std::map<std::string_view, std::string> kContentTypes{
-    {".css", "text/css"}, {".html", "text/html; charset=utf-8"}, {".js", "text/javascript"}, {".svg", "image/svg+xml"}};
 
 std::string get_host(const HttpOutputConfig& config) {
   return config.host.empty() ? HttpOutputConfig{}.host : config.host;
@@ -37,99 +42,104 @@ class HttpOutput::Server {
   explicit Server(const HttpOutputConfig& config)
       : origin_check_(get_host(config), config.public_urls),
         demo_controls_(config.demo_controls),
-        server_({get_host(config), config.port, kMaxConnectionCount, kSendBufferSize},
+        server_({"--http", get_host(config), config.port, kMaxConnectionCount, kSendBufferSize, kShutdownTimeout},
                 std::bind_front(&Server::handle_request, this)) {}
 
   ~Server() { hub_.close_hub(); }
 
+  [[nodiscard]] bool has_hls_player() const { return read_clock() < hls_request_time_.load() + kHlsIdleTimeout; }
   [[nodiscard]] std::string get_url() const { return server_.get_url(); }
   StreamHub& get_hub() { return hub_; }
   PageStatistics& get_statistics() { return statistics_; }
 
  private:
-  void handle_request(const httplib::Request& request, httplib::Response& response) {
+  HttpResponse handle_request(const HttpRequest& request) {
+    HttpResponse response = route_request(request);
     response.headers.insert(kIsolationHeaders.begin(), kIsolationHeaders.end());
+    return response;
+  }
+
+  HttpResponse route_request(const HttpRequest& request) {
     const std::string& path = request.path;
     const std::string refusal = origin_check_.check_request(
-        {request.get_header_value("Host"), request.get_header_value("Origin"),
-         request.get_header_value("Sec-Fetch-Site"),
-         request.method == "GET" && path == "/" && request.get_header_value("Sec-Fetch-Dest") == "document"});
-    if (!refusal.empty()) return server_.set_error(response, 403, refusal);
+        {request.get_header("Host"), request.get_header("Origin"), request.get_header("Sec-Fetch-Site"),
+         request.method == "GET" && path == "/" && request.get_header("Sec-Fetch-Dest") == "document"});
+    if (!refusal.empty()) return make_http_error(403, refusal);
     for (std::size_t index = 0, count = list_demo_seeders().size(); index < count; ++index) {
-      if (path == fmt::format("/demo/seeders/{}/kill", index)) return kill_seeder(request, response, index);
+      if (path == fmt::format("/demo/seeders/{}/kill", index)) return kill_seeder(request, index);
     }
-    if (path.starts_with("/demo/")) return server_.set_error(response, 404, "there is no such seeder");
-    if (!server_.require_method(request, response, "GET")) return;
-    if (path == "/stream.ts") return serve_stream(request, response);
-    if (path == "/segments") return serve_page_feed(request, response);
-    if (path == "/stream.m3u8") return serve_playlist(response);
-    if (path.starts_with("/hls/")) return server_.set_media_segment(response, hub_.find_media_segment(path));
+    if (path.starts_with("/demo/")) return make_http_error(404, "there is no such seeder");
+    if (const std::optional<HttpResponse> error = check_http_method(request, "GET")) return *error;
+    if (path == "/stream.ts") return serve_stream(request);
+    if (path == "/segments") return serve_page_feed(request);
+    if (path == "/stream.m3u8" || path.starts_with("/hls/")) {
+      hls_request_time_ = read_clock();
+      return path == "/stream.m3u8" ? serve_playlist() : make_media_segment_response(hub_.find_media_segment(path));
+    }
     if (path == "/statistics.json") {
-      return server_.set_content(response, "application/json",
-                                 statistics_.format_json(hub_.get_program(), list_demo_seeders()));
+      return make_http_response("application/json", statistics_.format_json(hub_.get_program(), list_demo_seeders()));
     }
-    serve_asset(response, path == "/" ? "index.html" : path.substr(path.starts_with('/') ? 1 : 0));
+    return serve_asset(path == "/" ? "index.html" : path.substr(path.starts_with('/') ? 1 : 0));
   }
 
-  void serve_asset(httplib::Response& response, const std::string& name) {
+  static HttpResponse serve_asset(const std::string& name) {
     const auto asset = get_web_assets().find(name);
-    if (asset == get_web_assets().end()) return server_.set_error(response, 404, "there is no such resource");
-    server_.set_content(response, kContentTypes.at(name.substr(name.rfind('.'))), asset->second);
+    if (asset == get_web_assets().end()) return make_http_error(404, "there is no such resource");
+    return make_file_response(name, asset->second);
   }
 
-  void serve_stream(const httplib::Request& request, httplib::Response& response) {
+  HttpResponse serve_stream(const HttpRequest& request) {
     using enum StreamHub::StartPoint;
-    const bool ends_at_discontinuity = request.get_param_value("until") == "discontinuity";
+    const bool ends_at_discontinuity = request.get_parameter("until") == "discontinuity";
     const StreamHub::StartPoint default_start = ends_at_discontinuity ? kRecentBreak : kNextKeyframe;
-    serve_player(request, response, kTransportStreamType,
-                 request.get_param_value("start") == "previous" ? kPreviousKeyframe : default_start,
-                 [=](const PlayerSegment& segment) {
-                   return ends_at_discontinuity && segment.follows_break() ? nullptr : segment.media;
-                 });
+    return serve_player(kTransportStreamType,
+                        request.get_parameter("start") == "previous" ? kPreviousKeyframe : default_start,
+                        [=](const PlayerSegment& segment) {
+                          return ends_at_discontinuity && segment.follows_break() ? nullptr : segment.media;
+                        });
   }
 
-  void serve_page_feed(const httplib::Request& request, httplib::Response& response) {
-    const std::vector<std::string> codec_names = absl::StrSplit(request.get_param_value("codecs"), ',');
-    serve_player(request, response, "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
-                 [this, feed = std::make_shared<BrowserFeed>(codec_names)](const PlayerSegment& segment) {
-                   return std::make_shared<const Bytes>(feed->make_record(segment, statistics_.get_segment_age()));
-                 });
+  HttpResponse serve_page_feed(const HttpRequest& request) {
+    const std::vector<std::string> codec_names = absl::StrSplit(request.get_parameter("codecs"), ',');
+    return serve_player(
+        "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
+        [this, feed = std::make_shared<BrowserFeed>(codec_names)](const PlayerSegment& segment) {
+          return std::make_shared<const Bytes>(feed->make_record(segment, statistics_.get_segment_age()));
+        });
   }
 
-  // `convert_segment` returns the bytes to send, or null to end the response.
-  void serve_player(const httplib::Request& request, httplib::Response& response, const std::string& content_type,
-                    StreamHub::StartPoint start_point,
-                    const std::function<SharedBytes(const PlayerSegment&)>& convert_segment) {
+  // `convert_segment` returns the bytes to send, or null to end the response, after which the player may reconnect.
+  HttpResponse serve_player(const std::string& content_type, StreamHub::StartPoint start_point,
+                            const std::function<SharedBytes(const PlayerSegment&)>& convert_segment) {
     const std::shared_ptr<PlayerQueue> queue = hub_.add_player(start_point);
-    if (!queue) {
-      return server_.set_error(response, 503, fmt::format("{} players are connected", StreamHub::kMaxPlayerCount));
-    }
-    HttpServer::set_stream(request, response, content_type, [=, this](httplib::DataSink& sink) {
-      while (!queue->is_finished()) {
-        const std::optional<PlayerSegment> segment = queue->wait_for_segment(HttpServer::kWriteTimeout);
-        if (!segment) {
-          if (!HttpServer::is_connected(sink)) return false;
-          continue;
-        }
-        const SharedBytes bytes = convert_segment(*segment);
-        if (!bytes) break;
-        if (!server_.send_bytes(sink, *bytes)) return false;
-        queue->pop_segment();
-      }
-      return true;
-    });
+    if (!queue) return make_http_error(503, fmt::format("{} players are connected", StreamHub::kMaxPlayerCount));
+    const auto poll_piece = [=, this, is_sending = false]() mutable -> std::optional<SharedBytes> {
+      if (std::exchange(is_sending, false)) queue->pop_segment();
+      if (queue->is_finished()) return nullptr;
+      const std::optional<PlayerSegment> segment = queue->wait_for_segment(0s);
+      if (!segment) return std::nullopt;
+      is_sending = true;
+      SharedBytes bytes = convert_segment(*segment);
+      if (!bytes) hub_.suspend_player(queue);
+      return bytes;
+    };
+    return {.headers = {{"Content-Type", content_type}}, .poll_piece = poll_piece};
   }
 
-  void serve_playlist(httplib::Response& response) {
-    const std::optional<std::string> text = hub_.wait_for_playlist(kFirstPlaylistTimeout);
-    if (!text) return server_.set_error(response, 503, "too little of the stream has been played for a playlist");
-    server_.set_content(response, kPlaylistType, *text);
+  // It waits for the first playlist, because players fail on an error.
+  HttpResponse serve_playlist() {
+    return {.poll_response = [this, deadline = read_clock() + kFirstPlaylistTimeout]() -> std::optional<HttpResponse> {
+      if (const std::optional<std::string> text = hub_.format_playlist())
+        return make_http_response(kPlaylistType, *text);
+      if (read_clock() < deadline && !hub_.is_closed()) return std::nullopt;
+      return make_http_error(503, "too little of the stream has been played for a playlist");
+    }};
   }
 
-  void kill_seeder(const httplib::Request& request, httplib::Response& response, std::size_t index) {
-    if (!server_.require_method(request, response, "POST")) return;
+  HttpResponse kill_seeder(const HttpRequest& request, std::size_t index) const {
+    if (const std::optional<HttpResponse> error = check_http_method(request, "POST")) return *error;
     demo_controls_.kill_seeder(index);
-    response.status = 204;
+    return {204};
   }
 
   [[nodiscard]] std::vector<DemoSeeder> list_demo_seeders() const {
@@ -140,6 +150,7 @@ class HttpOutput::Server {
   DemoControls demo_controls_;
   StreamHub hub_;
   PageStatistics statistics_;
+  std::atomic<TimePoint> hls_request_time_ = kDistantPast;
   HttpServer server_;
 };
 
@@ -155,6 +166,8 @@ bool HttpOutput::write_segment(const PlayerSegment& segment) {
 }
 
 void HttpOutput::end_stream() { server_->get_hub().end_stream(); }
+
+bool HttpOutput::has_hls_player() const { return server_->has_hls_player(); }
 
 void HttpOutput::report_skip(SegmentNumber segment, const std::string& reason) {
   server_->get_statistics().record_outcome(segment, reason);

@@ -15,7 +15,7 @@ struct DemoSeeder {
   bool is_running = false;
 };
 
-// Gives the page a kill button for each seeder. Both functions are called on HTTP threads, possibly concurrently.
+// Gives the page a kill button for each seeder. Both functions are called on the HTTP thread, and must not block.
 struct DemoControls {
   std::function<std::vector<DemoSeeder>()> list_seeders;
   std::function<void(std::size_t seeder_index)> kill_seeder;  // An index into the result of list_seeders.
@@ -34,7 +34,7 @@ class HttpOutput {
  public:
   // Throws UserError if it cannot listen.
   explicit HttpOutput(const HttpOutputConfig& config);
-  // Lets connected players read what is queued unless they have stalled, and joins the threads.
+  // Lets connected players read what is queued, for up to 4 s, and joins the threads.
   ~HttpOutput();
 
   // Returns the page's address, such as "http://127.0.0.1:8080/".
@@ -45,6 +45,7 @@ class HttpOutput {
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
   // Ends the responses of continuous players, and the playlist. Another stream may follow.
   void end_stream();
+  [[nodiscard]] bool has_hls_player() const;
 
   // Both feed the page. Update the statistics about every 100 ms.
   void report_skip(SegmentNumber segment, const std::string& reason);

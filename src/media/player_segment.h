@@ -15,7 +15,9 @@ struct PlayerSegment {
   SegmentFlags flags;
   bool follows_gap = false;  // As in PlayedEvent.
   Duration duration{};       // In media time.
-  StreamTime ingest_time{};
+  SegmentNumber timeline = 0;
+  Duration position{};  // On `timeline`.
+  GroupPosition group;  // As the publisher signed it.
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

@@ -1,5 +1,5 @@
 find_package(spdlog REQUIRED)
 find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
-pkg_check_modules(runtime_httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+find_package(Boost 1.81 REQUIRED)
 add_module(runtime braidcast_publisher braidcast_seeder braidcast_viewer braidcast_webtransport absl::strings
-           spdlog::spdlog PkgConfig::runtime_httplib ${PROMETHEUS_CORE_LIBRARY} Threads::Threads)
+           spdlog::spdlog Boost::headers ${PROMETHEUS_CORE_LIBRARY} Threads::Threads)

@@ -1,22 +1,21 @@
 #include "runtime/monitor_server.h"
 
-#include <httplib.h>
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
 #include <future>
 
-#include "common/error.h"
+#include "runtime/clock.h"
+#include "runtime/http_server.h"
 
 namespace braidcast {
 namespace {
 
 // A loop that takes longer has already missed deadlines.
 constexpr Duration kSnapshotTimeout = 1s;
-constexpr int kThreadCount = 4;
 constexpr int kServiceUnavailable = 503;
 
-void format_metrics(const MonitorSnapshot& snapshot, httplib::Response& response) {
+HttpResponse format_metrics(const MonitorSnapshot& snapshot) {
   std::vector<Metric> metrics = snapshot.metrics;
   metrics.push_back({"healthy", "1 if /health reports no problem", snapshot.health_problem.empty() ? 1.0 : 0.0});
   std::vector<prometheus::MetricFamily> families;
@@ -27,17 +26,12 @@ void format_metrics(const MonitorSnapshot& snapshot, httplib::Response& response
     const auto type = metric.name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
     families.push_back({"braidcast_" + metric.name, metric.help, type, {sample}});
   }
-  response.set_content(prometheus::TextSerializer().Serialize(families), "text/plain; version=0.0.4");
+  return make_http_response("text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families));
 }
 
-void format_problem(const std::string& problem, httplib::Response& response) {
-  response.status = kServiceUnavailable;
-  response.set_content(problem + "\n", "text/plain");
-}
-
-void format_health(const MonitorSnapshot& snapshot, httplib::Response& response) {
-  if (!snapshot.health_problem.empty()) return format_problem(snapshot.health_problem, response);
-  response.set_content("ok\n", "text/plain");
+HttpResponse format_health(const MonitorSnapshot& snapshot) {
+  if (!snapshot.health_problem.empty()) return make_http_error(kServiceUnavailable, snapshot.health_problem);
+  return make_http_response("text/plain", "ok\n");
 }
 
 }  // namespace
@@ -45,56 +39,36 @@ void format_health(const MonitorSnapshot& snapshot, httplib::Response& response)
 class MonitorServer::Server {
  public:
   Server(const HostAndPort& address, EventLoop& loop, SnapshotFunction take_snapshot)
-      : loop_(loop), take_snapshot_(std::move(take_snapshot)), port_(address.port) {
-    http_.new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-    http_.set_keep_alive_max_count(1);  // An idle connection would occupy a thread.
-    http_.set_keep_alive_timeout(1);
-    http_.set_read_timeout(1);
-    // The library's default, SO_REUSEPORT, would let two processes share the port without an error.
-    http_.set_socket_options([](int descriptor) {
-      const int enabled = 1;
-      setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-    });
-    // Before routing, so that the library reads no request body.
-    http_.set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
-      handle_request(request, response);
-      return httplib::Server::HandlerResponse::Handled;
-    });
-    const bool is_bound =
-        port_ == 0 ? (port_ = http_.bind_to_any_port(address.host)) > 0 : http_.bind_to_port(address.host, port_);
-    if (!is_bound) {
-      throw UserError("--metrics: cannot listen on host {}, TCP port {}: {}", address.host, address.port,
-                      format_errno());
-    }
-    listener_ = std::async(std::launch::async, [this] { http_.listen_after_bind(); });
-    // The library ignores a stop before this point.
-    while (!http_.is_running() && listener_.wait_for(1ms) == std::future_status::timeout) continue;
-  }
+      : loop_(loop),
+        take_snapshot_(std::move(take_snapshot)),
+        http_({"--metrics", address.host, address.port}, std::bind_front(&Server::handle_request, this)) {}
 
-  ~Server() { http_.stop(); }
-
-  [[nodiscard]] int get_port() const { return port_; }
+  [[nodiscard]] int get_port() const { return http_.get_port(); }
 
  private:
-  void handle_request(const httplib::Request& request, httplib::Response& response) {
+  HttpResponse handle_request(const HttpRequest& request) {
     if (request.path != "/metrics" && request.path != "/health") {
-      response.status = 404;
-      return response.set_content("expected /metrics or /health\n", "text/plain");
+      return make_http_error(404, "expected /metrics or /health");
     }
-    const auto task = std::make_shared<std::packaged_task<MonitorSnapshot()>>(take_snapshot_);
-    std::future<MonitorSnapshot> snapshot = task->get_future();
-    loop_.post_task([task] { (*task)(); });
-    if (snapshot.wait_for(kSnapshotTimeout) == std::future_status::timeout) {
-      return format_problem("the event loop does not respond", response);
+    // Concurrent requests share a snapshot, so the loop never has a queue of them.
+    if (!snapshot_.valid() || snapshot_.wait_for(0s) == std::future_status::ready) {
+      const auto task = std::make_shared<std::packaged_task<MonitorSnapshot()>>(take_snapshot_);
+      snapshot_ = task->get_future();
+      loop_.post_task([task] { (*task)(); });
     }
-    (request.path == "/health" ? format_health : format_metrics)(snapshot.get(), response);
+    const auto format_snapshot = request.path == "/health" ? format_health : format_metrics;
+    const TimePoint deadline = read_clock() + kSnapshotTimeout;
+    return {.poll_response = [=, snapshot = snapshot_]() -> std::optional<HttpResponse> {
+      if (snapshot.wait_for(0s) == std::future_status::ready) return format_snapshot(snapshot.get());
+      if (read_clock() < deadline) return std::nullopt;
+      return make_http_error(kServiceUnavailable, "the event loop does not respond");
+    }};
   }
 
   EventLoop& loop_;
   SnapshotFunction take_snapshot_;
-  int port_;
-  httplib::Server http_;
-  std::future<void> listener_;
+  std::shared_future<MonitorSnapshot> snapshot_;
+  HttpServer http_;
 };
 
 MonitorServer::MonitorServer(const HostAndPort& address, EventLoop& loop, SnapshotFunction take_snapshot)

@@ -4,37 +4,42 @@
 
 #include <algorithm>
 
+#include "media/ts/packet.h"
+
 namespace braidcast {
 namespace {
 
 // Section 6.2.2 requires three target durations, where players start. The rest keeps their first segment listed.
 constexpr Duration kMinListedDuration = 3 * HlsPlaylist::kTargetDuration + 500ms;
-// The list starts with a keyframe unless that makes it longer than this.
-constexpr Duration kMaxListedDuration = 20s;
-// Section 6.2.2: a media segment stays available for the playlist's duration plus its own after it is unlisted.
-constexpr Duration kRetainedDuration = 2 * (kMaxListedDuration + 2 * HlsPlaylist::kTargetDuration);
 constexpr std::size_t kMaxGroupCount = 256;
 // Section 4.3.3.1: each duration rounds to at most the target. Only a picture that stands for seconds is longer.
 constexpr Duration kMaxGroupDuration = HlsPlaylist::kTargetDuration + 499ms;
 
-std::string format_uri(const GroupPosition& position) { return fmt::format("hls/{}.ts", position.number); }
+// Decimal and of fixed width, so that a name remains one number.
+std::string format_digest(const std::vector<SharedBytes>& pieces) {
+  Bytes digests;
+  for (const SharedBytes& piece : pieces) append_bytes(digests, compute_sha256(*piece));
+  const Sha256Digest digest = compute_sha256(digests);
+  std::uint64_t prefix = 0;
+  for (const std::uint8_t byte : ByteView(digest).first(sizeof(prefix))) prefix = prefix << 8 | byte;
+  return fmt::format("{:020}", prefix);
+}
 
 }  // namespace
 
 void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPosition& position,
                                  const SharedBytes& tables) {
-  if (segment.media->empty()) return;
-  if (has_ended_ ||
-      position != advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break)) {
-    open_group_.reset();
-    consecutive_count_ = 0;
+  if (segment.media->empty()) {
+    has_end_marker_ = segment.flags.is_end_of_stream && is_next_segment(segment, position);
+    return;
   }
+  if (has_ended_ || !is_next_segment(segment, position)) restart_list();
   has_ended_ = false;
+  has_end_marker_ = segment.flags.is_end_of_stream;
   last_position_ = position;
-  // Caches keep a media segment, so its number is never used again.
-  if (position.starts_group) close_group();
-  if (position.starts_group && (groups_.empty() || position.number > groups_.back().position.number)) {
-    open_group_ = {position, segment.flags.starts_with_keyframe};
+  if (position.starts_group) {
+    close_group();
+    open_group_ = {position, segment.flags.starts_with_keyframe, segment.position == 0s};
     if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
   }
   if (!open_group_) return;
@@ -45,6 +50,7 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
 }
 
 void HlsPlaylist::end_stream() {
+  if (scope_ == Scope::kShared && !std::exchange(has_end_marker_, false)) restart_list();
   close_group();
   has_ended_ = true;
 }
@@ -63,20 +69,33 @@ std::optional<std::string> HlsPlaylist::format_playlist() const {
   }
   for (auto group = first; group != groups_.end(); ++group) {
     if (group->position.follows_break) text += "#EXT-X-DISCONTINUITY\n";
-    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(group->duration), format_uri(group->position));
+    text += fmt::format("#EXTINF:{:.3f},\n{}\n", to_seconds(group->duration), group->uri);
   }
   if (has_ended_) text += "#EXT-X-ENDLIST\n";
   return text;
 }
 
 std::vector<SharedBytes> HlsPlaylist::find_media_segment(std::string_view path) const {
-  const auto group =
-      std::ranges::find_if(groups_, [&](const Group& entry) { return path == '/' + format_uri(entry.position); });
+  const auto group = std::ranges::find_if(groups_, [&](const Group& entry) { return path == '/' + entry.uri; });
   return group == groups_.end() ? std::vector<SharedBytes>{} : group->pieces;
+}
+
+bool HlsPlaylist::is_next_segment(const PlayerSegment& segment, const GroupPosition& position) const {
+  if (segment.media->empty()) return position == last_position_;
+  // The two sides of a split network can give consecutive positions to unrelated media.
+  return (!segment.follows_gap || position.follows_break) &&
+         position == advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break);
+}
+
+void HlsPlaylist::restart_list() {
+  open_group_.reset();
+  consecutive_count_ = 0;
 }
 
 void HlsPlaylist::close_group() {
   if (!open_group_) return;
+  open_group_->uri = fmt::format("hls/{}{}.ts", open_group_->position.number,
+                                 scope_ == Scope::kShared ? format_digest(open_group_->pieces) : "");
   groups_.push_back(*std::exchange(open_group_, std::nullopt));
   ++consecutive_count_;
   remove_expired_groups();
@@ -107,7 +126,10 @@ std::size_t HlsPlaylist::count_listed_groups() const {
       return count;
     }
   }
-  return has_ended_ ? consecutive_count_ : 0;
+  if (!has_ended_ || consecutive_count_ == 0) return 0;
+  // Unless the short list is the whole stream, another viewer has a longer one.
+  return scope_ == Scope::kPrivate || groups_[groups_.size() - consecutive_count_].starts_stream ? consecutive_count_
+                                                                                                 : 0;
 }
 
 }  // namespace braidcast

@@ -11,6 +11,7 @@
 #include <climits>
 
 #include "common/error.h"
+#include "runtime/http_message.h"
 
 namespace braidcast {
 namespace {
@@ -30,18 +31,6 @@ bool contains_name(const std::vector<std::string>& names, const std::string& nam
 }
 
 }  // namespace
-
-std::optional<HttpUrl> parse_http_url(std::string_view text) {
-  const std::size_t scheme_size = text.find("://");
-  if (scheme_size == std::string_view::npos) return std::nullopt;
-  const std::string scheme = absl::AsciiStrToLower(std::string(text.substr(0, scheme_size)));
-  text.remove_prefix(scheme_size + 3);
-  const std::string authority = absl::AsciiStrToLower(std::string(text.substr(0, text.find_first_of("/?#"))));
-  if ((scheme != "http" && scheme != "https") || authority.empty()) return std::nullopt;
-  text.remove_prefix(authority.size());
-  return HttpUrl{scheme, std::string(absl::StripSuffix(authority, scheme == "http" ? ":80" : ":443")),
-                 std::string(text.empty() ? "/" : text)};
-}
 
 OriginCheck::OriginCheck(const std::string& listening_host, const std::vector<std::string>& public_urls)
     : host_names_{"localhost", listening_host, get_machine_name(), get_machine_name() + ".local"} {

@@ -1,19 +1,9 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
 namespace braidcast {
-
-struct HttpUrl {
-  std::string scheme;     // In lower case, like `authority`.
-  std::string authority;  // The host, and the port unless it is the scheme's default.
-  std::string path;       // Not empty.
-};
-
-// Returns std::nullopt unless `text` is an absolute http or https URL.
-std::optional<HttpUrl> parse_http_url(std::string_view text);
 
 // The request headers that show where a browser's request comes from. Absent ones are empty.
 struct RequestOrigin {

@@ -9,7 +9,7 @@ bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   if (is_dropping_) {
     is_dropping_ = !entries_.empty() || !segment.flags.starts_with_keyframe;
   } else if (!entries_.empty()) {
-    is_dropping_ = has_lag(now) || size_ + segment.media->size() > kMaxSize;
+    is_dropping_ = has_lag(now, kMaxLag) || size_ + segment.media->size() > kMaxSize;
   }
   if (is_dropping_ || is_closed_) return false;
   size_ += segment.media->size();
@@ -18,16 +18,13 @@ bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   return true;
 }
 
-std::optional<SegmentNumber> PlayerQueue::drop_stalled_segments(SteadyTime now) {
+bool PlayerQueue::drop_stalled_segments(SteadyTime now, Duration max_lag) {
   const std::lock_guard lock(mutex_);
-  if (!has_lag(now)) return std::nullopt;
-  std::optional<SegmentNumber> first_segment;
-  for (; entries_.size() > 1; entries_.pop_back()) {
-    first_segment = entries_.back().segment.number;
-    size_ -= entries_.back().segment.media->size();
-  }
+  if (!has_lag(now, max_lag)) return false;
+  entries_.resize(1);
+  size_ = entries_.front().segment.media->size();
   is_dropping_ = true;
-  return first_segment;
+  return true;
 }
 
 void PlayerQueue::close_queue() {
@@ -46,11 +43,6 @@ void PlayerQueue::pop_segment() {
   const std::lock_guard lock(mutex_);
   size_ -= entries_.front().segment.media->size();
   entries_.pop_front();
-}
-
-bool PlayerQueue::is_dropping() const {
-  const std::lock_guard lock(mutex_);
-  return is_dropping_;
 }
 
 bool PlayerQueue::is_closed() const {

@@ -21,15 +21,14 @@ class PlayerQueue {
   // Returns false if the segment is dropped: from when the player lags by kMaxLag or kMaxSize until it has read
   // everything and a segment starts with a keyframe. Playback thus resumes at the live edge.
   bool push_segment(SteadyTime now, PlayerSegment segment);
-  // If the player lags by kMaxLag, drops all segments but the one that it is reading. Returns the first that it drops.
-  std::optional<SegmentNumber> drop_stalled_segments(SteadyTime now);
+  // Returns whether the player lags by over `max_lag`, and then drops all segments but the one that it is reading.
+  bool drop_stalled_segments(SteadyTime now, Duration max_lag);
   void close_queue();
 
   // Returns the oldest segment, which counts as unread until pop_segment.
   std::optional<PlayerSegment> wait_for_segment(Duration timeout);
   void pop_segment();
 
-  [[nodiscard]] bool is_dropping() const;
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] bool is_finished() const;  // Closed and empty.
 
@@ -39,8 +38,8 @@ class PlayerQueue {
     PlayerSegment segment;
   };
 
-  [[nodiscard]] bool has_lag(SteadyTime now) const {
-    return !entries_.empty() && now - entries_.front().push_time > kMaxLag;
+  [[nodiscard]] bool has_lag(SteadyTime now, Duration max_lag) const {
+    return !entries_.empty() && now - entries_.front().push_time > max_lag;
   }
 
   mutable std::mutex mutex_;

@@ -1,8 +1,8 @@
 #include "media/outputs/recording_file.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
+
+#include <condition_variable>
 
 #include "common/error.h"
 #include "media/ts/packet.h"
@@ -10,44 +10,100 @@
 namespace braidcast {
 namespace {
 
-constexpr mode_t kFileMode = 0666;
-constexpr auto kPacketSize = static_cast<off_t>(kTsPacketSize);
-constexpr off_t kProbeSize = 16 * kPacketSize;
+constexpr auto kPacketStride = static_cast<off_t>(kTsPacketSize);
+constexpr off_t kProbeSize = 16 * kPacketStride;
+constexpr Duration kSynchronizationInterval = 1s;
 
 bool starts_with_packets(const FileDescriptor& file, off_t size) {
-  for (off_t offset = 0; offset < std::min(size, kProbeSize); offset += kPacketSize) {
+  for (off_t offset = 0; offset < std::min(size, kProbeSize); offset += kPacketStride) {
     std::uint8_t byte = 0;
     if (pread(file.get(), &byte, 1, offset) != 1 || byte != kTsSyncByte) return false;
   }
-  return size >= kPacketSize;
+  return size >= kPacketStride;
+}
+
+// Returns 0 or an errno value. EINVAL means that the file system has nothing to synchronize.
+int synchronize_file(const FileDescriptor& file) {
+  return !file.is_open() || fsync(file.get()) == 0 || errno == EINVAL ? 0 : errno;
 }
 
 }  // namespace
 
-FileDescriptor open_recording(const std::string& path, const std::string& name) {
-  const auto open_path = [&](int flags) {
-    FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, kFileMode));
-    if (!file.is_open()) throw UserError("cannot open {}: {}", name, format_errno());
-    return file;
-  };
-  FileDescriptor file = open_path(O_WRONLY | O_CREAT | O_APPEND);
-  struct stat status {};
-  check_system_call(fstat(file.get(), &status), "fstat");
-  if (!S_ISREG(status.st_mode)) return file;
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    throw UserError("{} is being written by another process; expected a file of this viewer's own", name);
-  }
-  if (status.st_size > 0 && !starts_with_packets(open_path(O_RDONLY), status.st_size)) {
+void check_recording_format(const std::string& path, const std::string& name, off_t size) {
+  if (size == 0) return;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) throw UserError("cannot open {}: {}", name, format_errno());
+  if (!starts_with_packets(file, size)) {
     throw UserError("{} holds {} bytes that are not MPEG-TS; expected a new file, or a recording to append to", name,
-                    status.st_size);
+                    size);
   }
-  return file;
 }
 
-int pad_partial_packet(int descriptor) {
-  const off_t size = lseek(descriptor, 0, SEEK_END);
-  const Bytes padding((kPacketSize - size % kPacketSize) % kPacketSize, 0xFF);
-  return write(descriptor, padding.data(), padding.size()) < 0 ? errno : 0;
+RecordingFile::RecordingFile(FileDescriptor file, const std::filesystem::path& path)
+    : file_(std::move(file)),
+      directory_(open(path.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
+      position_file_(path),
+      initial_record_(position_file_.read_record().value_or(PositionFile::Record{})),
+      synchronization_thread_(std::bind_front(&RecordingFile::synchronize_until_stopped, this)) {}
+
+int RecordingFile::write_segment(const PlayerSegment& segment) {
+  if (const int error = end_ ? writeback_error_.load() : repair_tail()) return error;
+  const off_t size = lseek(file_.get(), 0, SEEK_END);
+  const off_t new_size = size + std::ssize(*segment.media);
+  previous_record_ = {end_.value_or(initial_record_.end), size};
+  position_file_.write_record({previous_record_.end, size, new_size});
+  if (const int error = write_bytes(*segment.media)) {
+    remove_segment();
+    return error;
+  }
+  end_ = {segment.number, segment.timeline, segment.position + segment.duration};
+  position_file_.write_record({*end_, new_size});
+  return 0;
+}
+
+int RecordingFile::remove_segment() {
+  if (ftruncate(file_.get(), lseek(file_.get(), previous_record_.size, SEEK_SET)) != 0) return errno;
+  end_ = previous_record_.end;
+  position_file_.write_record(previous_record_);
+  return 0;
+}
+
+int RecordingFile::close_target() {
+  synchronization_thread_ = {};
+  if (writeback_error_ != 0) return writeback_error_;
+  if (const int error = synchronize_file(file_)) return error;
+  // Each close of a descriptor flushes a network file system, which may report an error only then.
+  if (const int copy = fcntl(file_.get(), F_DUPFD_CLOEXEC, 0); copy >= 0 && close(copy) != 0) return errno;
+  return synchronize_file(directory_);
+}
+
+int RecordingFile::repair_tail() {
+  const off_t size = lseek(file_.get(), 0, SEEK_END);
+  if (initial_record_.size < size && size <= initial_record_.pending_size) {
+    previous_record_ = {initial_record_.end, initial_record_.size};
+    return remove_segment();
+  }
+  return write_bytes(Bytes((kPacketStride - size % kPacketStride) % kPacketStride, 0xFF));
+}
+
+int RecordingFile::write_bytes(ByteView bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t size = TEMP_FAILURE_RETRY(write(file_.get(), bytes.data(), bytes.size()));
+    if (size < 0) return errno;
+    bytes = bytes.subspan(size);
+  }
+  return 0;
+}
+
+void RecordingFile::synchronize_until_stopped(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stop_condition;
+  // The kernel reports an error once.
+  while (writeback_error_ == 0 &&
+         !stop_condition.wait_for(lock, stop, kSynchronizationInterval, [&] { return stop.stop_requested(); })) {
+    writeback_error_ = synchronize_file(file_);
+  }
 }
 
 }  // namespace braidcast

@@ -1,16 +1,44 @@
 #pragma once
 
-#include <string>
+#include <atomic>
+#include <thread>
 
-#include "common/file_descriptor.h"
+#include "media/outputs/output_target.h"
 
 namespace braidcast {
 
-// Opens `path` for appending, and creates it if necessary. Throws a UserError that calls it `name` if it is a regular
-// file that holds anything but MPEG-TS, or that another viewer is writing.
-FileDescriptor open_recording(const std::string& path, const std::string& name);
+// Throws a UserError that calls it `name` if the regular file `path`, of `size` bytes, holds anything but MPEG-TS.
+void check_recording_format(const std::string& path, const std::string& name, off_t size);
 
-// Completes the packet at which a crash cut off a recording, so that what follows is aligned. Returns 0 or errno.
-int pad_partial_packet(int descriptor);
+// A regular file that grows by whole segments, also across a crash of the viewer.
+class RecordingFile : public OutputTarget {
+ public:
+  // `path` is that of `file`, or empty. Nothing is changed before the first segment.
+  RecordingFile(FileDescriptor file, const std::filesystem::path& path);
+
+  [[nodiscard]] bool can_remove_segment() const override { return true; }
+  [[nodiscard]] RecordingEnd get_initial_end() const override { return initial_record_.end; }
+
+  int write_segment(const PlayerSegment& segment) override;
+  int remove_segment() override;
+  // Returns 0 only if all that was written is on disk.
+  int close_target() override;
+
+ private:
+  // Removes the segment within which a crash cut off the recording, or else completes the packet.
+  int repair_tail();
+  [[nodiscard]] int write_bytes(ByteView bytes) const;
+  void synchronize_until_stopped(const std::stop_token& stop);
+
+  FileDescriptor file_;
+  FileDescriptor directory_;
+  PositionFile position_file_;
+  PositionFile::Record initial_record_;
+  std::optional<RecordingEnd> end_;       // None before the first segment.
+  PositionFile::Record previous_record_;  // From before the last segment.
+  std::atomic<int> writeback_error_ = 0;
+  // A write only reaches the page cache. Waiting there for the disk would turn each of its delays into a skip.
+  std::jthread synchronization_thread_;
+};
 
 }  // namespace braidcast

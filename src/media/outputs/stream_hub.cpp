@@ -19,6 +19,12 @@ PlayerSegment make_first_segment(PlayerSegment segment, const SharedBytes& table
   return segment;
 }
 
+// Both counts must exceed those that an earlier viewer has reached, whichever publisher is active. That viewer adds its
+// skips to the signed breaks, and a skip takes a skipped and a played segment.
+GroupPosition make_first_private_group(const PlayerSegment& segment) {
+  return {segment.number, segment.group.discontinuity_count + static_cast<std::uint32_t>(segment.position / 2s), true};
+}
+
 }  // namespace
 
 bool StreamHub::write_segment(const PlayerSegment& segment) {
@@ -39,6 +45,7 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
     recent_segments_.push_back(segment);
   }
 
+  expire_suspended_players(now);
   bool has_drop = false;
   bool has_delivery = false;
   for (Player& player : players_) {
@@ -51,7 +58,6 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
       has_delivery = true;
     }
   }
-  changed_.notify_all();
   return has_delivery || !has_drop;
 }
 
@@ -73,16 +79,21 @@ void StreamHub::close_queues() {
     if (const std::shared_ptr<PlayerQueue> queue = player.queue.lock()) queue->close_queue();
   }
   players_.clear();
-  changed_.notify_all();
 }
 
 std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point) {
   const SteadyTime now = read_clock_();
   const std::lock_guard lock(mutex_);
+  expire_suspended_players(now);
   std::erase_if(players_, [](const Player& player) { return player.queue.expired(); });
-  if (is_closed_ || players_.size() >= kMaxPlayerCount) return nullptr;
+  const bool resumes_player = start_point == StartPoint::kRecentBreak && !suspended_players_.empty();
+  if (is_closed_ || (players_.size() >= kMaxPlayerCount && !resumes_player)) return nullptr;
   auto queue = std::make_shared<PlayerQueue>();
   players_.push_back({queue});
+  if (resumes_player) {
+    resume_player(players_.back(), now);
+    return queue;
+  }
   const bool is_reconnect = start_point == StartPoint::kRecentBreak && is_keyframe_after_break_;
   const Duration allowance = is_reconnect ? kReconnectAllowance : kLateJoinAllowance;
   if (!recent_segments_.empty() &&
@@ -92,11 +103,33 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point) {
   return queue;
 }
 
-std::optional<std::string> StreamHub::wait_for_playlist(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  std::optional<std::string> text;
-  changed_.wait_for(lock, timeout, [&] { return (text = playlist_.format_playlist()) || is_closed_; });
-  return text;
+void StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue) {
+  const std::lock_guard lock(mutex_);
+  suspended_players_.emplace_back(read_clock_(), std::move(queue));
+}
+
+void StreamHub::expire_suspended_players(SteadyTime now) {
+  std::erase_if(suspended_players_, [&](const auto& player) { return now - player.first > kReconnectAllowance; });
+}
+
+void StreamHub::resume_player(Player& player, SteadyTime now) {
+  const std::shared_ptr<PlayerQueue> queue = player.queue.lock();
+  PlayerQueue& old_queue = *suspended_players_.front().second;
+  for (; std::optional<PlayerSegment> segment = old_queue.wait_for_segment(0s); old_queue.pop_segment()) {
+    if (!player.has_started) {
+      if (!segment->flags.starts_with_keyframe) continue;
+      segment = make_first_segment(*segment, TableCache(table_cache_).find_missing_tables(*segment->media));
+    }
+    player.has_started = true;
+    queue->push_segment(now, *segment);
+  }
+  if (old_queue.is_closed()) queue->close_queue();
+  suspended_players_.pop_front();
+}
+
+std::optional<std::string> StreamHub::format_playlist() {
+  const std::lock_guard lock(mutex_);
+  return playlist_.format_playlist();
 }
 
 std::vector<SharedBytes> StreamHub::find_media_segment(std::string_view path) {
@@ -119,7 +152,7 @@ void StreamHub::append_to_playlist(const PlayerSegment& segment, const SharedByt
   if (segment.media->empty()) return;
   group_position_ = group_position_
                         ? advance_group(*group_position_, segment.flags.starts_with_keyframe, segment.follows_break())
-                        : make_first_group(segment.number, segment.ingest_time);
+                        : make_first_private_group(segment);
   playlist_.append_segment(segment, *group_position_, tables);
 }
 

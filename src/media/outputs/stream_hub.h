@@ -31,9 +31,10 @@ class StreamHub {
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.
   std::shared_ptr<PlayerQueue> add_player(StartPoint start_point);
+  // Keeps the queue of a player whose response has ended at a break, for the next one that starts at kRecentBreak.
+  void suspend_player(std::shared_ptr<PlayerQueue> queue);
 
-  // Waits up to `timeout` for the first playlist, because players fail on an error.
-  std::optional<std::string> wait_for_playlist(Duration timeout);
+  std::optional<std::string> format_playlist();
   std::vector<SharedBytes> find_media_segment(std::string_view path);
 
   [[nodiscard]] Program get_program() const;
@@ -47,12 +48,15 @@ class StreamHub {
 
   void append_to_playlist(const PlayerSegment& segment, const SharedBytes& tables);
   void close_queues();
+  void expire_suspended_players(SteadyTime now);
+  // Passes the segments of the first suspended player to `player`.
+  void resume_player(Player& player, SteadyTime now);
   void start_player(Player& player, SteadyTime now);
 
   std::function<SteadyTime()> read_clock_;
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
   std::list<Player> players_;
+  std::deque<std::pair<SteadyTime, std::shared_ptr<PlayerQueue>>> suspended_players_;  // With the time of suspension.
   HlsPlaylist playlist_;
   std::optional<GroupPosition> group_position_;  // Of the latest segment.
   TableCache table_cache_;

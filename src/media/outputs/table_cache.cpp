@@ -23,7 +23,8 @@ SharedBytes TableCache::find_missing_tables(ByteView media) {
     are_tables_late = earlier_pids[program_.boundary_stream.pid];
     if (known_program_count == tracker.get_program_count()) break;
   }
-  return known_program_count == 0 || are_tables_late ? tables_ : nullptr;
+  has_new_tables_ = known_program_count > 0;
+  return !has_new_tables_ || are_tables_late ? tables_ : nullptr;
 }
 
 }  // namespace braidcast

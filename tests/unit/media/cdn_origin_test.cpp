@@ -20,19 +20,24 @@ class CdnOriginTest : public testing::Test {
                 .Get(path, {{"Host", "live.example.com"}, {"X-Origin-Secret", secret}});
   }
 
-  void write_groups(int count) {
-    for (GroupPosition position; count > 0; --count) {
-      origin.write_segment(make_segment({1}), position = advance_group(position, true, false));
+  // Returns the path of a listed media segment.
+  std::string write_groups(int count) {
+    for (PlayerSegment segment = make_segment({1}); count > 0; --count, segment.position += 1s) {
+      segment.group = advance_group(segment.group, true, false);
+      segment.flags.is_end_of_stream = count == 1;
+      origin.write_segment(segment, now);
     }
+    const std::string playlist = fetch_path("/stream.m3u8").body;
+    const std::size_t offset = playlist.find("hls/");
+    return '/' + playlist.substr(offset, playlist.find('\n', offset) - offset);
   }
 
-  std::atomic<std::chrono::steady_clock::time_point> now;
+  std::atomic<TimePoint> now;
   CdnOrigin origin{{"127.0.0.1", 0, {kOldSecret, kNewSecret}, [this] { return now.load(); }}};
 };
 
 TEST_F(CdnOriginTest, ServesOnlyHlsAndOnlyWithASecret) {
-  write_groups(8);
-  for (const char* path : {"/stream.m3u8", "/hls/1.ts"}) {
+  for (const std::string& path : {std::string("/stream.m3u8"), write_groups(8)}) {
     EXPECT_EQ(fetch_path(path, kOldSecret).status, 200);
     EXPECT_EQ(fetch_path(path).get_header_value("Access-Control-Allow-Origin"), "*");
     EXPECT_EQ(fetch_path(path, "").status, 403);
@@ -45,9 +50,9 @@ TEST_F(CdnOriginTest, ServesOnlyHlsAndOnlyWithASecret) {
 TEST_F(CdnOriginTest, AllowsCachingOfEverythingButErrors) {
   EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
   EXPECT_EQ(fetch_path("/hls/1.ts").get_header_value("Cache-Control"), "no-store");
-  write_groups(8);
+  const std::string path = write_groups(8);
   EXPECT_EQ(fetch_path("/stream.m3u8").get_header_value("Cache-Control"), "public, max-age=1");
-  EXPECT_EQ(fetch_path("/hls/1.ts").get_header_value("Cache-Control"), "public, max-age=120, immutable");
+  EXPECT_EQ(fetch_path(path).get_header_value("Cache-Control"), "public, max-age=120, immutable");
 }
 
 TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {

@@ -1,15 +1,26 @@
 #include "media/file_output.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
 
+#include <csignal>
 #include <future>
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
+#include "media/descriptor_wait.h"
+#include "media/outputs/output_target.h"
 #include "media/outputs/player_queue.h"
 #include "player_segments.h"
+#include "stream_builder.h"
 #include "test_files.h"
 
 namespace braidcast {
@@ -33,6 +44,16 @@ TEST(PlayerQueueTest, DropsFromALagUntilTheQueueIsEmptyAtAKeyframe) {
   EXPECT_TRUE(queue.wait_for_segment({}).value().follows_gap);
 }
 
+PlayerSegment make_numbered_segment(int number, std::size_t packet_count = 1) {
+  Bytes media(packet_count * kTsPacketSize, kTsSyncByte);
+  media[1] = number;
+  PlayerSegment segment = make_segment(std::move(media));
+  segment.number = number;
+  segment.timeline = 1;
+  segment.position = number * 1s;
+  return segment;
+}
+
 class FileOutputTest : public testing::Test {
  protected:
   void open_output(const std::string& path) {
@@ -46,6 +67,27 @@ class FileOutputTest : public testing::Test {
     reader = FileDescriptor(descriptors[0]);
     const FileDescriptor writer(descriptors[1]);
     open_output(fmt::format("/dev/fd/{}", writer.get()));
+  }
+
+  void open_socket() {
+    std::array<int, 2> descriptors{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()), 0);
+    reader = FileDescriptor(descriptors[0]);
+    const FileDescriptor writer(descriptors[1]);
+    const FileDescriptor standard_output(dup(STDOUT_FILENO));
+    dup2(writer.get(), STDOUT_FILENO);
+    open_output("-");
+    dup2(standard_output.get(), STDOUT_FILENO);
+  }
+
+  // Reads at least `size` bytes, or to the end.
+  [[nodiscard]] Bytes read_bytes(std::size_t size) const {
+    Bytes bytes;
+    ByteArray<4096> buffer{};
+    for (ssize_t count = 0; bytes.size() < size && (count = read(reader.get(), buffer.data(), buffer.size())) > 0;) {
+      append_bytes(bytes, ByteView(buffer).first(count));
+    }
+    return bytes;
   }
 
   std::string finish_output() {
@@ -82,19 +124,104 @@ TEST_F(FileOutputTest, IsDestroyedAlthoughTheReaderNeverReads) {
   output.reset();
 }
 
-TEST_F(FileOutputTest, CompletesNoSegmentAfterItsWritesAreCanceled) {
+TEST_F(FileOutputTest, CancellationLeavesTheReaderExactlyTheSegmentsThatItReturns) {
   open_pipe();
-  Bytes buffer(1 << 20);
-  PlayerSegment segment = make_segment(Bytes(10));
-  segment.number = 7;
-  EXPECT_TRUE(output->write_segment(segment));
-  EXPECT_TRUE(output->write_segment(make_segment(buffer)));
-  EXPECT_EQ(read(reader.get(), buffer.data(), 10), 10);
+  for (const int number : {7, 8}) EXPECT_TRUE(output->write_segment(make_numbered_segment(number, 2000)));
+  ASSERT_TRUE(wait_for_descriptor(reader.get(), POLLIN, 60s));
   EXPECT_EQ(output->cancel_writes(), 7);
-  EXPECT_FALSE(output->write_segment(segment));
+  EXPECT_FALSE(output->write_segment(make_numbered_segment(9)));
   output.reset();
-  EXPECT_LT(read(reader.get(), buffer.data(), buffer.size()), buffer.size());
-  EXPECT_EQ(written_count, 1);
+  EXPECT_TRUE(read_bytes(SIZE_MAX) == *make_numbered_segment(7, 2000).media);
+  EXPECT_EQ(written_count, 0);
+}
+
+TEST_F(FileOutputTest, DecidesEveryOutcomeWhileASocketIsStalled) {
+  open_socket();
+  const PlayerSegment segment = make_numbered_segment(7, 8000);
+  EXPECT_TRUE(output->write_segment(segment));
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(8)));
+  ASSERT_TRUE(wait_for_descriptor(reader.get(), POLLIN, 60s));
+  EXPECT_EQ(output->drop_stalled_segments(0s), 7);
+  EXPECT_TRUE(read_bytes(segment.media->size()) == *segment.media);
+  EXPECT_EQ(finish_output(), "");
+  output.reset();
+  EXPECT_EQ(read_bytes(SIZE_MAX), Bytes{});
+}
+
+// Expected failure: the kernel limits a socket's buffer, so the rest of a segment needs the process or the reader.
+TEST_F(FileOutputTest, KnownIssueStalledSocketGetsPartOfASegmentAtExit) {
+  std::size_t max_buffer_size = 0;
+  std::ifstream("/proc/sys/net/core/wmem_max") >> max_buffer_size;
+  open_socket();
+  const PlayerSegment segment = make_numbered_segment(7, 2 * max_buffer_size / kTsPacketSize + 8000);
+  EXPECT_TRUE(output->write_segment(segment));
+  ASSERT_TRUE(wait_for_descriptor(reader.get(), POLLIN, 60s));
+  output.reset();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_bytes(SIZE_MAX).size() % segment.media->size(), 0), "");
+}
+
+TEST_F(FileOutputTest, OpensAFifoWithoutAReaderAndRefusesASecondWriter) {
+  const TemporaryPath file;
+  ASSERT_EQ(mkfifo(file.path.c_str(), 0600), 0);
+  open_output(file.path);
+  EXPECT_THAT([&] { FileOutput(file.path, {}); }, testing::ThrowsMessage<UserError>(HasSubstr("another process")));
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(1)));
+  reader = FileDescriptor(open(file.path.c_str(), O_RDONLY));
+  EXPECT_EQ(finish_output(), "");
+  EXPECT_EQ(read_bytes(kTsPacketSize), *make_numbered_segment(1).media);
+}
+
+TEST_F(FileOutputTest, KnowsWhereARecordingEndsUnlessItWasReplaced) {
+  const TemporaryPath file;
+  open_output(file.path);
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(7)));
+  EXPECT_EQ(finish_output(), "");
+  output.reset();
+  open_output(file.path);
+  PlayerSegment segment = make_numbered_segment(7);
+  segment.number = 5000;  // As after a takeover.
+  EXPECT_TRUE(output->get_initial_end().has_passed(segment));
+  EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(8)));
+  ++segment.timeline;
+  EXPECT_FALSE(output->get_initial_end().has_passed(segment));
+  output.reset();
+  std::ofstream(file.path) << std::string(kTsPacketSize, 'G');
+  open_output(file.path);
+  EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(7)));
+}
+
+// The child process is killed by SIGXFSZ within its second segment.
+TEST(RecordingFileDeathTest, RemovesTheSegmentThatACrashCutOff) {
+  const TemporaryPath file;
+  const auto write_until_killed = [&] {
+    const rlimit size_limit{1000, 1000};
+    const rlimit core_limit{};
+    setrlimit(RLIMIT_FSIZE, &size_limit);
+    setrlimit(RLIMIT_CORE, &core_limit);
+    std::signal(SIGXFSZ, SIG_DFL);
+    const auto target = open_output_target(file.path, "");
+    for (const int number : {1, 2}) target->write_segment(make_numbered_segment(number, 4));
+  };
+  EXPECT_EXIT(write_until_killed(), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(open_output_target(file.path, "")->write_segment(make_numbered_segment(3)), 0);
+  EXPECT_EQ(read_file_bytes(file.path),
+            join_bytes({*make_numbered_segment(1, 4).media, *make_numbered_segment(3).media}));
+}
+
+TEST(RecordingFileDeathTest, ReportsAFailedWriteback) {
+  const TemporaryPath file;
+  const auto write_with_failing_fsync = [&] {
+    std::array<sock_filter, 4> filter{
+        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fsync, 0, 1),
+         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+    const sock_fprog program{filter.size(), filter.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+    const auto target = open_output_target(file.path, "");
+    target->write_segment(make_numbered_segment(1));
+    _exit(target->close_target());
+  };
+  EXPECT_EXIT(write_with_failing_fsync(), testing::ExitedWithCode(EIO), "");
 }
 
 TEST_F(FileOutputTest, ReportsAClosedPipe) {

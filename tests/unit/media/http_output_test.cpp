@@ -109,6 +109,17 @@ TEST_F(HttpOutputTest, ShutsDownWithAStalledPlayer) {
   EXPECT_LT(player.get().size(), kMaxSegmentSize);
 }
 
+TEST_F(HttpOutputTest, CompletesTheResponseOfAPlayerThatIsOneSecondBehindAtShutdown) {
+  auto player = start_player("/stream.ts");
+  EXPECT_TRUE(output->write_segment(make_segment(Bytes(kMaxSegmentSize))));
+  const std::jthread delayed_resumption([this] {
+    std::this_thread::sleep_for(1s);
+    resumption.set_value();
+  });
+  output.reset();
+  EXPECT_EQ(player.get().size(), kMaxSegmentSize);
+}
+
 TEST_F(HttpOutputTest, RefusesOtherOriginsAndReboundNames) {
   EXPECT_THAT(get_origin(), testing::StartsWith("http://127.0.0.1:"));
   for (const char* path : {"/", "/stream.ts", "/stream.m3u8", "/statistics.json", "/mpegts.js"}) {

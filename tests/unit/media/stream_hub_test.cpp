@@ -46,10 +46,10 @@ class StreamHubTest : public testing::Test {
 
 TEST_F(StreamHubTest, ListsWholeGroupsOfPicturesWithDiscontinuities) {
   write_seconds("K-");
-  EXPECT_EQ(hub.wait_for_playlist({}), std::nullopt);
+  EXPECT_EQ(hub.format_playlist(), std::nullopt);
   write_seconds("KG-");
   hub.end_stream();
-  EXPECT_EQ(hub.wait_for_playlist({}),
+  EXPECT_EQ(hub.format_playlist(),
             "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:0\n"
             "#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXTINF:2.000,\nhls/0.ts\n#EXTINF:1.000,\nhls/1.ts\n"
             "#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\nhls/2.ts\n#EXT-X-ENDLIST\n");
@@ -59,10 +59,11 @@ TEST_F(StreamHubTest, ListsWholeGroupsOfPicturesWithDiscontinuities) {
 TEST_F(StreamHubTest, StartsBothSequenceNumbersFromTheStream) {
   PlayerSegment segment = make_segment(builder.build_second(0s, true));
   segment.number = 5000;
-  segment.ingest_time = StreamTime{70s};
+  segment.group.discontinuity_count = 60;
+  segment.position = 20s;
   EXPECT_TRUE(hub.write_segment(segment));
   hub.end_stream();
-  EXPECT_THAT(hub.wait_for_playlist({}).value(), HasSubstr("MEDIA-SEQUENCE:5000\n#EXT-X-DISCONTINUITY-SEQUENCE:70\n"));
+  EXPECT_THAT(hub.format_playlist().value(), HasSubstr("MEDIA-SEQUENCE:5000\n#EXT-X-DISCONTINUITY-SEQUENCE:70\n"));
 }
 
 TEST_F(StreamHubTest, EndsItsPlayersWithAStreamAndAcceptsOthersForTheNext) {
@@ -90,6 +91,18 @@ TEST_F(StreamHubTest, StartsAReconnectingPlayerAtTheBreak) {
   now += 500ms;
   EXPECT_EQ(drain_queue(*hub.add_player(StreamHub::StartPoint::kRecentBreak)), written_media[1]);
   EXPECT_TRUE(drain_queue(*hub.add_player(StreamHub::StartPoint::kNextKeyframe)).empty());
+}
+
+TEST_F(StreamHubTest, ResumesAPlayerAtItsOwnBreakWithinOneSecond) {
+  for (const Duration delay : {900ms, 1100ms}) {
+    written_media.clear();
+    hub.end_stream();
+    hub.suspend_player(hub.add_player(StreamHub::StartPoint::kRecentBreak));
+    write_seconds("G-K");
+    now += delay;
+    EXPECT_EQ(drain_queue(*hub.add_player(StreamHub::StartPoint::kRecentBreak)),
+              delay < 1s ? join_bytes({written_media[0], written_media[1], written_media[2]}) : Bytes{});
+  }
 }
 
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {

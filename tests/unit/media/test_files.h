@@ -24,9 +24,13 @@ inline std::string get_sample_path(const std::string& name) {
 
 // A path that is removed with its owner.
 struct TemporaryPath {
-  std::string path = testing::TempDir() + "braidcast_media_" + std::to_string(getpid());
+  std::string name = "braidcast_media_" + std::to_string(getpid());
+  std::string path = testing::TempDir() + name;
 
-  ~TemporaryPath() { std::remove(path.c_str()); }
+  ~TemporaryPath() {
+    std::remove(path.c_str());
+    std::remove((testing::TempDir() + '.' + name + ".position").c_str());
+  }
 };
 
 }  // namespace braidcast

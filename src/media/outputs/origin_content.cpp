@@ -1,0 +1,67 @@
+#include "media/outputs/origin_content.h"
+
+namespace braidcast {
+namespace {
+
+// An origin that has played nothing for this long may be cut off, so the CDN should ask another.
+constexpr Duration kMaxPlaylistAge = 1500ms;
+// No origin has a playlist of a stream that began this recently, unless that stream has ended too.
+constexpr Duration kMaxConfirmationAge = 5s;
+
+}  // namespace
+
+void OriginContent::add_segment(TimePoint now, const PlayerSegment& segment, TimePoint due_time) {
+  pending_updates_.push_back({std::max(now, due_time), segment});
+  apply_due_updates(now);
+}
+
+void OriginContent::end_stream(TimePoint now) {
+  pending_updates_.push_back({now});
+  confirm_end(now, now);
+}
+
+void OriginContent::confirm_end(TimePoint now, TimePoint contact_time) {
+  confirmation_time_ = std::max(confirmation_time_, contact_time);
+  apply_due_updates(now);
+}
+
+bool OriginContent::is_current(TimePoint now) {
+  return format_playlist(now) || (playlist_.has_ended() && now - confirmation_time_ <= kMaxConfirmationAge);
+}
+
+std::optional<std::string> OriginContent::format_playlist(TimePoint now) {
+  apply_due_updates(now);
+  // The seeders that confirm the end may be cut off from the next publisher, so their word does not last either.
+  const TimePoint expiry_time = playlist_.has_ended()
+                                    ? std::min(std::max(update_time_, confirmation_time_) + kMaxConfirmationAge,
+                                               update_time_ + HlsPlaylist::kRetainedDuration)
+                                    : update_time_ + kMaxPlaylistAge;
+  return now <= expiry_time ? playlist_.format_playlist() : std::nullopt;
+}
+
+std::vector<SharedBytes> OriginContent::find_media_segment(TimePoint now, std::string_view path) {
+  apply_due_updates(now);
+  return playlist_.find_media_segment(path);
+}
+
+void OriginContent::apply_due_updates(TimePoint now) {
+  for (; !pending_updates_.empty() && pending_updates_.front().time <= now; pending_updates_.pop_front()) {
+    const Update& update = pending_updates_.front();
+    update_time_ = std::max(update_time_, update.time);
+    update.segment ? append_segment(*update.segment) : playlist_.end_stream();
+  }
+}
+
+void OriginContent::append_segment(const PlayerSegment& segment) {
+  const bool starts_stream = segment.position == 0s;
+  if (starts_stream) table_cache_ = {};
+  const SharedBytes tables = table_cache_.find_missing_tables(*segment.media);
+  if (!playlist_.is_next_segment(segment, segment.group)) table_timeout_ = kMaxTableInterval;
+  if (table_cache_.has_new_tables() || starts_stream) table_timeout_ = 0s;
+  playlist_.append_segment(segment, segment.group, tables);
+  if (table_timeout_ <= 0s) return;
+  table_timeout_ -= segment.duration;
+  playlist_.restart_list();
+}
+
+}  // namespace braidcast

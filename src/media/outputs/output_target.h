@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "media/outputs/position_file.h"
+#include "media/player_segment.h"
+
+namespace braidcast {
+
+// The file, pipe, socket or device behind --output. Its methods may block, and return 0 or an errno value.
+class OutputTarget {
+ public:
+  virtual ~OutputTarget() = default;
+
+  // Whether a segment can be removed after it has been written, so that a write may be given up.
+  [[nodiscard]] virtual bool can_remove_segment() const { return false; }
+  // What a recording held when it was opened.
+  [[nodiscard]] virtual RecordingEnd get_initial_end() const { return {}; }
+
+  // Returns whether the target takes a first byte within `timeout`.
+  virtual bool wait_until_writable(Duration /*timeout*/) { return true; }
+  // Returns when all of `segment` is written, or after an error.
+  virtual int write_segment(const PlayerSegment& segment) = 0;
+  // Undoes the last write_segment. Requires can_remove_segment.
+  virtual int remove_segment() { return ENOTSUP; }
+  virtual int close_target() { return 0; }
+
+  // These two may be called from another thread, and do not block.
+  // Lets the current write end without the reader, as far as the kernel permits.
+  virtual void expedite_write() {}
+  // Ends every wait for the reader.
+  virtual void cancel_waits() {}
+};
+
+// `path` is "-" for standard output. It creates a missing file, and does not wait for the reader of a FIFO. Throws a
+// UserError that calls it `name` if it is a terminal, a file that holds anything but MPEG-TS, or another viewer's.
+std::unique_ptr<OutputTarget> open_output_target(const std::string& path, const std::string& name);
+
+}  // namespace braidcast

@@ -1,0 +1,61 @@
+#include "media/outputs/position_file.h"
+
+#include <fcntl.h>
+
+#include <fstream>
+
+#include "runtime/log.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::string_view kSignature = "braidcast-position-1";
+constexpr off_t kFingerprintedSize = 64 << 10;
+
+}  // namespace
+
+PositionFile::PositionFile(std::filesystem::path recording_path)
+    : recording_path_(std::move(recording_path)), recording_(open(recording_path_.c_str(), O_RDONLY | O_CLOEXEC)) {}
+
+std::optional<PositionFile::Record> PositionFile::read_record() const {
+  if (!recording_.is_open()) return std::nullopt;
+  std::ifstream stream(get_path());
+  std::string signature;
+  std::string fingerprint;
+  Record record;
+  std::int64_t position_us = 0;
+  stream >> signature >> record.end.segment >> record.end.timeline >> position_us >> record.size >>
+      record.pending_size >> fingerprint;
+  record.end.position = position_us * 1us;
+  const bool is_valid =
+      stream && signature == kSignature && record.size > 0 && fingerprint == compute_fingerprint(record.size);
+  return is_valid ? std::optional(record) : std::nullopt;
+}
+
+void PositionFile::write_record(const Record& record) {
+  if (!recording_.is_open()) return;
+  // One write of a fixed size replaces the record, so a killed process leaves a whole one.
+  const std::string text =
+      fmt::format("{} {:20} {:20} {:20} {:20} {:20} {}\n", kSignature, record.end.segment, record.end.timeline,
+                  record.end.position / 1us, record.size, record.pending_size, compute_fingerprint(record.size));
+  if (!file_.is_open()) {
+    file_ = FileDescriptor(open(get_path().c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  }
+  if ((!file_.is_open() || pwrite(file_.get(), text.data(), text.size(), 0) < 0) && !std::exchange(has_failed_, true)) {
+    const std::string cause = format_errno();
+    log_warning("cannot write {}: {}; a restart within the live delay can record segments twice", get_path().string(),
+                cause);
+  }
+}
+
+std::filesystem::path PositionFile::get_path() const {
+  return recording_path_.parent_path() / ('.' + recording_path_.filename().string() + ".position");
+}
+
+std::string PositionFile::compute_fingerprint(off_t size) const {
+  Bytes tail(std::min(size, kFingerprintedSize));
+  tail.resize(std::max<ssize_t>(pread(recording_.get(), tail.data(), tail.size(), size - std::ssize(tail)), 0));
+  return format_hex(compute_sha256(tail));
+}
+
+}  // namespace braidcast

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/file_descriptor.h"
+#include "media/player_segment.h"
+
+namespace braidcast {
+
+// The last segment of a recording. All zeros stand for an unknown one.
+struct RecordingEnd {
+  SegmentNumber segment = 0;
+  SegmentNumber timeline = 0;
+  Duration position{};  // Of that segment's end.
+
+  // Whether the recording has the start of `other`, or later media. A takeover can give it another number.
+  [[nodiscard]] bool has_passed(const PlayerSegment& other) const {
+    return other.timeline == timeline && other.position < position;
+  }
+  // The same for a segment of which only the number is known. A much lower number is that of another stream.
+  [[nodiscard]] bool has_passed(SegmentNumber other) const { return other <= segment && segment - other < 1000; }
+};
+
+// The file ".NAME.position" beside the recording NAME, from which a restarted viewer learns what it has recorded.
+// Without it the viewer still records, so a failure is only logged.
+class PositionFile {
+ public:
+  struct Record {
+    RecordingEnd end;
+    off_t size = 0;          // Of the recording at `end`.
+    off_t pending_size = 0;  // Of the recording after the write that follows, or 0 if none is in progress.
+  };
+
+  // `recording_path` is empty if the recording has no name.
+  explicit PositionFile(std::filesystem::path recording_path);
+
+  // Returns the record if it describes the recording's present content.
+  [[nodiscard]] std::optional<Record> read_record() const;
+  void write_record(const Record& record);
+
+ private:
+  [[nodiscard]] std::filesystem::path get_path() const;
+  // Identifies the recording's content by the bytes before offset `size`.
+  [[nodiscard]] std::string compute_fingerprint(off_t size) const;
+
+  std::filesystem::path recording_path_;
+  FileDescriptor recording_;
+  FileDescriptor file_;
+  bool has_failed_ = false;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,75 @@
+#include "media/outputs/reader_target.h"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <climits>
+#include <thread>
+
+#include "media/descriptor_wait.h"
+
+namespace braidcast {
+namespace {
+
+// No event tells that a FIFO has a reader, or that a pipe's content fits a smaller size.
+constexpr Duration kPollInterval = 20ms;
+
+}  // namespace
+
+ReaderTarget::ReaderTarget(FileDescriptor file, bool awaits_reader)
+    : file_(std::move(file)), awaits_reader_(awaits_reader), buffer_size_(fcntl(file_.get(), F_GETPIPE_SZ)) {
+  socklen_t option_size = sizeof(buffer_size_);
+  is_socket_ = getsockopt(file_.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size_, &option_size) == 0;
+  if (is_socket_) buffer_size_ /= 2;  // The kernel reports twice the size that was set (socket(7)).
+}
+
+bool ReaderTarget::wait_until_writable(Duration timeout) {
+  is_expedited_ = false;
+  const bool has_reader = !wait_for_descriptor(file_.get(), POLLERR, 0s);
+  awaits_reader_ = awaits_reader_ && !has_reader;
+  // A large buffer would hide the reader's lag from the queue.
+  is_buffer_enlarged_ = is_buffer_enlarged_ && has_reader && resize_buffer(buffer_size_) == EBUSY;
+  if (!awaits_reader_ && !is_buffer_enlarged_) return wait_for_descriptor(file_.get(), POLLOUT, timeout);
+  std::this_thread::sleep_for(std::min(timeout, kPollInterval));
+  return false;
+}
+
+int ReaderTarget::write_segment(const PlayerSegment& segment) {
+  for (ByteView rest = *segment.media; !rest.empty();) {
+    const bool is_canceled = is_canceled_;
+    if ((is_expedited_ || is_canceled) && !is_buffer_enlarged_) {
+      is_buffer_enlarged_ = resize_buffer(buffer_size_ + static_cast<int>(rest.size())) == 0;
+    }
+    if (const ssize_t size = write_without_blocking(rest); size >= 0) {
+      rest = rest.subspan(size);
+    } else if (errno != EINTR && errno != EAGAIN) {
+      return errno;
+    } else if (!wait_for_descriptor(file_.get(), POLLOUT, kPollInterval) && is_canceled) {
+      return ECANCELED;
+    }
+  }
+  return 0;
+}
+
+int ReaderTarget::close_target() {
+  while (is_buffer_enlarged_ && !is_canceled_) wait_until_writable(kPollInterval);
+  return 0;
+}
+
+// O_NONBLOCK would also affect processes that share the descriptor. A writable pipe takes PIPE_BUF bytes, and a socket
+// takes bytes long before it counts as writable.
+ssize_t ReaderTarget::write_without_blocking(ByteView bytes) const {
+  const std::size_t size = std::min<std::size_t>(bytes.size(), PIPE_BUF);
+  if (is_socket_) return send(file_.get(), bytes.data(), size, MSG_DONTWAIT);
+  if (wait_for_descriptor(file_.get(), POLLOUT, 0s)) return write(file_.get(), bytes.data(), size);
+  errno = EAGAIN;
+  return -1;
+}
+
+int ReaderTarget::resize_buffer(int size) const {
+  const int result = is_socket_ ? setsockopt(file_.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(size))
+                                : fcntl(file_.get(), F_SETPIPE_SZ, size);
+  return result < 0 ? errno : 0;
+}
+
+}  // namespace braidcast

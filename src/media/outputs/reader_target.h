@@ -1,0 +1,37 @@
+#pragma once
+
+#include <atomic>
+
+#include "media/outputs/output_target.h"
+
+namespace braidcast {
+
+// A pipe, a socket or a device. Its reader may have any byte that is written, so a segment that has begun is completed.
+class ReaderTarget : public OutputTarget {
+ public:
+  // With `awaits_reader`, the lack of a reader is no error until the first write.
+  ReaderTarget(FileDescriptor file, bool awaits_reader);
+
+  bool wait_until_writable(Duration timeout) override;
+  int write_segment(const PlayerSegment& segment) override;
+  // Waits for the reader of a pipe to take the segment at which it stalled.
+  int close_target() override;
+  void expedite_write() override { is_expedited_ = true; }
+  void cancel_waits() override { is_canceled_ = true; }
+
+ private:
+  // Returns as write(2) does.
+  [[nodiscard]] ssize_t write_without_blocking(ByteView bytes) const;
+  // Sets the capacity of the pipe or the socket. Returns 0 or an errno value.
+  [[nodiscard]] int resize_buffer(int size) const;
+
+  FileDescriptor file_;
+  bool awaits_reader_;
+  int buffer_size_;  // The original one.
+  bool is_socket_ = false;
+  bool is_buffer_enlarged_ = false;
+  std::atomic<bool> is_expedited_ = false;
+  std::atomic<bool> is_canceled_ = false;
+};
+
+}  // namespace braidcast

@@ -1,0 +1,136 @@
+#include "media/outputs/origin_content.h"
+
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "player_segments.h"
+#include "stream_builder.h"
+
+namespace braidcast {
+namespace {
+
+using testing::EndsWith;
+using testing::Optional;
+
+class OriginContentTest : public testing::Test {
+ protected:
+  // Makes the next second of the stream.
+  void advance_stream(bool is_keyframe = true, bool has_tables = true) {
+    Bytes media = has_tables ? builder.build_tables() : Bytes{};
+    append_bytes(media, builder.build_frame(now.time_since_epoch(), is_keyframe));
+    const PlayerSegment previous = std::exchange(segment, make_segment(media, {is_keyframe}));
+    segment.position = previous.position + previous.duration;
+    segment.group = advance_group(previous.group, is_keyframe, false);
+    now += 1s;
+  }
+
+  void play_seconds(int count, bool ends_stream = false) {
+    for (; count > 0; --count) {
+      advance_stream();
+      segment.flags.is_end_of_stream = ends_stream && count == 1;
+      for (OriginContent& origin : origins) origin.add_segment(now, segment, now);
+    }
+    if (ends_stream) end_stream();
+  }
+
+  void end_stream() {
+    for (OriginContent& origin : origins) origin.end_stream(now);
+  }
+
+  // Checks the playlists against each other, and their media segments against all earlier answers. Returns how many
+  // origins have a playlist.
+  int compare_origins() {
+    std::vector<std::string> playlists;
+    for (OriginContent& origin : origins) {
+      if (const auto text = origin.format_playlist(now)) playlists.push_back(*text);
+    }
+    for (const std::string& playlist : playlists) EXPECT_EQ(playlist, playlists[0]);
+    compare_media_segments();
+    return std::ssize(playlists);
+  }
+
+  void compare_media_segments() {
+    const std::string text =
+        origins[0].format_playlist(now).value_or("") + origins[1].format_playlist(now).value_or("");
+    for (const std::string& line : std::vector<std::string>(absl::StrSplit(text, '\n'))) {
+      for (OriginContent& origin : origins) {
+        Bytes media;
+        for (const SharedBytes& piece : origin.find_media_segment(now, '/' + line)) append_bytes(media, *piece);
+        EXPECT_TRUE(media.empty() || contents.emplace(line, media).first->second == media) << line;
+      }
+    }
+  }
+
+  std::array<OriginContent, 2> origins;
+  std::map<std::string, Bytes> contents;
+  StreamBuilder builder;
+  PlayerSegment segment;
+  TimePoint now;
+};
+
+TEST_F(OriginContentTest, OriginsAgreeThroughSkipsSparseTablesAndEnds) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  int agreement_count = 0;
+  for (int index = 0; index < 2000; ++index) {
+    const bool starts_stream = index % 50 == 0;
+    advance_stream(starts_stream || random() % 2 == 0, index % 3 == 0 || random() % 2 == 0);
+    if (starts_stream) segment.position = 0s;
+    segment.flags.is_end_of_stream = index % 50 == 49;
+    origins[0].add_segment(now, segment, now);
+    if (random() % (segment.flags.is_end_of_stream ? 2 : 30) != 0) origins[1].add_segment(now, segment, now);
+    if (segment.flags.is_end_of_stream) end_stream();
+    now += 600ms;  // Until 500 ms after a segment is due, an origin takes it for late and serves the earlier playlist.
+    agreement_count += compare_origins() / 2;
+    now -= 600ms;
+  }
+  EXPECT_GT(agreement_count, 1000);
+}
+
+TEST_F(OriginContentTest, TheSidesOfASplitNameDifferentMediaDifferently) {
+  play_seconds(8);
+  for (int index = 0; index < 3; ++index) {
+    advance_stream();
+    origins[0].add_segment(now, segment, now);
+    segment.media = std::make_shared<const Bytes>(builder.build_second(0s, true));
+    origins[1].add_segment(now, segment, now);
+    compare_media_segments();
+  }
+  EXPECT_EQ(contents.size(), 11);
+}
+
+TEST_F(OriginContentTest, ServesAgainAfterTheGroupNumbersHaveDecreased) {
+  segment.group.number = 1000;
+  play_seconds(8);
+  segment.group.number = 0;
+  play_seconds(8);
+  EXPECT_EQ(compare_origins(), 2);
+}
+
+TEST_F(OriginContentTest, AnEarlyReleaseDoesNotAdvanceThePlaylist) {
+  play_seconds(8);
+  const TimePoint release_time = now;
+  advance_stream();
+  origins[0].add_segment(release_time, segment, now);
+  EXPECT_EQ(origins[0].format_playlist(release_time), origins[1].format_playlist(release_time));
+  origins[1].add_segment(now, segment, now);
+  EXPECT_EQ(compare_origins(), 2);
+}
+
+TEST_F(OriginContentTest, AnEndedPlaylistExpiresWithoutContactAndWithItsMediaSegments) {
+  play_seconds(3, true);
+  EXPECT_EQ(compare_origins(), 2);
+  now += 6s;
+  origins[0].confirm_end(now, now);
+  EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
+  EXPECT_EQ(origins[1].format_playlist(now), std::nullopt);
+  EXPECT_FALSE(origins[1].is_current(now));
+  now += 43s;
+  origins[0].confirm_end(now, now);
+  EXPECT_EQ(origins[0].format_playlist(now), std::nullopt);
+  EXPECT_TRUE(origins[0].is_current(now));
+}
+
+}  // namespace
+}  // namespace braidcast
