@@ -45,8 +45,12 @@ constexpr const char* format_skip_reason(SkipReason reason) {
 struct SkippedEvent {
   SegmentNumber segment = 0;
   SkipReason reason = SkipReason::kIncomplete;
-  Duration duration{};  // Of the missing media.
+  Duration duration{};    // Of the missing media.
+  int segment_count = 1;  // How many segments that is. One event may report a long gap.
 };
+
+// A viewer that outlives its stream has played or reported all of it, and waits for the next.
+struct StreamEndedEvent {};
 
 // A viewer's set of active senders changed.
 struct SenderEvent {
@@ -73,6 +77,6 @@ struct FinishedEvent {
 };
 
 using Event = std::variant<PublishedEvent, IngestStartedEvent, StoredEvent, EvictedEvent, PlayedEvent, SkippedEvent,
-                           SenderEvent, ReassignedEvent, LogEvent, FinishedEvent>;
+                           StreamEndedEvent, SenderEvent, ReassignedEvent, LogEvent, FinishedEvent>;
 
 }  // namespace braidcast

@@ -5,7 +5,10 @@
 namespace braidcast {
 namespace {
 
-using StatementBuffer = ByteArray<192>;
+// A viewer that joins during a shorter gap still plays the media before it.
+constexpr Duration kMinPauseDuration = 2s;
+
+using StatementBuffer = ByteArray<32 + kCommitSize>;
 
 // The signed statement is a domain label and the record's wire form without its trailing signature.
 ByteView remove_signature(ByteView encoded) { return encoded.first(encoded.size() - sizeof(Signature)); }
@@ -47,12 +50,24 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
 
 GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit) {
   const SegmentDescriptor& descriptor = commit.descriptor;
-  if (!previous) return make_first_group(descriptor.segment, descriptor.ingest_time);
+  if (!previous || descriptor.timeline != previous->descriptor.timeline)
+    return make_first_group(descriptor.segment, descriptor.ingest_time);
   if (commit.media_size == 0) return previous->group;
   const bool is_break = commit.flags.is_discontinuity || previous->flags.is_end_of_stream ||
-                        descriptor.timeline != previous->descriptor.timeline ||
                         descriptor.position != previous->get_end_position();
   return advance_group(previous->group, commit.flags.starts_with_keyframe, is_break);
+}
+
+StreamHistory compute_stream_history(const std::optional<Commit>& previous, const Commit& commit) {
+  const SegmentDescriptor& descriptor = commit.descriptor;
+  if (previous && previous->descriptor.timeline == descriptor.timeline) {
+    StreamHistory history = previous->history;
+    if (descriptor.position - previous->get_end_position() >= kMinPauseDuration)
+      history.resume_position = descriptor.position;
+    return history;
+  }
+  if (!previous || !previous->flags.is_end_of_stream) return {};
+  return {previous->descriptor.timeline, previous->get_end_position()};
 }
 
 void sign_record(IngestRecord& record, const Signer& signer) { sign_statement(record, signer); }

@@ -30,6 +30,15 @@ struct IngestRecord {
   bool operator==(const IngestRecord&) const = default;
 };
 
+// What precedes a segment, for a viewer that did not receive the earlier commits.
+struct StreamHistory {
+  SegmentNumber ended_timeline = 0;  // Of the stream that ended before this timeline began, or 0.
+  Duration ended_position{};         // The end of that stream.
+  Duration resume_position{};        // Where the input last resumed after a pause on this timeline, or 0.
+
+  bool operator==(const StreamHistory&) const = default;
+};
+
 // States that a segment is published.
 struct Commit {
   SegmentDescriptor descriptor;
@@ -42,6 +51,7 @@ struct Commit {
   SegmentFlags flags;
   GroupPosition group;
   MediaTimestamp end_timestamp = 0;  // From which a restarted publisher measures the media that it has missed.
+  StreamHistory history;
   Signature signature{};
 
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
@@ -64,6 +74,8 @@ struct MemberRecord {
 
 // Returns the `group` of `commit`, from the last commit before it, if the publisher knows one.
 GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit);
+// The same for its `history`.
+StreamHistory compute_stream_history(const std::optional<Commit>& previous, const Commit& commit);
 
 void sign_record(IngestRecord& record, const Signer& signer);
 void sign_record(Commit& commit, const Signer& signer);

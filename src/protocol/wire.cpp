@@ -55,8 +55,15 @@ void WireWriter::write_commit(const Commit& commit) {
   write_u64(commit.group.number);
   write_u32(commit.group.discontinuity_count);
   write_u32(commit.end_timestamp);
+  const bool has_history = commit.history != StreamHistory{};
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
-                      commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group));
+                      commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group,
+                      has_history));
+  if (has_history) {
+    write_u64(commit.history.ended_timeline);
+    write_duration(commit.history.ended_position);
+    write_duration(commit.history.resume_position);
+  }
   write_bytes(commit.signature);
 }
 
@@ -71,8 +78,11 @@ Commit WireReader::read_commit() {
                 .group = {read_u64(), read_u32()},
                 .end_timestamp = read_u32()};
   require_condition(commit.media_size <= kMaxSegmentSize);
+  bool has_history = false;
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
-             commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group);
+             commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history);
+  if (has_history) commit.history = {read_u64(), read_duration(), read_duration()};
+  require_condition(has_history == (commit.history != StreamHistory{}));
   commit.signature = read_array<sizeof(Signature)>();
   return commit;
 }

@@ -119,7 +119,8 @@ bool InputSequencer::resume_stream() {
   position_ = point->position - buffer_.find_segment(point->offset)->gap;
   is_contiguous_ = point->is_contiguous;
   input_lag_ = std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
-  pipeline_.set_previous_commit(commit != nullptr ? std::optional(*commit) : std::nullopt);
+  const bool has_previous = predecessor_ && (commit != nullptr || predecessor_->commit.flags.is_end_of_stream);
+  pipeline_.set_previous_commit(has_previous ? std::optional(predecessor_->commit) : std::nullopt);
   if (commit != nullptr && !is_retrying_) {
     const std::string outcome = is_contiguous_ ? "at the next byte"
                                                : fmt::format("with {} ms of media missing",

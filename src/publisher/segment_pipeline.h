@@ -18,7 +18,7 @@ class SegmentPipeline {
 
   void begin_epoch(TimePoint now, const EpochRecord& record);
   void discard_unpublished_segments();
-  // The published segment that the next one follows, or std::nullopt at the start of a timeline.
+  // The published segment that the next one follows. At the start of a timeline, the previous stream's end, if any.
   void set_previous_commit(const std::optional<Commit>& commit);
 
   // Requires an epoch. `is_contiguous` says that its bytes continue those of the previous segment.

@@ -44,6 +44,7 @@ struct EventFormatter {
             {"reason", format_skip_reason(event.reason)},
             {"duration_ms", event.duration / 1ms}};
   }
+  Json operator()(const StreamEndedEvent& /*event*/) const { return {{"event", "stream_ended"}}; }
   Json operator()(const SenderEvent& event) const {
     return {{"event", event.is_added ? "sender_added" : "sender_removed"}, {"sender", format_sender(event.sender)}};
   }

@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "protocol/wire.h"
+
+namespace braidcast {
+namespace {
+
+Commit append_commit(const std::optional<Commit>& previous, SegmentNumber timeline, Duration position) {
+  Commit commit{.descriptor = {.timeline = timeline, .position = position}, .duration = 1s};
+  commit.history = compute_stream_history(previous, commit);
+  return commit;
+}
+
+TEST(StreamHistoryTest, EveryCommitOfAStreamNamesTheEndOfThePreviousOne) {
+  Commit last = append_commit(std::nullopt, 1, 9s);
+  EXPECT_EQ(append_commit(last, 2, 0s).history, StreamHistory{});
+  last.flags.is_end_of_stream = true;
+  const Commit second = append_commit(append_commit(last, 2, 0s), 2, 1s);
+  EXPECT_EQ(second.history, (StreamHistory{1, 10s}));
+
+  ByteArray<kCommitSize> buffer;
+  WireWriter(buffer).write_commit(second);
+  EXPECT_EQ(WireReader(buffer).read_commit(), second);
+}
+
+TEST(StreamHistoryTest, OnlyALongGapSetsTheResumePosition) {
+  const Commit first = append_commit(std::nullopt, 1, 0s);
+  EXPECT_EQ(append_commit(first, 1, 2s).history.resume_position, 0s);
+  EXPECT_EQ(append_commit(append_commit(first, 1, 40s), 1, 41s).history.resume_position, 40s);
+}
+
+}  // namespace
+}  // namespace braidcast
