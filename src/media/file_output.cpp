@@ -4,7 +4,6 @@
 
 #include <csignal>
 
-#include "media/outputs/output_target.h"
 #include "media/outputs/player_queue.h"
 
 namespace braidcast {
@@ -14,14 +13,14 @@ constexpr Duration kPollTimeout = 50ms;
 // A write to a disk cannot be interrupted.
 constexpr Duration kCancellationTimeout = 1s;
 
+std::string format_name(const std::string& path) { return path == "-" ? "standard output" : "output \"" + path + '"'; }
+
 }  // namespace
 
 class FileOutput::Writer {
  public:
-  Writer(const std::string& path, Handlers handlers)
-      : name_(path == "-" ? "standard output" : "output \"" + path + '"'),
-        handlers_(std::move(handlers)),
-        target_(open_output_target(path, name_)) {}
+  Writer(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers)
+      : name_(std::move(name)), handlers_(std::move(handlers)), target_(std::move(target)) {}
 
   PlayerQueue& get_queue() { return queue_; }
   [[nodiscard]] RecordingEnd get_initial_end() const { return target_->get_initial_end(); }
@@ -120,7 +119,10 @@ class FileOutput::Writer {
 };
 
 FileOutput::FileOutput(const std::string& path, Handlers handlers)
-    : writer_(std::make_shared<Writer>(path, std::move(handlers))),
+    : FileOutput(open_output_target(path, format_name(path)), format_name(path), std::move(handlers)) {}
+
+FileOutput::FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers)
+    : writer_(std::make_shared<Writer>(std::move(target), std::move(name), std::move(handlers))),
       initial_end_(writer_->get_initial_end()),
       thread_(&Writer::run_thread, writer_) {}
 

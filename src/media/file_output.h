@@ -6,7 +6,7 @@
 #include <string>
 #include <thread>
 
-#include "media/outputs/position_file.h"
+#include "media/outputs/output_target.h"
 #include "media/player_segment.h"
 
 namespace braidcast {
@@ -25,6 +25,8 @@ class FileOutput {
 
   // `path` is "-" for standard output. It appends to an existing recording. Throws as open_output_target does.
   FileOutput(const std::string& path, Handlers handlers);
+  // Errors call `target` by `name`.
+  FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers);
   // Cancels the remaining writes.
   ~FileOutput();
 

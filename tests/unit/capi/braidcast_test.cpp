@@ -1,11 +1,25 @@
 #include <braidcast.h>
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 
+#include <mutex>
 #include <thread>
 
 #include "runtime/stream_link.h"
 #include "runtime/udp_socket.h"
 #include "support/sample_segment.h"
+
+static std::mutex name_server_mutex;
+
+// Replaces the C library's function in this executable. A lookup of "stalled.test" waits for the mutex, and fails.
+extern "C" int getaddrinfo(const char* host, const char* service, const addrinfo* hints, addrinfo** results) {
+  if (host == nullptr || std::string_view(host) != "stalled.test") {
+    return reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"))(host, service, hints, results);
+  }
+  const std::lock_guard lock(name_server_mutex);
+  return EAI_AGAIN;
+}
 
 namespace braidcast {
 namespace {
@@ -48,6 +62,14 @@ TEST_F(CApiTest, StopFromAnotherThreadEndsABlockedRead) {
   const std::jthread stopper([&] { braidcast_stop_viewer(viewer.get()); });
   EXPECT_EQ(read_after_logs(viewer, -1).type, BRAIDCAST_EVENT_END);
   EXPECT_EQ(read_after_logs(viewer, 0).type, BRAIDCAST_EVENT_END);
+}
+
+TEST_F(CApiTest, StopEndsAReadDuringANameLookup) {
+  ViewerPointer viewer{nullptr, braidcast_close_viewer};
+  const std::lock_guard lock(name_server_mutex);
+  viewer = open_viewer(format_stream_link({{"stalled.test:7000"}, token}).c_str());
+  braidcast_stop_viewer(viewer.get());
+  EXPECT_EQ(read_after_logs(viewer, 30'000).type, BRAIDCAST_EVENT_END);
 }
 
 TEST_F(CApiTest, ClosesWithoutARead) {

@@ -17,8 +17,8 @@
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "media/descriptor_wait.h"
-#include "media/outputs/output_target.h"
 #include "media/outputs/player_queue.h"
+#include "media/outputs/recording_file.h"
 #include "player_segments.h"
 #include "stream_builder.h"
 #include "test_files.h"
@@ -158,6 +158,41 @@ TEST_F(FileOutputTest, KnownIssueStalledSocketGetsPartOfASegmentAtExit) {
   ASSERT_TRUE(wait_for_descriptor(reader.get(), POLLIN, 60s));
   output.reset();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_bytes(SIZE_MAX).size() % segment.media->size(), 0), "");
+}
+
+// A recording whose first write blocks until `resumption` is ready.
+struct StalledRecording : RecordingFile {
+  StalledRecording(const std::string& path, std::future<void> future)
+      : RecordingFile(FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600)), path),
+        resumption(std::move(future)) {}
+
+  int write_segment(const PlayerSegment& segment) override {
+    if (resumption.valid()) {
+      stall.set_value();
+      resumption.get();
+    }
+    return RecordingFile::write_segment(segment);
+  }
+
+  std::future<void> resumption;
+  std::promise<void> stall;
+  std::promise<void> destruction;  // Its future is ready when it is destroyed.
+};
+
+TEST_F(FileOutputTest, NeitherEventsNorTheExitWaitForAStalledDisk) {
+  const TemporaryPath file;
+  std::promise<void> resumption;
+  auto target = std::make_unique<StalledRecording>(file.path, resumption.get_future());
+  const std::future<void> stall = target->stall.get_future();
+  const std::future<void> destruction = target->destruction.get_future();
+  output.emplace(std::move(target), "", FileOutput::Handlers{});
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(1)));
+  stall.wait();
+  EXPECT_EQ(output->drop_stalled_segments(0s), 0);
+  output.reset();
+  resumption.set_value();
+  destruction.wait();
+  EXPECT_EQ(read_file_bytes(file.path), Bytes{});
 }
 
 TEST_F(FileOutputTest, OpensAFifoWithoutAReaderAndRefusesASecondWriter) {

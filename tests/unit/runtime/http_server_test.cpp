@@ -2,10 +2,19 @@
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
 #include "common/file_descriptor.h"
+
+static std::atomic<int> pending_accept_error;
+
+// Replaces the C library's function in this executable.
+extern "C" int accept4(int socket, sockaddr* address, socklen_t* size, int flags) {
+  errno = pending_accept_error.exchange(0);
+  return errno != 0 ? -1 : static_cast<int>(syscall(SYS_accept4, socket, address, size, flags));
+}
 
 namespace braidcast {
 namespace {
@@ -78,6 +87,15 @@ TEST_F(HttpServerTest, ShutdownClosesAConnectionWhoseRequestKeepsArriving) {
     EXPECT_LT(count, 500);
   });
   server.reset();
+}
+
+TEST_F(HttpServerTest, AcceptsAgainAfterAnError) {
+  for (const int error : {ENFILE, ECONNABORTED, ENOMEM}) {
+    pending_accept_error = error;
+    for (int index = 0; index < 2; ++index)
+      EXPECT_THAT(read_text(send_text("GET /a HTTP/1.0\r\n\r\n")), EndsWith("/a"));
+    EXPECT_EQ(pending_accept_error, 0);
+  }
 }
 
 TEST_F(HttpServerTest, AnswersPipelinedRequestsOfAClientThatHasClosedItsSide) {
