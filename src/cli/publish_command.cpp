@@ -6,7 +6,6 @@
 #include "cli/state_directory.h"
 #include "runtime/live_delay.h"
 #include "runtime/revocation_file.h"
-#include "runtime/revocation_replica.h"
 
 namespace braidcast {
 namespace {
@@ -20,20 +19,14 @@ struct PublishOptions {
 };
 
 int run_publish_command(const PublishOptions& options) {
-  const PublisherConfig config{.key = read_publisher_key(options.server.key_path),
-                               .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
-                               .is_standby = options.is_standby,
-                               .live_delay = options.live_delay_ms * 1ms};
+  PublisherConfig config{.key = read_publisher_key(options.server.key_path),
+                         .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
+                         .is_standby = options.is_standby,
+                         .live_delay = options.live_delay_ms * 1ms};
   RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
                                  derive_signer(config.key).get_public_key());
-  RoleConfig role = make_server_role_config(options.server);
-  // A host has one decorator, and an emulated link is one.
-  if (!role.host.make_decorator) {
-    role.host.make_decorator = [&](NodeHost& host) {
-      return std::make_unique<RevocationReplica>(config.key, config.upload_cap, revocation_file, host);
-    };
-  }
-  PublishSession session(role, config, options.input_location);
+  config.revocation_storage = &revocation_file;
+  PublishSession session(make_server_role_config(options.server), config, options.input_location);
   return session.run_until_finished() ? kExitSuccess : kExitFailure;
 }
 

@@ -81,16 +81,17 @@ int revoke_tokens(const RevokeOptions& options) {
   end_timer.set_deadline(read_clock() + from_seconds(options.timeout_s));
   loop.run_until_stopped();
 
-  if (const int server_count = submitter.get_node().count_finished_servers(); server_count > 0) {
-    log_info("revoked {} tokens; {} of {} seeders confirmed that they saved them", config.token_ids.size(),
-             server_count, config.servers.size());
+  const RevocationSubmitter& result = submitter.get_node();
+  if (result.get_copy_count() == kMinRevocationCopyCount) {
+    log_info("revoked {} tokens; at least {} servers confirmed that they saved them", config.token_ids.size(),
+             kMinRevocationCopyCount);
     return kExitSuccess;
   }
-  if (submitter.get_node().has_answer()) {
+  if (result.has_answer()) {
     log_error(
-        "seeders answered, but none saved every revocation within {} s, so a restart may undo some; check their "
-        "logs and --state-directory, and repeat this command",
-        options.timeout_s);
+        "seeders answered, but {} saved every revocation within {} s, so a crash may undo some; expected {} servers; "
+        "check that they run, their logs and --state-directory, and repeat this command",
+        result.get_copy_count() == 0 ? "none" : "only one server", options.timeout_s, kMinRevocationCopyCount);
   } else {
     log_error("no seeder answered within {} s; expected one at {} that has the same keys and under {} revocations",
               options.timeout_s, format_endpoint(config.servers.front()), kMaxRevocationCount);
@@ -109,9 +110,9 @@ CommandRunner configure_revoke_command(CLI::App& parser) {
       ->allow_extra_args(false);
   parser.add_option("--token-file", options->token_path, "File with one TOKEN per line, or - for standard input")
       ->type_name("FILE");
-  add_number_option(parser, "--timeout-s", options->timeout_s, 0.1, 600.0, "Longest wait for a seeder's confirmation");
+  add_number_option(parser, "--timeout-s", options->timeout_s, 0.1, 600.0, "Longest wait for the confirmations");
   parser.footer(
-      "Exits with status 0 once a seeder has saved the revocations, which cannot be undone.\n\nExample:\n"
+      "Exits with status 0 once two servers have saved the revocations, which cannot be undone.\n\nExample:\n"
       "  braidcast revoke --key keys/issuer.key --seeders seeder1:7100,seeder2:7100 9f3c1a7be02d4c58");
   return [options] { return revoke_tokens(*options); };
 }

@@ -7,8 +7,6 @@ namespace {
 
 using Kind = RevocationMessage::Kind;
 
-constexpr std::size_t kRequestPaddingSize = sizeof(MessageBuffer) / kAmplificationLimit;
-
 ByteView encode_statement(const Revocation& revocation, MessageBuffer& buffer) {
   WireWriter writer(buffer);
   writer.write_bytes(view_bytes("braidcast revocation:"));
@@ -32,6 +30,8 @@ Revocation read_revocation(WireReader& reader) {
   return revocation;
 }
 
+bool has_values(Kind kind) { return kind == Kind::kChildSums || kind == Kind::kHashes; }
+bool has_range(Kind kind) { return kind == Kind::kRequest || has_values(kind); }
 bool has_revocation(Kind kind) { return kind == Kind::kEntry || kind == Kind::kSubmission; }
 
 }  // namespace
@@ -70,15 +70,40 @@ std::optional<Revocation> decode_revocation(ByteView bytes) {
   return revocation;
 }
 
+bool is_truncated_revocation(ByteView bytes) {
+  constexpr std::size_t kCountOffset = sizeof(PublicKey) + sizeof(Signature);
+  if (bytes.size() <= kCountOffset) return true;
+  const std::size_t token_count = bytes[kCountOffset];
+  return token_count <= Revocation::kMaxTokenCount &&
+         bytes.size() <= kCountOffset + token_count * sizeof(std::uint64_t) + sizeof(Signature);
+}
+
 MacKey derive_revocation_key(const Secret& issuer_secret) { return derive_mac_key(issuer_secret, "revocation"); }
 
 ByteView encode_message(const RevocationMessage& message, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(static_cast<MessageType>(ControlType::kRevocation), buffer);
   writer.write_u8(static_cast<std::uint8_t>(message.kind));
-  writer.write_u32(message.summary.count);
-  writer.write_u64(message.summary.hash_sum);
-  writer.write_varint(message.index);
-  if (message.kind == Kind::kRequest) writer.write_zeros(kRequestPaddingSize);
+  writer.write_u64(message.cookie);
+  // A full revocation leaves no space for unused fields.
+  if (message.kind != Kind::kSubmission) {
+    writer.write_u64(message.echoed_cookie);
+    writer.write_u32(message.summary.count);
+    writer.write_u64(message.summary.hash_sum);
+  }
+  if (!has_revocation(message.kind)) writer.write_u64(message.server_id);
+  if (has_range(message.kind)) {
+    writer.write_u64(message.range.first_hash);
+    writer.write_u8(static_cast<std::uint8_t>(message.range.prefix_bit_count));
+  }
+  if (has_values(message.kind)) {
+    write_count(writer, "value count", message.values.size(), HashRange::kChildCount);
+    for (const std::uint64_t value : message.values) writer.write_u64(value);
+  }
+  if (message.kind >= Kind::kSubmission) {
+    writer.write_u64(message.submission_id);
+    writer.write_u8(pack_flags(message.submitter.has_value()));
+    if (message.submitter) writer.write_endpoint(*message.submitter);
+  }
   if (has_revocation(message.kind)) write_revocation(writer, message.revocation);
   return writer.append_mac(key);
 }
@@ -87,9 +112,21 @@ template <>
 std::optional<RevocationMessage> decode_control_message(ByteView payload) {
   WireReader reader(payload);
   read_type(reader, static_cast<MessageType>(ControlType::kRevocation));
-  RevocationMessage message{
-      reader.read_bounded(Kind::kSaved), {reader.read_u32(), reader.read_u64()}, reader.read_varint()};
-  if (message.kind == Kind::kRequest) reader.skip_zeros(kRequestPaddingSize);
+  RevocationMessage message{.kind = reader.read_bounded(Kind::kSaved), .cookie = reader.read_u64()};
+  if (message.kind != Kind::kSubmission) {
+    message.echoed_cookie = reader.read_u64();
+    message.summary = {reader.read_u32(), reader.read_u64()};
+  }
+  if (!has_revocation(message.kind)) message.server_id = reader.read_u64();
+  if (has_range(message.kind)) message.range = {reader.read_u64(), reader.read_bounded(HashRange::kHashBitCount)};
+  if (has_values(message.kind)) message.values.resize(reader.read_bounded(HashRange::kChildCount));
+  for (std::uint64_t& value : message.values) value = reader.read_u64();
+  if (message.kind >= Kind::kSubmission) {
+    message.submission_id = reader.read_u64();
+    bool is_relayed = false;
+    reader.read_flags(is_relayed);
+    if (is_relayed) message.submitter = reader.read_endpoint();
+  }
   if (has_revocation(message.kind)) message.revocation = read_revocation(reader);
   reader.skip_mac();
   if (!reader.is_complete()) return std::nullopt;

@@ -23,6 +23,8 @@ Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> 
 [[nodiscard]] bool verify_record(const Revocation& revocation, const Verifier& verifier);
 Bytes encode_revocation(const Revocation& revocation);
 std::optional<Revocation> decode_revocation(ByteView bytes);
+// Whether `bytes` end before the encoded revocation that they begin.
+[[nodiscard]] bool is_truncated_revocation(ByteView bytes);
 
 // Equal for two nodes that have the same revocations, in any order.
 struct RevocationSummary {
@@ -32,22 +34,55 @@ struct RevocationSummary {
   bool operator==(const RevocationSummary&) const = default;
 };
 
+// The hashes whose first `prefix_bit_count` bits are those of `first_hash`. The default is all hashes.
+struct HashRange {
+  static constexpr int kHashBitCount = 64;
+  static constexpr int kLevelBitCount = 7;
+  static constexpr std::size_t kChildCount = 1 << kLevelBitCount;  // This many hashes or sums fit one datagram.
+
+  std::uint64_t first_hash = 0;
+  int prefix_bit_count = 0;
+
+  [[nodiscard]] bool is_single_hash() const { return prefix_bit_count == kHashBitCount; }
+  [[nodiscard]] bool has_children() const { return prefix_bit_count + kLevelBitCount <= kHashBitCount; }
+  [[nodiscard]] std::uint64_t get_last_hash() const {
+    return is_single_hash() ? first_hash : first_hash | UINT64_MAX >> prefix_bit_count;
+  }
+  // Requires has_children.
+  [[nodiscard]] HashRange get_child(std::uint64_t index) const {
+    const int bit_count = prefix_bit_count + kLevelBitCount;
+    return {first_hash | index << (kHashBitCount - bit_count), bit_count};
+  }
+
+  auto operator<=>(const HashRange&) const = default;
+};
+
 // Authenticated with derive_revocation_key, so that strangers cannot make a server verify signatures.
 struct RevocationMessage {
   enum class Kind : std::uint8_t {
-    kAnnouncement,  // Gets a kSummary if the summaries differ.
-    kSummary,
-    kRequest,  // For the entry at `index` of the recipient's log. Padded to a third of the largest kEntry.
-    kEntry,
-    kSubmission,  // From the issuer. Gets one of the next two, with the same `index`.
+    kQuery,    // Gets a kSummary.
+    kSummary,  // Gets a kFinalSummary if the summaries differ.
+    kFinalSummary,
+    kRequest,  // For `range`. Gets one of the next three.
+    kChildSums,
+    kHashes,
+    kEntry,       // Also sent unrequested, for a new revocation.
+    kSubmission,  // Gets the next two.
     kAccepted,
-    kSaved,  // The revocation is on the sender's disk.
+    kSaved,  // The revocation was on the disk of `server_id` after the submission had arrived.
   };
 
-  Kind kind = Kind::kAnnouncement;
-  RevocationSummary summary;  // The sender's.
-  std::uint64_t index = 0;
-  Revocation revocation;  // Only in a kEntry and a kSubmission.
+  Kind kind = Kind::kQuery;
+  RevocationSummary summary;    // The sender's. Not in kSubmission.
+  std::uint64_t server_id = 0;  // Random for each process. Not in kEntry and kSubmission.
+  // A message that echoes the recipient's cookie is recent, and its source address is genuine.
+  std::uint64_t cookie = 0;
+  std::uint64_t echoed_cookie = 0;    // Not in kSubmission.
+  HashRange range;                    // In kRequest, kChildSums and kHashes.
+  std::vector<std::uint64_t> values;  // In kChildSums and kHashes.
+  std::uint64_t submission_id = 0;    // In the last three kinds.
+  std::optional<Endpoint> submitter;  // In those, between a server that relays a submission and its peer.
+  Revocation revocation;              // In kEntry and kSubmission.
 
   bool operator==(const RevocationMessage&) const = default;
 };

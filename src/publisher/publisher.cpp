@@ -38,6 +38,8 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
                .accepts_viewers = false,
                .unix_time_offset = config.unix_time_offset},
               output),
+      revocations_(derive_seeder_key(config.key), config.upload_cap, config.revocation_storage, config.entropy,
+                   std::bind_front(&Server::send_message, &server_)),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
       epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter")},
@@ -69,7 +71,7 @@ PublisherStatistics Publisher::get_statistics() const {
 
 void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (is_control_message(datagram.payload)) {
-    receive_control_message(now, datagram);
+    if (!revocations_.receive_datagram(now, datagram)) receive_control_message(now, datagram);
   } else {
     // Each ignores the other's message types.
     server_.receive_datagram(now, datagram);
@@ -88,6 +90,7 @@ void Publisher::process_timeouts(TimePoint now) {
     pipeline_.evict_segments(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
+    revocations_.send_due_messages(now, {}, {});
     finish_if_done(now);
   }
   mirror_.process_timeouts(now);

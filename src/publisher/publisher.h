@@ -8,6 +8,7 @@
 #include "publisher/input_sequencer.h"
 #include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
+#include "serve/revocation_exchange.h"
 #include "serve/server.h"
 
 namespace braidcast {
@@ -22,6 +23,7 @@ struct PublisherConfig {
   Duration live_delay = 4s;      // The longest that its viewers use.
   bool is_input_finite = false;  // A file or a pipe: it is published from its first byte, and losing any is an error.
   bool can_pause_input = false;  // A file: the driver reads it only while is_ready, and nothing of it is discarded.
+  RevocationStorage* revocation_storage = nullptr;
 };
 
 struct PublisherStatistics {
@@ -92,6 +94,7 @@ class Publisher : public Node {
   Signer signer_;
   MacKey control_key_;
   Server server_;
+  RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.
   SeederRegistry registry_;
   VerdictTable verdict_table_{registry_.get_registrations(), output_};
   Handover handover_;

@@ -1,37 +1,59 @@
 #pragma once
 
+#include <condition_variable>
 #include <filesystem>
 #include <thread>
 
-#include "runtime/event_loop.h"
 #include "serve/revocation_log.h"
 
 namespace braidcast {
 
-// Saves revocations on its own thread, as lines of hex digits. Several processes may share the file, which is created
-// with the first revocation.
+// Keeps a server's revocations in a file, as lines of hex digits. Its own thread appends whatever the file lacks, also
+// after a backup has replaced it. Several processes may share the file, which is created with the first revocation.
 class RevocationFile final : public RevocationStorage {
  public:
   RevocationFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key);
-  ~RevocationFile() override;
 
-  // Warns of damaged lines. Throws UserError if the file exists and cannot be read.
-  std::vector<Revocation> load_revocations() override;
-  void save_revocation(const Revocation& revocation) override;
-  [[nodiscard]] std::size_t get_saved_count() const override { return saved_count_; }
+  // Throws UserError if the file exists and cannot be read, or has a damaged line. An interrupted write is no damage,
+  // because it was never confirmed.
+  std::vector<RevocationPointer> load_revocations() override;
+  void save_revocation(RevocationPointer revocation) override;
+  std::uint64_t request_sync() override;
+  [[nodiscard]] std::uint64_t get_finished_sync() const override { return finished_sync_; }
 
  private:
-  void write_pending_lines();
+  struct Entry {
+    RevocationPointer revocation;
+    std::size_t line_hash = 0;
+  };
+  // Changes whenever the content does. The default stands for a missing file.
+  struct FileVersion {
+    std::uint64_t inode = 0;
+    std::int64_t size = 0;
+    std::chrono::nanoseconds change_time{};
+
+    bool operator==(const FileVersion&) const = default;
+  };
+
+  void run_thread(const std::stop_token& stop);
+  // Returns false if another process changed the file meanwhile. Throws std::system_error.
+  bool complete_file();
+  [[nodiscard]] FileVersion read_file_version() const;
 
   std::filesystem::path path_;
   PublicKey publisher_public_key_;
-  std::atomic<std::size_t> saved_count_ = 0;
-  // Only `thread_` uses the next four while it runs.
-  std::string pending_lines_;
-  bool has_failed_ = false;
-  EventLoop loop_;
-  Timer timer_{loop_, [this] { write_pending_lines(); }};
-  std::thread thread_;  // Started on demand, so that it inherits the role's signal mask.
+  std::atomic<std::uint64_t> finished_sync_ = 0;
+
+  std::mutex mutex_;  // For the next three.
+  std::condition_variable_any change_;
+  std::vector<RevocationPointer> new_revocations_;
+  std::uint64_t requested_sync_ = 0;
+
+  // Only `thread_` uses the next three.
+  std::vector<Entry> entries_;
+  std::size_t durable_count_ = 0;  // The first entries, which are in `durable_version_`.
+  FileVersion durable_version_;
+  std::jthread thread_;
 };
 
 }  // namespace braidcast

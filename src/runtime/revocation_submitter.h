@@ -1,11 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <map>
+#include <set>
 
 #include "protocol/node.h"
 #include "protocol/token_messages.h"
 
 namespace braidcast {
+
+// A revocation on this many servers outlasts the loss of one.
+inline constexpr std::size_t kMinRevocationCopyCount = 2;
 
 struct RevocationSubmitterConfig {
   IssuerKey key;
@@ -13,13 +18,13 @@ struct RevocationSubmitterConfig {
   std::vector<Endpoint> servers;
 };
 
-// Sends signed revocations to each server until it has saved them. It finishes when all have, or shortly after one has.
+// Sends signed revocations to the servers, until kMinRevocationCopyCount of them or of their peers have saved each.
 class RevocationSubmitter : public Node {
  public:
   RevocationSubmitter(const RevocationSubmitterConfig& config, NodeOutput& output);
 
-  // The servers that have saved every revocation.
-  [[nodiscard]] int count_finished_servers() const;
+  // The fewest server processes that have saved any one revocation, up to kMinRevocationCopyCount.
+  [[nodiscard]] std::size_t get_copy_count() const;
   [[nodiscard]] bool has_answer() const { return has_answer_; }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
@@ -28,23 +33,25 @@ class RevocationSubmitter : public Node {
   void begin_shutdown(TimePoint now) override;
 
  private:
+  struct Submission {
+    Revocation revocation;
+    std::set<std::uint64_t> server_ids;  // Of those that have saved it. One server may have several addresses.
+  };
+  // Each index in `submissions_` is in one of the two, until it is confirmed.
   struct Progress {
-    std::size_t sent_count = 0;
-    std::map<std::size_t, TimePoint> unanswered_send_times;  // By index in `revocations_`.
-    std::vector<std::size_t> unsaved_indexes;                // Accepted, and to be submitted again.
+    std::deque<std::pair<TimePoint, std::size_t>> queue;  // With the earliest send times.
+    std::map<std::size_t, TimePoint> unanswered_send_times;
   };
 
-  void fill_window(TimePoint now, const Endpoint& server, Progress& progress, bool includes_unsaved);
-  void submit_revocation(const Endpoint& server, std::size_t index);
+  void fill_window(TimePoint now, const Endpoint& server, Progress& progress);
 
   NodeOutput& output_;
   MacKey key_;
-  std::uint64_t first_index_;  // On the wire. It is random, so that an old answer confirms nothing.
-  std::vector<Revocation> revocations_;
+  std::uint64_t first_submission_id_;  // It is random, so that an old answer confirms nothing.
+  std::vector<Submission> submissions_;
   std::map<Endpoint, Progress> servers_;
   bool has_answer_ = false;
   TimePoint send_time_ = kDistantPast;
-  TimePoint end_time_ = kNever;
 };
 
 }  // namespace braidcast

@@ -43,8 +43,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, capped_output_),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       publishers_(config.publishers),
-      revocations_(config.key, config.upload_cap, config.revocation_storage,
-                   derive_random_seed(config.entropy, "gossip"), capped_output_) {}
+      revocations_(config.key, config.upload_cap, config.revocation_storage, config.entropy,
+                   std::bind_front(&Server::send_message, &server_)) {}
 
 SeederStatistics Seeder::get_statistics() const {
   return {
@@ -57,7 +57,7 @@ SeederStatistics Seeder::get_statistics() const {
       .member_count = static_cast<int>(members_.get_members()->size()),
       .peer_count = selector_.get_peer_count(),
       .key_fingerprint = compute_key_fingerprint(verifier_.get_public_key()),
-      .revoked_token_count = denials_.revoked_token_ids ? denials_.revoked_token_ids->size() : 0,
+      .revoked_token_count = denials_.revoked_token_count,
       .server = server_.get_statistics()};
 }
 
@@ -188,7 +188,7 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else {
-    revocations_.receive_datagram(now, datagram);
+    has_changes_ |= revocations_.receive_datagram(now, datagram) && !is_accepting_ && revocations_.is_current();
   }
 }
 
@@ -245,7 +245,6 @@ void Seeder::apply_changes(TimePoint now) {
 void Seeder::update_denials(TimePoint now) {
   revocations_.send_due_messages(now, *members_.get_members(), publishers_);
   viewer_counter_.count_viewers(now, content_->read_clock(now));
-  denials_ = {revocations_.get_log().share_token_ids(), viewer_counter_.get_excess_viewers()};
 }
 
 void Seeder::update_currency(TimePoint now) {
@@ -260,7 +259,7 @@ void Seeder::update_currency(TimePoint now) {
   // commit.
   if (has_asked_peers && newest_segment < position_.epoch && publisher_client_.is_origin_responsive(now))
     current_time_ = now;
-  is_accepting_ = now - current_time_ < kStaleTimeout;
+  is_accepting_ = now - current_time_ < kStaleTimeout && revocations_.is_current();
 }
 
 void Seeder::update_content(TimePoint now) {
@@ -268,6 +267,8 @@ void Seeder::update_content(TimePoint now) {
   const std::optional<Duration> offset = get_clock_offset(now, position_.epoch);
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
   const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  const RevocationLog& log = revocations_.get_log();
+  denials_ = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()};
   const Verdicts verdicts = owner_reply != nullptr ? owner_reply->verdicts : Verdicts{};
   if (now < clock_expiry_time_ && content_->verdicts == verdicts && content_->denials == denials_ &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "protocol/node.h"
 #include "serve/denials.h"
 

@@ -13,17 +13,17 @@ constexpr std::uint64_t kMaxExpiryUnixSeconds = 1'000'000'000'000;
 
 std::int64_t get_period(TimePoint now) { return (now - kDistantPast) / kWelcomeLifetime; }
 
+}  // namespace
+
 // Only this process computes and verifies cookies, so the host's byte order is sufficient.
 std::uint64_t compute_cookie(const MacKey& key, std::int64_t period, const Endpoint& source, std::uint64_t value,
-                             const Claims& claims = {}) {
+                             const Claims& claims) {
   const auto address = std::bit_cast<std::array<std::uint64_t, 2>>(source.address);
   const std::uint64_t port_and_role = source.port | static_cast<std::uint64_t>(claims.role) << 16;
   const std::array words{address[0], address[1],      port_and_role,       static_cast<std::uint64_t>(period),
                          value,      claims.token_id, claims.expiry_unix_s};
   return compute_mac(key, std::bit_cast<ByteArray<sizeof(words)>>(words));
 }
-
-}  // namespace
 
 Authenticator::Authenticator(const ServerConfig& config)
     : config_(config),

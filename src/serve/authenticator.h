@@ -11,6 +11,10 @@
 
 namespace braidcast {
 
+// A value that only the holder of `key` can compute.
+std::uint64_t compute_cookie(const MacKey& key, std::int64_t period, const Endpoint& source, std::uint64_t value,
+                             const Claims& claims = {});
+
 class Authenticator {
  public:
   explicit Authenticator(const ServerConfig& config);

@@ -1,44 +1,57 @@
 #include "serve/revocation_log.h"
 
+#include <numeric>
+
 namespace braidcast {
+namespace {
+
+constexpr int kTopLevelShift = HashRange::kHashBitCount - HashRange::kLevelBitCount;
+
+}  // namespace
 
 RevocationLog::RevocationLog(const PublicKey& publisher_public_key, RevocationStorage* storage)
     : publisher_public_key_(publisher_public_key), storage_(storage) {
   if (storage_ == nullptr) return;
-  for (const Revocation& revocation : storage_->load_revocations()) append_revocation(revocation);
-  loaded_count_ = revocations_.size();
+  for (const RevocationPointer& revocation : storage_->load_revocations()) insert_revocation(revocation);
 }
 
-std::optional<std::size_t> RevocationLog::add_revocation(const Revocation& revocation) {
-  if (const auto entry = indexes_.find(revocation.compute_hash()); entry != indexes_.end()) return entry->second;
-  if (summary_.count >= kMaxRevocationCount ||
+bool RevocationLog::add_revocation(const Revocation& revocation, std::uint32_t max_count) {
+  if (summary_.count >= max_count || revocations_.contains(revocation.compute_hash()) ||
       !verify_record(revocation, Verifier(publisher_public_key_, &signature_cache_))) {
-    return std::nullopt;
+    return false;
   }
-  append_revocation(revocation);
-  if (storage_ != nullptr) storage_->save_revocation(revocation);
-  return revocations_.size() - 1;
+  const auto pointer = std::make_shared<const Revocation>(revocation);
+  insert_revocation(pointer);
+  if (storage_ != nullptr) storage_->save_revocation(pointer);
+  return true;
 }
 
-bool RevocationLog::is_saved(std::size_t index) const {
-  return storage_ != nullptr && index < loaded_count_ + storage_->get_saved_count();
+const Revocation* RevocationLog::find_revocation(std::uint64_t hash) const {
+  const auto entry = revocations_.find(hash);
+  return entry == revocations_.end() ? nullptr : entry->second.get();
 }
 
-const std::shared_ptr<const TokenIdSet>& RevocationLog::share_token_ids() {
-  if (shared_count_ == revocations_.size()) return token_ids_;
-  auto token_ids = token_ids_ ? std::make_shared<TokenIdSet>(*token_ids_) : std::make_shared<TokenIdSet>();
-  for (const Revocation& revocation : std::span(revocations_).subspan(shared_count_)) {
-    token_ids->insert(revocation.token_ids.begin(), revocation.token_ids.end());
-  }
-  shared_count_ = revocations_.size();
-  return token_ids_ = std::move(token_ids);
+std::uint64_t RevocationLog::compute_hash_sum(const HashRange& range) const {
+  if (range.prefix_bit_count == HashRange::kLevelBitCount) return top_level_sums_[range.first_hash >> kTopLevelShift];
+  const std::vector<std::uint64_t> hashes = list_hashes(range, revocations_.size());
+  return std::reduce(hashes.begin(), hashes.end());
 }
 
-void RevocationLog::append_revocation(const Revocation& revocation) {
-  const std::uint64_t hash = revocation.compute_hash();
-  if (!indexes_.try_emplace(hash, revocations_.size()).second) return;
-  revocations_.push_back(revocation);
+std::vector<std::uint64_t> RevocationLog::list_hashes(const HashRange& range, std::size_t max_count) const {
+  std::vector<std::uint64_t> hashes;
+  const auto end = revocations_.upper_bound(range.get_last_hash());
+  for (auto entry = revocations_.lower_bound(range.first_hash); entry != end && hashes.size() < max_count; ++entry)
+    hashes.push_back(entry->first);
+  return hashes;
+}
+
+void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
+  const std::uint64_t hash = revocation->compute_hash();
+  if (!revocations_.try_emplace(hash, revocation).second) return;
   summary_ = {summary_.count + 1, summary_.hash_sum + hash};
+  top_level_sums_[hash >> kTopLevelShift] += hash;
+  if (!token_ids_) token_ids_ = std::make_shared<TokenIdSet>();
+  for (const std::uint64_t token_id : revocation->token_ids) token_count_ += token_ids_->add_token_id(token_id) ? 1 : 0;
 }
 
 }  // namespace braidcast

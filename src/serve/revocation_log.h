@@ -1,17 +1,21 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include <memory>
 
 #include "protocol/token_messages.h"
+#include "serve/token_id_set.h"
 
 namespace braidcast {
 
-// Bounds a server's memory, and the time that its start takes to verify the saved revocations.
+// A server with this many revocations refuses submissions. That bounds its memory, and the time that its start takes to
+// verify them.
 inline constexpr std::uint32_t kMaxRevocationCount = 100'000;
+// It still takes those that servers with fewer have confirmed.
+inline constexpr std::uint32_t kMaxReplicatedRevocationCount = 2 * kMaxRevocationCount;
 
-using TokenIdSet = absl::flat_hash_set<std::uint64_t>;
+using RevocationPointer = std::shared_ptr<const Revocation>;
 
 // A server's disk. No call blocks, except load_revocations.
 class RevocationStorage {
@@ -19,39 +23,44 @@ class RevocationStorage {
   virtual ~RevocationStorage() = default;
 
   // Returns those that earlier processes saved, verified.
-  virtual std::vector<Revocation> load_revocations() = 0;
-  virtual void save_revocation(const Revocation& revocation) = 0;
-  // The first this many revocations passed to save_revocation are durable.
-  [[nodiscard]] virtual std::size_t get_saved_count() const = 0;
+  virtual std::vector<RevocationPointer> load_revocations() = 0;
+  virtual void save_revocation(RevocationPointer revocation) = 0;
+  // Returns a number that get_finished_sync reaches once every revocation so far has been found or made durable.
+  virtual std::uint64_t request_sync() = 0;
+  [[nodiscard]] virtual std::uint64_t get_finished_sync() const = 0;
 };
 
-// The revocations that a server knows, in the order in which it learned them.
+// The revocations that a server knows, by hash.
 class RevocationLog {
  public:
   // `storage` may be null.
   RevocationLog(const PublicKey& publisher_public_key, RevocationStorage* storage);
 
-  // Returns its index, which may be an old one, or std::nullopt if its signature is invalid or the log is full.
-  std::optional<std::size_t> add_revocation(const Revocation& revocation);
+  // Returns false if it is known, its signature is invalid, or the log has `max_count` revocations.
+  bool add_revocation(const Revocation& revocation, std::uint32_t max_count = kMaxReplicatedRevocationCount);
 
-  [[nodiscard]] const Revocation& get_revocation(std::size_t index) const { return revocations_[index]; }
+  // Null if it is unknown.
+  [[nodiscard]] const Revocation* find_revocation(std::uint64_t hash) const;
   [[nodiscard]] const RevocationSummary& get_summary() const { return summary_; }
-  [[nodiscard]] bool is_saved(std::size_t index) const;
-  // Copies the set if it has changed since the last call.
-  const std::shared_ptr<const TokenIdSet>& share_token_ids();
+  [[nodiscard]] std::uint64_t compute_hash_sum(const HashRange& range) const;
+  // Returns the first `max_count` hashes in `range`.
+  [[nodiscard]] std::vector<std::uint64_t> list_hashes(const HashRange& range, std::size_t max_count) const;
+
+  // Null while it is empty.
+  [[nodiscard]] std::shared_ptr<const TokenIdSet> get_token_ids() const { return token_ids_; }
+  [[nodiscard]] std::size_t get_token_count() const { return token_count_; }
 
  private:
-  void append_revocation(const Revocation& revocation);
+  void insert_revocation(const RevocationPointer& revocation);
 
   SignatureCache signature_cache_;  // All revocations have the same certificate.
   PublicKey publisher_public_key_;
   RevocationStorage* storage_;
-  std::size_t loaded_count_ = 0;
-  std::vector<Revocation> revocations_;
-  absl::flat_hash_map<std::uint64_t, std::size_t> indexes_;  // By hash.
+  absl::btree_map<std::uint64_t, RevocationPointer> revocations_;
   RevocationSummary summary_;
-  std::shared_ptr<const TokenIdSet> token_ids_;  // Null while there is none.
-  std::size_t shared_count_ = 0;                 // The revocations that `token_ids_` includes.
+  std::array<std::uint64_t, HashRange::kChildCount> top_level_sums_{};
+  std::shared_ptr<TokenIdSet> token_ids_;
+  std::size_t token_count_ = 0;
 };
 
 }  // namespace braidcast

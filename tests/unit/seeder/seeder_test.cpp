@@ -13,6 +13,7 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 constexpr Endpoint kPublisher = Endpoint::from_ipv4(0x0A000001, 7000);
+constexpr Endpoint kMember = Endpoint::from_ipv4(0x0A000002, 7100);
 
 // A seeder and a scripted publisher.
 class SeederTest : public testing::Test {
@@ -44,6 +45,16 @@ class SeederTest : public testing::Test {
                                    .heartbeat_interval = kFastHeartbeatInterval,
                                    .clock = {feeding_epoch}},
                     control_key_);
+    for (const Endpoint& server : {kPublisher, kMember}) report_no_revocations(server);
+  }
+
+  void report_no_revocations(const Endpoint& server) {
+    const MacKey key = derive_revocation_key(derive_issuer_secret(key_));
+    MessageBuffer buffer;
+    seeder_.receive_datagram(now_, {server, encode_message(RevocationMessage{}, key, buffer)});
+    const RevocationMessage summary{.kind = RevocationMessage::Kind::kFinalSummary,
+                                    .echoed_cookie = output_.take_messages<RevocationMessage>().back().second.cookie};
+    seeder_.receive_datagram(now_, {server, encode_message(summary, key, buffer)});
   }
 
   const SeederKey key_ = derive_seeder_key(sample::kPublisherKey);

@@ -1,86 +1,54 @@
 #include <gtest/gtest.h>
 
-#include <deque>
-#include <numeric>
-
-#include "serve/revocation_exchange.h"
+#include "gossip_pool.h"
 
 namespace braidcast {
 namespace {
 
-constexpr PublisherKey kKey{{1}};
-constexpr Duration kStep = 100ms;  // Also the one-way delay.
+using Kind = RevocationMessage::Kind;
 
-Revocation make_revocation(std::uint64_t first_id, int count = 1) {
-  static const IssuerKey key = derive_issuer_key(kKey);
-  std::vector<std::uint64_t> token_ids(count);
-  std::iota(token_ids.begin(), token_ids.end(), first_id);
-  return sign_revocation(key, token_ids);
+constexpr Endpoint kOutsider{.port = 9999};
+constexpr std::uint64_t kNewTokenId = 1'000'000;
+
+// Unsigned ones are quick to make, and suffice for a history that no server has to fetch.
+std::vector<RevocationPointer> make_history(std::uint64_t count, bool is_signed) {
+  std::vector<RevocationPointer> history(count);
+  for (std::uint64_t id = 0; id < count; ++id)
+    history[id] = std::make_shared<Revocation>(is_signed ? make_revocation(id) : Revocation{.token_ids = {id}});
+  return history;
 }
 
-// Seeders that each know a random sample of the others, on links that lose 10% of the datagrams.
-class GossipPool {
- public:
-  GossipPool(int seeder_count, std::uint64_t seed) : random_(seed) {
-    for (int index = 0; index < seeder_count; ++index) {
-      Peer& peer = peers_.emplace_back(*this, index);
-      peer.members.resize(kDirectoryBucketCount);
-      for (MemberRecord& member : peer.members) member.endpoint.port = random_.draw_index(seeder_count);
-    }
-  }
+void submit_revocation(GossipPool& pool, int index, const Revocation& revocation) {
+  pool.run_until([&] {
+    pool.send_message(kOutsider, GossipPool::get_endpoint(index),
+                      {.kind = Kind::kSubmission, .revocation = revocation});
+    return pool.peers[index].exchange->get_log().find_revocation(revocation.compute_hash()) != nullptr;
+  });
+}
 
-  RevocationLog& get_log(int index) { return peers_[index].exchange.get_log(); }
+Duration measure_catch_up(GossipPool& pool, int index) {
+  return pool.run_until([&] { return pool.peers[index].exchange->is_current(); });
+}
 
-  // Returns the time until every seeder has `count` revocations.
-  Duration measure_convergence(std::uint32_t count) {
-    const TimePoint start_time = now_;
-    const auto is_behind = [&](Peer& peer) { return peer.exchange.get_log().get_summary().count < count; };
-    do {
-      now_ += kStep;
-      for (const Message& message : std::exchange(messages_, {})) {
-        if (random_.draw_bernoulli(0.1)) continue;
-        EXPECT_TRUE(
-            peers_[message.destination.port].exchange.receive_datagram(now_, {message.source, message.payload}));
-      }
-      for (Peer& peer : peers_) peer.exchange.send_due_messages(now_, peer.members, {});
-    } while (std::ranges::any_of(peers_, is_behind) && now_ - start_time < 60s);
-    return now_ - start_time;
-  }
-
- private:
-  struct Message {
-    Endpoint source;
-    Endpoint destination;
-    Bytes payload;
+// Replaces the server at `index` by one that reports `summary`, and answers requests with false sums.
+void replace_with_liar(GossipPool& pool, int index, RevocationSummary summary) {
+  pool.peers[index].exchange.reset();
+  pool.handle_other_message = [&pool, summary](const GossipPool::Message& datagram) {
+    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+    if (message.kind != Kind::kQuery && message.kind != Kind::kRequest) return;
+    pool.send_message(datagram.destination, datagram.source,
+                      {.kind = message.kind == Kind::kQuery ? Kind::kSummary : Kind::kChildSums,
+                       .summary = summary,
+                       .echoed_cookie = message.cookie,
+                       .range = message.range,
+                       .values = std::vector<std::uint64_t>(HashRange::kChildCount, 1)});
   };
-  struct Peer : NodeOutput {
-    Peer(GossipPool& owner, int index)
-        : pool(owner),
-          endpoint{.port = static_cast<std::uint16_t>(index)},
-          exchange(owner.key_, DataRate::from_mbps(100), nullptr, owner.random_.draw_bits(), *this) {}
-    void send_burst(const Burst& burst) override {
-      pool.messages_.push_back({endpoint, burst.destination, {burst.message.begin(), burst.message.end()}});
-    }
-    void emit_event(Event /*event*/) override {}
-
-    GossipPool& pool;
-    Endpoint endpoint;
-    RevocationExchange exchange;
-    std::vector<MemberRecord> members;
-  };
-
-  SeederKey key_ = derive_seeder_key(kKey);
-  Random random_;
-  TimePoint now_;
-  std::deque<Peer> peers_;
-  std::vector<Message> messages_;
-};
+}
 
 TEST(RevocationTest, ReachesThreeThousandSeedersWithinFiveSeconds) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     GossipPool pool(3000, seed);
-    pool.measure_convergence(0);
-    pool.get_log(0).add_revocation(make_revocation(7, Revocation::kMaxTokenCount));
+    submit_revocation(pool, 1, make_revocation(7, Revocation::kMaxTokenCount));
     const Duration duration = pool.measure_convergence(1);
     RecordProperty("seed_" + std::to_string(seed) + "_ms", static_cast<int>(duration / 1ms));
     EXPECT_LE(duration / 1ms, 5000) << "seed " << seed;
@@ -89,14 +57,76 @@ TEST(RevocationTest, ReachesThreeThousandSeedersWithinFiveSeconds) {
 
 TEST(RevocationTest, MergesLogsThatHaveDiverged) {
   GossipPool pool(6, /*seed=*/1);
-  for (int id = 0; id < 300; ++id) pool.get_log(id % 3).add_revocation(make_revocation(id));
+  const auto history = make_history(300, true);
+  for (std::ptrdiff_t index = 0; index < 3; ++index)
+    pool.start_server(static_cast<int>(index), {history.begin() + 100 * index, history.begin() + 100 * (index + 1)});
   EXPECT_LE(pool.measure_convergence(300) / 1ms, 10'000);
-  EXPECT_EQ(pool.get_log(5).share_token_ids()->size(), 300);
-  EXPECT_EQ(pool.get_log(5).get_summary(), pool.get_log(0).get_summary());
+  EXPECT_EQ(pool.peers[5].exchange->get_log().get_token_count(), 300);
+  EXPECT_EQ(pool.peers[5].exchange->get_log().get_summary(), pool.peers[0].exchange->get_log().get_summary());
+}
+
+TEST(RevocationTest, SpreadsConcurrentRevocationsWithinFiveSecondsInAFullPool) {
+  GossipPool pool(4, /*seed=*/1);
+  auto history = make_history(kMaxRevocationCount, false);
+  for (int index = 0; index < 4; ++index) {
+    history.front() = std::make_shared<Revocation>(make_revocation(kNewTokenId + index));
+    pool.start_server(index, history);
+  }
+  EXPECT_LE(pool.measure_convergence(kMaxRevocationCount + 3) / 1ms, 5000);
+  submit_revocation(pool, 1, make_revocation(kNewTokenId + 4));
+  EXPECT_EQ(pool.get_count(1), kMaxRevocationCount + 3);
+}
+
+TEST(RevocationTest, EmptySeedersAreCurrentOnlyWithTheRevocationsOfTheOnlyDisk) {
+  const auto history = make_history(300, true);
+  for (const int holder_index : {0, 3}) {
+    GossipPool pool(5, /*seed=*/1);
+    pool.start_server(holder_index, history);
+    EXPECT_LE(measure_catch_up(pool, 1) / 1ms, 5000);
+    EXPECT_EQ(pool.get_count(1), history.size()) << "holder " << holder_index;
+  }
+}
+
+TEST(RevocationTest, FalseSummaryNeitherEndsNorBlocksTheCatchUp) {
+  const auto history = make_history(200, true);
+  for (const RevocationSummary summary : {RevocationSummary{}, RevocationSummary{90'000, 1}}) {
+    GossipPool pool(4, /*seed=*/1);
+    pool.start_server(0, history);
+    pool.start_server(2, history);
+    replace_with_liar(pool, 3, summary);
+    for (int index = 0; index < 20 && !pool.peers[1].exchange->is_current(); ++index) {
+      submit_revocation(pool, 2, make_revocation(kNewTokenId + index));
+      pool.run_for(300ms);
+    }
+    EXPECT_TRUE(pool.peers[1].exchange->is_current()) << "count " << summary.count;
+    EXPECT_GE(pool.get_count(1), history.size());
+  }
+}
+
+TEST(RevocationTest, CatchesUpAgainAfterAPause) {
+  GossipPool pool(4, /*seed=*/1);
+  measure_catch_up(pool, 1);
+  auto paused_exchange = std::move(pool.peers[1].exchange);
+  submit_revocation(pool, 2, make_revocation(1));
+  pool.run_for(5s);
+  pool.peers[1].exchange = std::move(paused_exchange);
+  pool.run_for(3 * GossipPool::kStep);
+  measure_catch_up(pool, 1);
+  EXPECT_EQ(pool.get_count(1), 1);
+}
+
+TEST(RevocationTest, ExtendsTheTokenSetWithoutCopyingIt) {
+  RevocationLog log(derive_seeder_key(kGossipKey).publisher_public_key, nullptr);
+  log.add_revocation(make_revocation(1));
+  const auto token_ids = log.get_token_ids();
+  log.add_revocation(make_revocation(1, 2));
+  EXPECT_TRUE(token_ids->has_token_id(2));
+  EXPECT_FALSE(token_ids->has_token_id(3));
+  EXPECT_EQ(log.get_token_count(), 2);
 }
 
 TEST(RevocationTest, AcceptsOnlyTheCertifiedIssuersSignature) {
-  RevocationLog log(derive_seeder_key(kKey).publisher_public_key, nullptr);
+  RevocationLog log(derive_seeder_key(kGossipKey).publisher_public_key, nullptr);
   Revocation altered = make_revocation(1);
   altered.token_ids = {2};
   EXPECT_FALSE(log.add_revocation(altered));
@@ -104,23 +134,57 @@ TEST(RevocationTest, AcceptsOnlyTheCertifiedIssuersSignature) {
   EXPECT_FALSE(log.add_revocation(foreign));
   foreign.certificate.signature = altered.certificate.signature;
   EXPECT_FALSE(log.add_revocation(foreign));
-  EXPECT_EQ(log.share_token_ids(), nullptr);
+  EXPECT_EQ(log.get_token_ids(), nullptr);
 
-  EXPECT_EQ(log.add_revocation(make_revocation(1)), 0);
-  EXPECT_EQ(log.add_revocation(make_revocation(1)), 0);
+  EXPECT_TRUE(log.add_revocation(make_revocation(1)));
+  EXPECT_FALSE(log.add_revocation(make_revocation(1)));
   EXPECT_EQ(log.get_summary().count, 1);
-  EXPECT_FALSE(log.is_saved(0));
 }
 
-TEST(RevocationTest, KeepsAnEntryWithinTheAmplificationLimit) {
-  using Kind = RevocationMessage::Kind;
-  MessageBuffer buffer;
-  const std::size_t request_size = encode_message(RevocationMessage{Kind::kRequest}, {}, buffer).size();
-  const RevocationMessage entry{Kind::kEntry, {3, 4}, UINT64_MAX, make_revocation(1, Revocation::kMaxTokenCount)};
-  const ByteView payload = encode_message(entry, {}, buffer);
-  EXPECT_LE(payload.size(), kAmplificationLimit * request_size);
-  EXPECT_EQ(decode_control_message<RevocationMessage>(payload), entry);
-  EXPECT_FALSE(decode_control_message<RevocationMessage>(payload.first(payload.size() - 1)));
+TEST(RevocationTest, KeepsAnswersToReplaysWithinTheAmplificationLimit) {
+  GossipPool pool(3, /*seed=*/1);
+  auto history = make_history(200, true);
+  history.push_back(std::make_shared<Revocation>(make_revocation(1, Revocation::kMaxTokenCount)));
+  pool.start_server(1, history);
+  std::map<Kind, GossipPool::Message> recorded_messages;
+  pool.run_until(
+      [&] {
+        pool.send_message({.port = 9998}, GossipPool::get_endpoint(1),
+                          {.kind = Kind::kSubmission, .revocation = *history[0]});
+        for (const auto& message : pool.messages)
+          recorded_messages.emplace(decode_control_message<RevocationMessage>(message.payload).value().kind, message);
+        return false;
+      },
+      2s);
+  ASSERT_EQ(recorded_messages.size(), static_cast<std::size_t>(Kind::kSaved) + 1);
+  std::map<int, std::size_t> answer_sizes;  // By port.
+  pool.handle_other_message = [&](const auto& answer) {
+    answer_sizes[answer.destination.port] += answer.payload.size();
+  };
+  for (auto& [kind, message] : recorded_messages) {
+    message.source.port = 100 + static_cast<int>(kind);
+    pool.messages.push_back(message);
+  }
+  pool.run_for(5s);
+  for (const auto& [kind, message] : recorded_messages)
+    EXPECT_LE(answer_sizes[message.source.port], kAmplificationLimit * message.payload.size());
+}
+
+TEST(RevocationTest, EncodesTheLargestMessages) {
+  const RevocationMessage submission{.kind = Kind::kSubmission,
+                                     .cookie = 6,
+                                     .submission_id = UINT64_MAX,
+                                     .submitter = kOutsider,
+                                     .revocation = make_revocation(1, Revocation::kMaxTokenCount)};
+  const RevocationMessage hashes{.kind = Kind::kHashes,
+                                 .range = HashRange{}.get_child(5),
+                                 .values = std::vector<std::uint64_t>(HashRange::kChildCount, 8)};
+  for (const RevocationMessage& message : {submission, hashes}) {
+    MessageBuffer buffer;
+    const ByteView payload = encode_message(message, {}, buffer);
+    EXPECT_EQ(decode_control_message<RevocationMessage>(payload), message);
+    EXPECT_FALSE(decode_control_message<RevocationMessage>(payload.first(payload.size() - 1)));
+  }
 }
 
 }  // namespace
