@@ -15,11 +15,12 @@ from search.generator import ScenarioGenerator
 from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
                                            TightRestorationGenerator)
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
+from search.split_generator import SplitScenarioGenerator
 from search.takeover_generator import TakeoverScenarioGenerator
 
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
-              "repeated": RepeatedFailureGenerator}
+              "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -52,7 +53,8 @@ def main() -> int:
                         help="executable to test")
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
-                        "one takeover, or one of four kinds of failure of most of the pool")
+                        "one takeover, one of four kinds of failure of most of the pool, "
+                        "or a split network with a second failure")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")

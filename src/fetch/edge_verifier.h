@@ -11,10 +11,11 @@ class EdgeVerifier {
   // announced a segment without proof, which an honest one never does. Requires an edge.
   std::optional<SegmentDescriptor> verify_edge(const Status& status, const Verifier& verifier);
   // For Request::known_segment.
-  [[nodiscard]] SegmentNumber get_known_segment() const { return newest_.segment; }
+  [[nodiscard]] SegmentNumber get_known_segment() const { return newest_.descriptor.segment; }
+  [[nodiscard]] const IngestRecord& get_newest_record() const { return newest_; }
 
  private:
-  SegmentDescriptor newest_;
+  IngestRecord newest_;
 };
 
 }  // namespace braidcast

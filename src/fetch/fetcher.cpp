@@ -39,8 +39,19 @@ void Fetcher::add_sender(TimePoint now, const Ticket& ticket, DataRate desired_r
   open_connection(now, *find_path(ticket.endpoint), ticket);
 }
 
+bool Fetcher::is_alias_of_sender(const Ticket& ticket) const {
+  return ticket.process_id != 0 && std::ranges::any_of(state_.paths, [&](const auto& path) {
+           return path->get_process_id() == ticket.process_id && path->get_endpoint() != ticket.endpoint;
+         });
+}
+
 void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
-  if (path.has_connection()) return;
+  // A seeder is exempt: the directory lists each peer once, and one that claims the origin's ID must not exclude it.
+  if (path.has_connection() || (credential_.claims.role == Claims::Role::kViewer && is_alias_of_sender(ticket))) return;
+  if (const RequestBudget* budget = former_senders_.find_alias_budget(ticket);
+      budget != nullptr && path.get_process_id() != ticket.process_id) {
+    path.set_budget(*budget);
+  }
   jobs_.release_jobs(path);
   path.open_connection(now, ticket, credential_);
   clock_.add_reading(ticket.hello_time + ticket.rtt, ticket.endpoint, ticket.clock, ticket.hello_time, 0ms);

@@ -48,10 +48,15 @@ class Fetcher {
     return braidcast::find_path(state_.paths, endpoint);
   }
   Path* find_path(const Endpoint& endpoint) { return braidcast::find_path(state_.paths, endpoint); }
+  // Whether the process of `ticket` is a sender at another address.
+  [[nodiscard]] bool is_alias_of_sender(const Ticket& ticket) const;
   // Contacts a present sender now, instead of at its next keep-alive or retry.
   void poll_sender(TimePoint now, const Endpoint& endpoint);
   // The reply goes to FetchObserver::handle_welcome.
   void send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const;
+  void send_reminder(const Endpoint& endpoint, const Reminder& reminder) const {
+    handshaker_.send_reminder(endpoint, reminder);
+  }
 
   // Fetches the parts and the commit of `segment`, which need not exist yet. Earlier deadlines are served first. For a
   // present segment, updates the deadline.

@@ -23,6 +23,7 @@ void FormerSenders::add_sender(TimePoint now, const Path& path) {
   std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
   senders_.insert(senders_.begin(),
                   {.endpoint = path.get_endpoint(),
+                   .process_id = path.get_process_id(),
                    .budget = path.get_budget(),
                    .connection = path.get_connection(),
                    .removal_time = now,
@@ -35,6 +36,12 @@ void FormerSenders::add_sender(TimePoint now, const Path& path) {
 RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {
   const auto sender = std::ranges::find(senders_, endpoint, &Sender::endpoint);
   return sender == senders_.end() ? RequestBudget{} : sender->budget;
+}
+
+const RequestBudget* FormerSenders::find_alias_budget(const Ticket& ticket) const {
+  const auto sender = std::ranges::find(senders_, ticket.process_id, &Sender::process_id);
+  const bool is_alias = ticket.process_id != 0 && sender != senders_.end() && sender->endpoint != ticket.endpoint;
+  return is_alias ? &sender->budget : nullptr;
 }
 
 std::optional<Status> FormerSenders::decode_status(const Datagram& datagram) const {

@@ -12,6 +12,8 @@ class FormerSenders {
   void add_sender(TimePoint now, const Path& path);
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
+  // That of the process of `ticket`, if it was last a sender at another address. Otherwise null.
+  [[nodiscard]] const RequestBudget* find_alias_budget(const Ticket& ticket) const;
   // Returns the Status in `datagram` if it is from a removed sender.
   [[nodiscard]] std::optional<Status> decode_status(const Datagram& datagram) const;
   // Returns when it must be called again.
@@ -20,6 +22,7 @@ class FormerSenders {
  private:
   struct Sender {
     Endpoint endpoint;
+    ProcessId process_id = 0;
     RequestBudget budget;
     std::optional<ClientConnection> connection;
     TimePoint removal_time{};

@@ -39,6 +39,12 @@ void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }
 
+void Handshaker::send_reminder(const Endpoint& endpoint, Reminder reminder) const {
+  reminder.claims = claims_;
+  MessageBuffer buffer;
+  output_.send_message(endpoint, encode_message(reminder, handshake_key_, buffer));
+}
+
 std::optional<TimePoint> Handshaker::find_hello_time(TimePoint now, const Endpoint& endpoint,
                                                      std::uint64_t nonce) const {
   const std::int64_t now_tick = now.time_since_epoch().count() >> kTickLog2;
@@ -65,7 +71,8 @@ std::optional<Ticket> Handshaker::accept_welcome(TimePoint now, const Datagram& 
                 .available_rate = std::min(welcome.available_rate, welcome.upload_cap),
                 .load = welcome.load,
                 .clock = welcome.clock,
-                .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0};
+                .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0,
+                .process_id = welcome.process_id};
 }
 
 }  // namespace braidcast

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/messages.h"
+#include "protocol/control_messages.h"
 #include "protocol/node.h"
 
 namespace braidcast {
@@ -19,6 +19,7 @@ struct Ticket {
   ServerLoad load;
   ClockReading clock;
   SegmentNumber published_segment = 0;  // The newest that the seeder held.
+  ProcessId process_id = 0;
 
   // Leaves time to retransmit the opening request.
   [[nodiscard]] bool is_valid(TimePoint now) const { return now - hello_time < kWelcomeLifetime - 5s; }
@@ -30,6 +31,8 @@ class Handshaker {
   Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output);
 
   void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const;
+  // Sets the claims of `reminder`.
+  void send_reminder(const Endpoint& endpoint, Reminder reminder) const;
   [[nodiscard]] std::optional<Ticket> accept_welcome(TimePoint now, const Datagram& datagram,
                                                      const Welcome& welcome) const;
   // When the recent Hello with `nonce` was sent to `endpoint`, if there was one.

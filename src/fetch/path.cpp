@@ -86,6 +86,7 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
 
 void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential& credential) {
   connection_.emplace(ticket, credential);
+  process_id_ = ticket.process_id;
   estimates_.add_rtt(ticket.rtt);
   upload_cap_ = ticket.upload_cap;
   grant_.reset_rates(ticket.available_rate);

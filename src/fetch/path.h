@@ -40,6 +40,9 @@ class Path {
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
   [[nodiscard]] bool is_origin() const { return is_origin_; }
   [[nodiscard]] const RequestBudget& get_budget() const { return budget_; }
+  void set_budget(const RequestBudget& budget) { budget_ = rate_budget_ = budget; }
+  // Of the latest connection, or 0.
+  [[nodiscard]] ProcessId get_process_id() const { return process_id_; }
   [[nodiscard]] TimePoint get_creation_time() const { return creation_time_; }
   [[nodiscard]] bool has_connection() const { return connection_.has_value(); }
   [[nodiscard]] const std::optional<ClientConnection>& get_connection() const { return connection_; }
@@ -163,6 +166,7 @@ class Path {
   std::int64_t refunded_count_ = 0;
   LivenessMonitor liveness_;
   PendingJobList jobs_;
+  ProcessId process_id_ = 0;
   TimePoint creation_time_;
   TimePoint resume_time_ = kDistantPast;
   DataRate upload_cap_;

@@ -138,6 +138,7 @@ bool ViewerFetcher::receive_edge(TimePoint now, const Status& status) {
 
 bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
   if (!epoch_gate_.admit_epoch(now, descriptor, now > get_commit_due_time(), state_.paths)) return false;
+  if (descriptor.epoch > state_.newest_epoch) epoch_time_ = now;
   state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
   return true;
 }

@@ -27,6 +27,10 @@ class ViewerFetcher final : public Fetcher {
   void supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes);
   // After this, the next commit is overdue. That is sooner if parts have stopped too.
   [[nodiscard]] TimePoint get_commit_due_time() const;
+  // When it adopted its epoch.
+  [[nodiscard]] TimePoint get_epoch_time() const { return epoch_time_; }
+  // The newest that a sender has announced. Its epoch is 0 if there is none.
+  [[nodiscard]] const IngestRecord& get_newest_ingest_record() const { return edge_verifier_.get_newest_record(); }
 
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
@@ -56,6 +60,7 @@ class ViewerFetcher final : public Fetcher {
   ViewerJobMonitor job_monitor_{state_, state_.link};
   RequestScheduler scheduler_;
   ClientReport unsent_report_;
+  TimePoint epoch_time_ = kDistantPast;
   TimePoint uplink_idle_time_ = kDistantPast;
   bool is_playing_ = false;
 };

@@ -1,6 +1,6 @@
 #include "protocol/control_messages.h"
 
-#include "protocol/wire.h"
+#include "protocol/message_fields.h"
 
 namespace braidcast {
 namespace {
@@ -75,6 +75,17 @@ void read_evidence(WireReader& reader, std::optional<EpochRecord>& record, std::
   if (has_commit) commit = reader.read_commit();
 }
 
+void write_optional_record(WireWriter& writer, const std::optional<IngestRecord>& record) {
+  writer.write_u8(pack_flags(record.has_value()));
+  if (record) write_ingest_record(writer, *record, 0);
+}
+
+std::optional<IngestRecord> read_optional_record(WireReader& reader) {
+  bool has_record = false;
+  reader.read_flags(has_record);
+  return has_record ? std::optional{read_ingest_record(reader, 0)} : std::nullopt;
+}
+
 void write_version(WireWriter& writer, const DirectoryVersion& version) {
   writer.write_u64(version.directory_id);
   writer.write_u32(version.change_count);
@@ -120,6 +131,8 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   if (has_age) heartbeat.newest_commit_age = reader.read_duration();
   heartbeat.standby_id = reader.read_u32();
   if (has_origin) heartbeat.origin = reader.read_endpoint();
+  heartbeat.ingest_record = read_optional_record(reader);
+  heartbeat.process_token = reader.read_u64();
   read_forwarded_reports(reader, heartbeat.corruption_reports);
   reader.skip_mac();
 }
@@ -166,7 +179,13 @@ void read_fields(WireReader& reader, Notice& notice) {
 
 void read_fields(WireReader& reader, Reminder& reminder) {
   require_type(reader, ControlType::kReminder);
-  reminder.commit = reader.read_commit();
+  reminder.claims = read_client_claims(reader);
+  reminder.recipient = reader.read_u64();
+  bool has_commit = false;
+  reader.read_flags(has_commit);
+  if (has_commit) reminder.commit = reader.read_commit();
+  reminder.ingest_record = read_optional_record(reader);
+  reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, Relay& relay) {
@@ -227,6 +246,12 @@ Cookie make_cookie(const MacKey& key, TimePoint issue_time, const Endpoint& endp
   return {issue_time, compute_mac(key, writer.get_written())};
 }
 
+ProcessId compute_process_id(std::uint64_t process_token) {
+  MacKey key{};
+  WireWriter(key).write_u64(process_token);
+  return compute_mac(key, view_bytes("process ID"));
+}
+
 void Acknowledgements::add_segment(SegmentNumber segment) {
   if (segment > newest_segment) {
     mask = segment - newest_segment < kSegmentCount ? mask << (segment - newest_segment) : 0;
@@ -263,6 +288,8 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   if (heartbeat.newest_commit_age) writer.write_duration(*heartbeat.newest_commit_age);
   writer.write_u32(heartbeat.standby_id);
   if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
+  write_optional_record(writer, heartbeat.ingest_record);
+  writer.write_u64(heartbeat.process_token);
   write_forwarded_reports(writer, heartbeat.corruption_reports);
   return writer.append_mac(key);
 }
@@ -307,10 +334,14 @@ ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& 
   return writer.append_mac(key);
 }
 
-ByteView encode_message(const Reminder& reminder, MessageBuffer& buffer) {
+ByteView encode_message(const Reminder& reminder, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kReminder, buffer);
-  writer.write_commit(reminder.commit);
-  return writer.get_written();
+  write_client_claims(writer, reminder.claims);
+  writer.write_u64(reminder.recipient);
+  writer.write_u8(pack_flags(reminder.commit.has_value()));
+  if (reminder.commit) writer.write_commit(*reminder.commit);
+  write_optional_record(writer, reminder.ingest_record);
+  return writer.append_mac(key);
 }
 
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer) {

@@ -65,6 +65,7 @@ struct Cookie {
 
 enum class PublisherActivity : std::uint8_t {
   kNone,       // Unreachable, on standby or without enough seeders.
+  kStalled,    // Has enough seeders, but its segments do not reach three of them in time.
   kIdle,       // Able to publish, but without input.
   kIngesting,  // Able to publish, with input.
 };
@@ -120,9 +121,15 @@ struct Heartbeat {
   StandbyId standby_id = 0;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
   ForwardedReports corruption_reports;
+  std::optional<IngestRecord> ingest_record;  // The evidence for `epoch`, if neither of the other records is.
+  // The same in all sessions of a seeder process. A relayed heartbeat has compute_process_id of it instead, so that a
+  // relay cannot pass for the seeder on a direct route.
+  std::uint64_t process_token = 0;
 
   bool operator==(const Heartbeat&) const = default;
 };
+
+[[nodiscard]] ProcessId compute_process_id(std::uint64_t process_token);
 
 // A seeder knows one member from each bucket of the directory, and so every member of a pool up to this size.
 inline constexpr int kDirectoryBucketCount = 128;
@@ -185,9 +192,12 @@ struct Notice {
   bool operator==(const Notice&) const = default;
 };
 
-// From a viewer to a seeder whose epoch is below that of `commit`. It has no MAC. See EpochReminder.
+// From a viewer to a seeder whose epoch is below the viewer's. Authenticated with the handshake key. See EpochReminder.
 struct Reminder {
-  Commit commit;
+  Claims claims;
+  ProcessId recipient = 0;                    // So that it cannot be replayed to another seeder.
+  std::optional<Commit> commit;               // The viewer's newest.
+  std::optional<IngestRecord> ingest_record;  // If the viewer's epoch is above that of `commit`.
 
   bool operator==(const Reminder&) const = default;
 };
@@ -244,7 +254,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
 ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Reminder& reminder, MessageBuffer& buffer);
+ByteView encode_message(const Reminder& reminder, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);

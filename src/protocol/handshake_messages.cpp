@@ -5,7 +5,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kMinHelloSize = 1 + 8 + 1 + kClaimsSize + 2 + kMacSize;
-constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + 3 + kCommitSize + 1 + kMacSize;
+constexpr std::size_t kMaxEmptyWelcomeSize = 1 + 8 + 8 + 4 + 4 + 3 + 16 + 1 + 3 + kCommitSize + 1 + 8 + kMacSize;
 // A Welcome's retry delay shares a byte with its flags.
 constexpr int kWelcomeFlagCount = 3;
 constexpr Duration kRetryDelayStep = 250ms;
@@ -59,6 +59,7 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
+  writer.write_u64(welcome.process_id);
   write_verdicts(writer, welcome.verdicts);
   return writer.append_mac(key);
 }
@@ -82,6 +83,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
+  welcome.process_id = reader.read_u64();
   read_verdicts(reader, welcome.verdicts);
   reader.skip_mac();
 }

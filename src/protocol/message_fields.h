@@ -64,6 +64,23 @@ inline void write_clock(WireWriter& writer, const ClockReading& clock) {
 
 inline ClockReading read_clock(WireReader& reader) { return {reader.read_u64(), reader.read_time()}; }
 
+// Its segment numbers are deltas from `base`.
+inline void write_ingest_record(WireWriter& writer, const IngestRecord& record, SegmentNumber base) {
+  writer.write_delta(record.descriptor.segment, base);
+  writer.write_delta(record.descriptor.epoch, base);
+  writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
+  writer.write_time(record.descriptor.ingest_time);
+  writer.write_delta(record.descriptor.timeline, base);
+  writer.write_duration(record.descriptor.position);
+  writer.write_bytes(record.signature);
+}
+
+inline IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
+  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time(),
+           reader.read_delta(base), reader.read_duration()},
+          reader.read_array<sizeof(Signature)>()};
+}
+
 void read_message(WireReader& reader, Hello& hello);
 void read_message(WireReader& reader, Welcome& welcome);
 void read_message(WireReader& reader, Refusal& refusal);

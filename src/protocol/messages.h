@@ -36,6 +36,9 @@ using ConnectionId = std::uint64_t;
 
 inline constexpr std::uint8_t kProtocolVersion = 3;
 
+// Random for each server process, and the same at all of its addresses. 0 stands for none.
+using ProcessId = std::uint64_t;
+
 // Starts a connection, or probes a candidate. The server keeps no state for it. Authenticated with the handshake key,
 // and padded so that the Welcome, with the members asked for, is at most three times its size.
 struct Hello {
@@ -90,6 +93,7 @@ struct Welcome {
   // Not 0 if the server is full: the mean time until a viewer without senders may ask again, in steps of 250 ms.
   Duration retry_delay{};
   Duration hello_age{};  // How long the Hello waited at the server; whole milliseconds, up to kMaxHelloAge.
+  ProcessId process_id = 0;
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.

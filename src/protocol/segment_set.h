@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <vector>
 
@@ -9,50 +7,49 @@
 
 namespace braidcast {
 
-// Segment numbers as a few runs, newest first.
-struct SegmentSet {
-  struct Range {
-    SegmentNumber first = 0;
-    std::uint16_t count = 0;
+// Segment numbers as bit masks, newest first, so that the gaps within an epoch take no room.
+class SegmentSet {
+ public:
+  // On the wire. It holds 1,000 consecutive numbers with any gaps, or a window in which each segment begins an epoch.
+  // It also bounds the work that a false announcement causes.
+  static constexpr std::size_t kMaxEncodedSize = 193;
 
-    bool operator==(const Range&) const = default;
-  };
-  // Every other segment of a window, as while several seeders fetch a share each.
-  static constexpr int kMaxRangeCount = 16;
-  // More than a window of the shortest segments. It bounds the work that a false announcement causes.
-  static constexpr std::size_t kMaxListedCount = 256;
+  SegmentSet() = default;
+  // The numbers from `first` to before `first` + `count`.
+  static SegmentSet from_range(SegmentNumber first, int count);
 
-  absl::InlinedVector<Range, 2> ranges;
-
-  // Requires that `segment` is below all others. Ignores it if it needs one range too many.
-  void append_segment(SegmentNumber segment) {
-    if (!ranges.empty() && ranges.back().first == segment + 1 && ranges.back().count < UINT16_MAX) {
-      --ranges.back().first;
-      ++ranges.back().count;
-    } else if (ranges.size() < kMaxRangeCount) {
-      ranges.push_back({segment, 1});
-    }
-  }
-  [[nodiscard]] bool is_empty() const { return ranges.empty(); }
+  // Ignores a `segment` that is not below all others. Returns false, without adding it, if it exceeds kMaxEncodedSize.
+  bool append_segment(SegmentNumber segment);
+  [[nodiscard]] bool is_empty() const { return blocks_.empty(); }
   [[nodiscard]] bool has_segment(SegmentNumber segment) const {
-    return std::ranges::any_of(ranges, [&](const Range& range) { return segment - range.first < range.count; });
+    return std::ranges::any_of(blocks_, [&](const Block& block) {
+      return segment <= block.newest && block.newest - segment < kBlockSize &&
+             (block.mask >> (block.newest - segment) & 1) != 0;
+    });
   }
-  // The newest kMaxListedCount.
-  [[nodiscard]] std::vector<SegmentNumber> list_segments() const {
-    std::vector<SegmentNumber> segments;
-    for (const Range& range : ranges) {
-      for (int offset = range.count; offset > 0 && segments.size() < kMaxListedCount;) {
-        segments.push_back(range.first + --offset);
-      }
-    }
-    return segments;
-  }
-  [[nodiscard]] int count_segments() const {
-    int count = 0;
-    for (const Range& range : ranges) count += range.count;
-    return count;
-  }
+  // Returns 0 if the set is empty.
+  [[nodiscard]] SegmentNumber get_newest_segment() const { return is_empty() ? 0 : blocks_.front().newest; }
+  [[nodiscard]] std::vector<SegmentNumber> list_segments() const;
+  [[nodiscard]] int count_segments() const;
   bool operator==(const SegmentSet&) const = default;
+
+ private:
+  friend class WireReader;
+  friend class WireWriter;
+
+  static constexpr SegmentNumber kBlockSize = 64;
+
+  struct Block {
+    SegmentNumber newest = 0;  // At least kBlockSize below that of the previous block.
+    std::uint64_t mask = 1;    // Bit i stands for `newest` - i. Bit 0 is set.
+
+    bool operator==(const Block&) const = default;
+  };
+
+  // With the longest encoding of the first number.
+  [[nodiscard]] std::size_t compute_encoded_size() const;
+
+  std::vector<Block> blocks_;
 };
 
 }  // namespace braidcast

@@ -22,22 +22,6 @@ void read_holdings(WireReader& reader, Holdings& holdings, SegmentNumber base) {
   for (Holdings::Partial& partial : holdings.partial) partial = {reader.read_delta(base), reader.read_varint()};
 }
 
-void write_ingest_record(WireWriter& writer, const IngestRecord& record, SegmentNumber base) {
-  writer.write_delta(record.descriptor.segment, base);
-  writer.write_delta(record.descriptor.epoch, base);
-  writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
-  writer.write_time(record.descriptor.ingest_time);
-  writer.write_delta(record.descriptor.timeline, base);
-  writer.write_duration(record.descriptor.position);
-  writer.write_bytes(record.signature);
-}
-
-IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
-  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time(),
-           reader.read_delta(base), reader.read_duration()},
-          reader.read_array<sizeof(Signature)>()};
-}
-
 // Each ID after the first is its distance back from the previous one, which is usually one byte.
 void write_sent_jobs(WireWriter& writer, std::span<const JobId> ids) {
   write_count(writer, "sent job count", ids.size(), kStatusJobCount);

@@ -98,19 +98,4 @@ MemberRecord WireReader::read_member_record() {
   return {read_endpoint(), read_rate(), read_time(), read_array<sizeof(Signature)>()};
 }
 
-void WireWriter::write_segment_set(const SegmentSet& segments, SegmentNumber base) {
-  write_u8(static_cast<std::uint8_t>(segments.ranges.size()));
-  for (const SegmentSet::Range& range : segments.ranges) {
-    write_delta(range.first, base);
-    write_u16(range.count);
-  }
-}
-
-SegmentSet WireReader::read_segment_set(SegmentNumber base) {
-  SegmentSet segments;
-  segments.ranges.resize(read_bounded(SegmentSet::kMaxRangeCount));
-  for (SegmentSet::Range& range : segments.ranges) range = {read_delta(base), read_u16()};
-  return segments;
-}
-
 }  // namespace braidcast

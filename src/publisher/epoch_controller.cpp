@@ -38,6 +38,11 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
     highest_epoch_ = record->epoch;
     named_segment_ = std::max(named_segment_, record->previous_epoch_last_segment);
   }
+  if (const auto& record = heartbeat.ingest_record;
+      record && record->descriptor.epoch > highest_epoch_ && verify_record(*record, verifier_)) {
+    highest_epoch_ = record->descriptor.epoch;
+    named_segment_ = std::max(named_segment_, record->descriptor.previous_epoch_last_segment);
+  }
   if (const auto& commit = heartbeat.newest_commit;
       commit && (!newest_commit_ || commit->descriptor.segment > newest_commit_->descriptor.segment) &&
       verify_record(*commit, verifier_)) {

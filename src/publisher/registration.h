@@ -15,7 +15,16 @@ inline constexpr StandbyId kInexactFeedFlag = 2;
 // In the ID of a successor: the input has ended, so that standby takes over only if it has more of the stream.
 inline constexpr StandbyId kEndOfInputFlag = 4;
 
-// What a publisher knows of one seeder.
+// The latest accepted heartbeat of one of a seeder's sessions. A seeder has one for each address of the publisher, and
+// one through relays.
+struct SessionState {
+  std::uint64_t id = 0;
+  std::uint32_t sequence = 0;
+  Endpoint source;
+  TimePoint time = kDistantPast;
+};
+
+// What a publisher knows of one seeder process.
 struct Registration {
   Heartbeat heartbeat;  // The latest that was accepted.
   TimePoint heartbeat_time{};
@@ -28,12 +37,18 @@ struct Registration {
   bool is_live = false;
   bool is_relayed = false;
   bool is_fed = false;
+  ProcessId process_id = 0;
+  TimePoint route_time{};  // Of the latest heartbeat on its route: from its source address, and relayed if it is.
+  std::vector<SessionState> sessions;
 
+  [[nodiscard]] bool is_route_silent(TimePoint now) const {
+    return now - route_time >= heartbeat_interval + kFastHeartbeatInterval;
+  }
   // Whether its reports about the other publishers count. At the slow interval they are up to 1 s old.
   [[nodiscard]] bool is_voter() const { return is_live && heartbeat_interval == kFastHeartbeatInterval; }
 };
 
-// By the source address of the heartbeats.
+// One for each process, by one of the source addresses of its heartbeats.
 using Registrations = std::map<Endpoint, Registration>;
 
 // The value that `get_report`, which returns an optional, finds in the heartbeats of most live seeders.

@@ -11,6 +11,7 @@ constexpr int kMaxQuorum = 5;
 // In a large pool, however few seeders are fed. A few faulty ones are then no majority.
 constexpr int kMinVoterCount = 15;
 constexpr std::size_t kMaxRegistrationCount = 65'536;
+constexpr std::size_t kMaxSessionCount = 16;  // Of one process within kCookieLifetime.
 // How long a heartbeat may be overdue. A seeder repeats an unanswered one at least three times within it.
 constexpr Duration kLivenessTimeout = 750ms;
 // The seeders that a standby counts and would feed may fail together with the active publisher.
@@ -30,6 +31,10 @@ constexpr Duration kCookieLifetime = 3s;
 constexpr Duration kScanIntervalPerSeeder = 16us;
 // The share of the upload cap that fills the member tables when all seeders register at once.
 constexpr double kDirectoryShare = 0.15;
+
+ProcessId get_process_id(const Heartbeat& heartbeat, bool is_relayed) {
+  return is_relayed ? heartbeat.process_token : compute_process_id(heartbeat.process_token);
+}
 
 Endpoint resolve_member_endpoint(const Endpoint& advertised, const Endpoint& source) {
   const bool is_unspecified =
@@ -53,26 +58,21 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
                        .cookie = make_cookie(cookie_key_, now, source, heartbeat.session_id),
                        .heartbeat_interval = kFastHeartbeatInterval};
   if (!is_acceptable(now, source, heartbeat, is_relayed)) {
-    record_unregistered_seeder(now, source);
+    if (!process_sources_.contains(get_process_id(heartbeat, is_relayed))) record_unregistered_seeder(now, source);
     return reply;
   }
 
   std::erase(unregistered_sources_, source);
   check_contact(now);
   last_heartbeat_time_ = now;
-  if (!is_relayed) move_session(heartbeat.session_id, source);
-  Registration& registration = registrations_[source];
-  if (registration.heartbeat.session_id != heartbeat.session_id) {
-    registration.session_start_time = now;
-    remove_session(registration.heartbeat.session_id, source);
-  }
-  if (registration.session_start_time == now || !registration.is_live) registration.live_start_time = now;
+  auto& [registered_source, registration] = *update_route(now, source, heartbeat, is_relayed);
+  if (!registration.is_live) registration.live_start_time = now;
   set_live(registration, false);  // Withdraws the reports of its previous heartbeat.
-  registration.heartbeat = heartbeat;
+  // A heartbeat on a slower route may be the older one.
+  if (heartbeat.send_time >= registration.heartbeat.send_time) registration.heartbeat = heartbeat;
   registration.heartbeat_time = now;
-  registration.is_relayed = is_relayed;
-  registration.member_endpoint = resolve_member_endpoint(heartbeat.advertised_endpoint, source);
-  set_live(registration, !heartbeat.is_leaving);
+  registration.member_endpoint = resolve_member_endpoint(registration.heartbeat.advertised_endpoint, registered_source);
+  set_live(registration, !registration.heartbeat.is_leaving);
   if (live_count_ >= kMinHolderCount) sufficiency_time_ = now;
   update_record(now, registration);
   const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
@@ -138,8 +138,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     if (silence > registration.heartbeat_interval + kListingTimeout) remove_record(registration);
     // The entry outlives its cookies, so that its heartbeats cannot be replayed.
     const bool is_expired = !registration.record && silence > kCookieLifetime;
-    if (is_expired) remove_session(registration.heartbeat.session_id, entry->first);
-    entry = is_expired ? registrations_.erase(entry) : std::next(entry);
+    entry = is_expired ? remove_registration(entry) : std::next(entry);
   }
   feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_), has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.
@@ -188,25 +187,24 @@ bool SeederRegistry::is_acceptable(TimePoint now, const Endpoint& source, const 
       now - issue_time > kCookieLifetime) {
     return false;
   }
+  // A relay can name any source and any process, so it cannot speak for a seeder that reaches the publisher by itself.
+  const auto excludes_relay = [&](const Registration& registration) {
+    return is_relayed && !registration.is_relayed && !registration.is_route_silent(now);
+  };
+  const ProcessId process_id = get_process_id(heartbeat, is_relayed);
   const auto entry = registrations_.find(source);
-  if (entry == registrations_.end()) {
-    // Peers see a seeder on the publisher's machine at its advertised address, not at the source of its heartbeats.
-    const auto is_same_seeder = [&](const auto& other) {
-      return other.second.is_live && other.second.member_endpoint == source;
-    };
-    return registrations_.size() < kMaxRegistrationCount &&
-           !(is_relayed && std::ranges::any_of(registrations_, is_same_seeder));
-  }
-  const Registration& registration = entry->second;
-  // A relay can name any source, so it cannot speak for a seeder that reaches the publisher by itself.
-  if (is_relayed && !registration.is_relayed &&
-      now - registration.heartbeat_time < registration.heartbeat_interval + kFastHeartbeatInterval) {
+  if (entry != registrations_.end() && entry->second.process_id != process_id &&
+      (excludes_relay(entry->second) || issue_time < entry->second.session_start_time)) {
     return false;
   }
-  if (heartbeat.session_id == registration.heartbeat.session_id) {
-    return heartbeat.sequence > registration.heartbeat.sequence;
-  }
-  return issue_time >= registration.session_start_time;
+  const auto process = process_sources_.find(process_id);
+  if (process == process_sources_.end())
+    return entry != registrations_.end() || registrations_.size() < kMaxRegistrationCount;
+  const Registration& registration = registrations_.at(process->second);
+  if (excludes_relay(registration)) return false;
+  const auto& sessions = registration.sessions;
+  const auto session = std::ranges::find(sessions, heartbeat.session_id, &SessionState::id);
+  return session == sessions.end() ? sessions.size() < kMaxSessionCount : heartbeat.sequence > session->sequence;
 }
 
 // Silence from every seeder means that the publisher is paused or cut off. That must neither lower the quorum nor empty
@@ -228,19 +226,56 @@ void SeederRegistry::record_unregistered_seeder(TimePoint now, const Endpoint& s
   if (std::ranges::count(unregistered_sources_, source) == 0) unregistered_sources_.push_back(source);
 }
 
-// A seeder whose address has changed must not count as two holders until its previous registration expires.
-void SeederRegistry::move_session(std::uint64_t session_id, const Endpoint& source) {
-  const Endpoint previous_source =
-      std::exchange(session_sources_.try_emplace(session_id, source).first->second, source);
-  if (previous_source == source) return;
-  Registration& previous = registrations_.at(previous_source);
-  set_live(previous, false);
-  remove_record(previous);
+Registrations::iterator SeederRegistry::update_route(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
+                                                     bool is_relayed) {
+  const ProcessId process_id = get_process_id(heartbeat, is_relayed);
+  auto entry = registrations_.find(source);
+  if (entry != registrations_.end() && entry->second.process_id != process_id) {
+    if (process_sources_.contains(process_id)) {
+      remove_registration(entry);
+    } else {
+      process_sources_.erase(entry->second.process_id);  // A restarted seeder keeps its member record and its feed.
+    }
+  }
+  const auto [process, is_new] = process_sources_.try_emplace(process_id, source);
+  entry = registrations_.try_emplace(process->second).first;
+  Registration& registration = entry->second;
+  if (is_new) {
+    set_live(registration, false);
+    registration.heartbeat = heartbeat;
+    registration.session_start_time = now;
+    registration.process_id = process_id;
+    registration.sessions.clear();
+  }
+
+  auto& sessions = registration.sessions;
+  const auto is_same_session = [&](const SessionState& each) { return each.id == heartbeat.session_id; };
+  const auto session = std::ranges::find_if(sessions, is_same_session);
+  const bool is_on_route = source == entry->first || (session != sessions.end() && session->source == entry->first &&
+                                                      is_relayed == registration.is_relayed);
+  const auto is_obsolete = [&](const SessionState& each) {
+    return is_same_session(each) || now - each.time > kCookieLifetime;
+  };
+  std::erase_if(sessions, is_obsolete);
+  sessions.push_back({heartbeat.session_id, heartbeat.sequence, source, now});
+
+  // By this order, all publishers list a seeder under the same address: IPv4 precedes global IPv6.
+  const bool is_preferred = std::tie(is_relayed, source) < std::tie(registration.is_relayed, entry->first);
+  if (!is_on_route && !is_preferred && !registration.is_route_silent(now)) return entry;
+  registration.is_relayed = is_relayed;
+  registration.route_time = now;
+  if (source == entry->first) return entry;
+  registration.session_start_time = now;
+  auto node = registrations_.extract(entry);
+  process->second = node.key() = source;
+  return registrations_.insert(std::move(node)).position;
 }
 
-void SeederRegistry::remove_session(std::uint64_t session_id, const Endpoint& source) {
-  const auto entry = session_sources_.find(session_id);
-  if (entry != session_sources_.end() && entry->second == source) session_sources_.erase(entry);
+Registrations::iterator SeederRegistry::remove_registration(Registrations::iterator entry) {
+  set_live(entry->second, false);
+  remove_record(entry->second);
+  process_sources_.erase(entry->second.process_id);
+  return registrations_.erase(entry);
 }
 
 void SeederRegistry::set_live(Registration& registration, bool is_live) {

@@ -60,8 +60,11 @@ class SeederRegistry {
   void check_contact(TimePoint now);
   void record_unregistered_seeder(TimePoint now, const Endpoint& source);
   [[nodiscard]] bool is_regaining_contact() const { return count_before_contact_ > 0; }
-  void move_session(std::uint64_t session_id, const Endpoint& source);
-  void remove_session(std::uint64_t session_id, const Endpoint& source);
+  // Returns the entry of the process that sent the acceptable `heartbeat`, which is moved to `source` if that is the
+  // better route.
+  Registrations::iterator update_route(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
+                                       bool is_relayed);
+  Registrations::iterator remove_registration(Registrations::iterator entry);
   void set_live(Registration& registration, bool is_live);
   void count_vote(const Registration& registration, int step);
   void update_record(TimePoint now, Registration& registration);
@@ -73,7 +76,7 @@ class SeederRegistry {
   MacKey cookie_key_;
   MemberDirectory directory_;
   Registrations registrations_;
-  absl::flat_hash_map<std::uint64_t, Endpoint> session_sources_;  // Of the direct registrations.
+  absl::flat_hash_map<ProcessId, Endpoint> process_sources_;  // The key of each registration.
   int live_count_ = 0;
   int voter_count_ = 0;
   absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // Of the voters.

@@ -30,7 +30,7 @@ constexpr Duration kInvitationLifetime = 500ms;
 // An echo may be this much older than the last exchange.
 constexpr Duration kMaxRtt = 1s;
 // The Hello that may follow a challenge counts toward the amplification limit.
-constexpr std::size_t kMaxHelloSize = 64;
+constexpr std::size_t kMaxHelloSize = 84;
 // Each fetches a share of the under-replicated segments and forwards it, so a holder's cap may be this many times
 // theirs.
 constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
@@ -183,7 +183,7 @@ bool HolderMonitor::assess_holders(TimePoint now) {
     has_deficit |= !segments[index].is_spreading;
   }
   if (!has_deficit) under_replicated_segments.clear();
-  under_replicated_segments_.ranges.clear();
+  under_replicated_segments_ = {};
   for (const SegmentNumber segment : under_replicated_segments) under_replicated_segments_.append_segment(segment);
 
   std::vector<MemberRecord> group;

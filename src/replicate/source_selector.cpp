@@ -43,8 +43,7 @@ bool is_overloaded(const Path& path) {
 
 bool has_reached_segment(const Path& path, SegmentNumber segment) {
   const std::optional<Holdings>& holdings = path.get_status().holdings;
-  return holdings && !holdings->published.is_empty() &&
-         holdings->published.ranges.front().first + holdings->published.ranges.front().count > segment;
+  return holdings && holdings->published.get_newest_segment() >= segment;
 }
 
 bool has_corrupted_packets(TimePoint now, const Path& path) {

@@ -5,7 +5,7 @@
 namespace braidcast {
 namespace {
 
-// Bounds the signature checks that anybody can cause.
+// Bounds the signature checks that a viewer can cause.
 constexpr Duration kMinReminderInterval = 10ms;
 
 }  // namespace
@@ -20,22 +20,35 @@ void StreamPosition::observe_descriptor(const SegmentDescriptor& descriptor) {
   if (descriptor.epoch == epoch) next_segment = std::max(next_segment, descriptor.segment + 1);
 }
 
+void StreamPosition::observe_ingest_record(const IngestRecord& record) {
+  if (record.descriptor.epoch > epoch) ingest_record = record;
+  observe_descriptor(record.descriptor);
+}
+
 void StreamPosition::observe_commit(const Commit& commit) {
   observe_descriptor(commit.descriptor);
   if (commit.descriptor.segment > get_newest_commit_segment()) newest_commit = commit;
 }
 
+bool StreamPosition::needs_reminder(TimePoint now, const Reminder& reminder) const {
+  const auto is_higher = [&](const auto& record) { return record && record->descriptor.epoch > epoch; };
+  return now >= next_reminder_time && (is_higher(reminder.commit) || is_higher(reminder.ingest_record));
+}
+
 bool StreamPosition::accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier) {
-  const SegmentDescriptor& descriptor = reminder.commit.descriptor;
-  if (now < next_reminder_time || descriptor.epoch <= epoch || !newest_commit) return false;
-  // The sides of a split network share a timeline. One must not fence the other while both publish.
-  if (descriptor.timeline == newest_commit->descriptor.timeline &&
-      reminder.commit.get_end_position() > newest_commit->descriptor.position)
-    return false;
   next_reminder_time = now + kMinReminderInterval;
-  if (!verify_record(reminder.commit, verifier)) return false;
-  observe_commit(reminder.commit);
+  const auto is_forged = [&](const auto& record) { return record && !verify_record(*record, verifier); };
+  if (is_forged(reminder.commit) || is_forged(reminder.ingest_record)) return false;
+  if (reminder.commit) observe_commit(*reminder.commit);
+  if (reminder.ingest_record) observe_ingest_record(*reminder.ingest_record);
   return true;
+}
+
+void StreamPosition::add_evidence(Heartbeat& heartbeat) const {
+  heartbeat.epoch_record = epoch_record;
+  heartbeat.newest_commit = newest_commit;
+  const bool is_proven = (epoch_record && epoch_record->epoch == epoch) || get_newest_commit_segment() >= epoch;
+  if (!is_proven) heartbeat.ingest_record = ingest_record;
 }
 
 SegmentNumber StreamPosition::get_newest_published_segment() const {

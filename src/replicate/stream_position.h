@@ -11,22 +11,28 @@ struct StreamPosition {
   SegmentNumber next_segment = 0;           // The lowest of `epoch` above all that are known to have begun.
   std::optional<EpochRecord> epoch_record;  // May be that of a lower epoch.
   std::optional<Commit> newest_commit;
+  std::optional<IngestRecord> ingest_record;  // The latest that has raised `epoch`.
   TimePoint next_reminder_time = kDistantPast;
 
   // Each takes verified input.
   void observe_epoch_record(const EpochRecord& record);
-  void observe_descriptor(const SegmentDescriptor& descriptor);
+  void observe_ingest_record(const IngestRecord& record);
   void observe_commit(const Commit& commit);
 
-  // Takes an unverified reminder from anybody. Returns whether it has raised the epoch.
+  // Whether `reminder` would raise the epoch now, if its MAC and its signatures are valid.
+  [[nodiscard]] bool needs_reminder(TimePoint now, const Reminder& reminder) const;
+  // Takes an authenticated reminder that it needs, and verifies its records. Returns whether it has raised the epoch.
   bool accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier);
 
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber get_newest_published_segment() const;
   [[nodiscard]] SegmentNumber get_newest_commit_segment() const;
   [[nodiscard]] bool has_stream_ended() const;
+  // Sets the signed records that prove `epoch` and the newest commit to a publisher.
+  void add_evidence(Heartbeat& heartbeat) const;
 
  private:
+  void observe_descriptor(const SegmentDescriptor& descriptor);
   void observe_epoch(SegmentNumber observed_epoch, SegmentNumber previous_segment);
 };
 

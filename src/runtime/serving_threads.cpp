@@ -144,7 +144,8 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
     const ServerConfig server{.key = config.key,
                               .entropy = generate_secret(),
                               .upload_cap = config.upload_cap,
-                              .unix_time_offset = config.unix_time_offset};
+                              .unix_time_offset = config.unix_time_offset,
+                              .process_id = seeder.get_server().get_process_id()};
     workers_.push_back(
         std::make_unique<Worker>(socket, ServerNodeConfig{server, post_corruption_report}, pool_, index));
   }

@@ -36,7 +36,9 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
       members_(members),
       output_(output),
       random_(derive_random_seed(config.entropy, "relay choice")),
-      state_{.advertised_endpoint = config.advertised_endpoint, .upload_cap = config.upload_cap},
+      state_{.advertised_endpoint = config.advertised_endpoint,
+             .upload_cap = config.upload_cap,
+             .process_token = derive_random_seed(config.entropy, "process token")},
       member_endpoint_(config.advertised_endpoint) {
   const auto add_route = [&](std::optional<Endpoint> publisher) {
     const std::uint64_t session_id = derive_random_seed(config.entropy, fmt::format("session {}", routes_.size()));
@@ -77,8 +79,10 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
                                                                       format_endpoint(*route->publisher),
                                                                       format_endpoint(reply.member_endpoint))});
     }
+    // Two publishers may see it at different addresses, and peers would count it twice if it answered for both.
+    if (registration_time_ == kDistantPast || &*route == find_directory_source(now))
+      member_endpoint_ = reply.member_endpoint;
     registration_time_ = std::max(registration_time_, reply.send_time);
-    member_endpoint_ = reply.member_endpoint;
     if (reply.directory_update) members_.apply_update(now, *reply.directory_update);
     members_.expire_provisional_members(now);
   }
@@ -226,6 +230,10 @@ void PublisherClient::report_leaving(TimePoint now) {
 }
 
 std::optional<Endpoint> PublisherClient::get_origin(TimePoint now) const {
+  // The owner may have several addresses.
+  if (const Route* owner = find_responsive_owner(now); owner != nullptr && owner->publisher) {
+    return owner->session.get_reply().is_fed ? owner->publisher : std::nullopt;
+  }
   for (const Route& route : routes_) {
     if (is_owner(route) && route.session.get_reply().is_fed && route.session.get_silence(now) < kRetentionDuration) {
       return route.publisher;
@@ -259,6 +267,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   start_activity_timeout(now, route);
   Heartbeat heartbeat = state_;
   route.session.stamp_heartbeat(now, heartbeat);
+  if (!route.publisher) heartbeat.process_token = compute_process_id(state_.process_token);
   heartbeat.corruption_reports = corruption_reports_.list_reports(now);
   heartbeat.epoch = position_.epoch;
   heartbeat.newest_commit_segment = position_.get_newest_commit_segment();
@@ -268,8 +277,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   if (!is_owner(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
-    heartbeat.epoch_record = position_.epoch_record;
-    heartbeat.newest_commit = position_.newest_commit;
+    position_.add_evidence(heartbeat);
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
     heartbeat.is_relay = now - relayed_reply_time_ < kRelayReportDuration;
     if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);

@@ -48,8 +48,7 @@ class PublisherClient {
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
   void set_advertised_endpoint(const Endpoint& endpoint) { state_.advertised_endpoint = endpoint; }
-  // Replaces the publishers that are neither listed nor responsive. It never uses more addresses than are listed,
-  // because sessions with two addresses of one publisher would replace each other's registration.
+  // Replaces the publishers that are neither listed nor responsive. It never uses more addresses than are listed.
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
   // Each sends heartbeats at once.
   void report_state(TimePoint now);

@@ -18,6 +18,8 @@ constexpr Duration kClockLifetime = 1s;
 constexpr Duration kRegistrationTimeout = 3s;
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
+// A takeover has completed by then, so that viewers cannot keep the sides of a split network from publishing.
+constexpr Duration kMinRemindedEpochAge = 2s;
 
 }  // namespace
 
@@ -28,7 +30,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       server_({.key = config.key,
                .entropy = derive_secret(config.entropy, "server"),
                .upload_cap = config.upload_cap,
-               .unix_time_offset = config.unix_time_offset},
+               .unix_time_offset = config.unix_time_offset,
+               .process_id = derive_random_seed(config.entropy, "process ID")},
               output),
       prober_(control_key_, config.upload_cap, config.entropy, server_.get_output()),
       fetcher_({.credential = derive_credential(config.key, {.role = Claims::Role::kSeeder}),
@@ -137,7 +140,7 @@ void Seeder::CappedOutput::emit_event(Event event) {
 
 void Seeder::handle_part(TimePoint now, const PartPointer& part) {
   const SegmentDescriptor& descriptor = part->get_manifest().descriptor;
-  position_.observe_descriptor(descriptor);
+  position_.observe_ingest_record({descriptor, part->get_manifest().ingest_signature});
   if (store_.add_part(now, part)) {
     completed_segments_.push_back(descriptor.segment);
     if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
@@ -184,7 +187,8 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   } else if (const auto reminder = decode_control_message<Reminder>(datagram.payload)) {
-    has_changes_ |= position_.accept_reminder(now, *reminder, verifier_);
+    has_changes_ |= position_.needs_reminder(now, *reminder) && server_.verify_reminder(now, datagram, *reminder) &&
+                    position_.accept_reminder(now, *reminder, verifier_);
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else {
@@ -228,7 +232,8 @@ void Seeder::advance_time(TimePoint now) {
 
 void Seeder::apply_changes(TimePoint now) {
   if (!std::exchange(has_changes_, false)) return;
-  if (std::exchange(applied_epoch_, position_.epoch) != position_.epoch) {
+  if (const SegmentNumber epoch = std::exchange(applied_epoch_, position_.epoch); epoch != position_.epoch) {
+    if (epoch != 0) position_.next_reminder_time = now + kMinRemindedEpochAge;
     replicator_.handle_new_epoch(now);
     publisher_client_.handle_new_epoch(now);
   }

@@ -49,10 +49,6 @@ TimePoint compute_notice_time(const Connection& connection) {
 
 SegmentNumber get_segment(const Commit* commit) { return commit != nullptr ? commit->descriptor.segment : 0; }
 
-SegmentNumber get_newest_segment(const SegmentSet& segments) {
-  return segments.is_empty() ? 0 : segments.ranges.front().first + segments.ranges.front().count - 1;
-}
-
 bool is_successors_backlog(const SegmentWindow& window, const Edge& edge) {
   if (edge.segment == 0) return false;
   const SegmentDescriptor& descriptor = window.find_part(edge.segment, edge.part_index)->get_manifest().descriptor;
@@ -72,7 +68,7 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
   const Commit* previous_commit = std::exchange(newest_commit_, window.get_newest_commit());
 
   if (!window.shares_all_entries(previous->window)) {
-    const SegmentNumber previous_held_segment = get_newest_segment(holdings_.published);
+    const SegmentNumber previous_held_segment = holdings_.published.get_newest_segment();
     holdings_ = window.get_holdings();
     const bool has_news = edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
                           get_segment(newest_commit_) != get_segment(previous_commit);
@@ -80,7 +76,7 @@ void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerConte
     // a published segment once it is complete, because their Statuses would delay its way through the pool.
     const bool is_takeover =
         (starts_epoch(edge_.segment, previous_edge.segment) && get_segment(newest_commit_) <= previous_edge.segment) ||
-        starts_epoch(get_newest_segment(holdings_.published), previous_held_segment);
+        starts_epoch(holdings_.published.get_newest_segment(), previous_held_segment);
     Duration interval = !is_takeover && is_successors_backlog(window, edge_) ? kBacklogAnnouncementInterval : 0ms;
     if (is_cpu_bound_) interval = kMinAnnouncementInterval;
     request_statuses(now, is_takeover ? timers_ : subscribers_, has_news || is_takeover ? interval : Duration::max());

@@ -30,7 +30,8 @@ constexpr std::size_t kPrefetchBatchSize = 64;
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
-    : upload_cap_(config.upload_cap),
+    : process_id_(config.process_id),
+      upload_cap_(config.upload_cap),
       upload_budget_{config.upload_cap, config.upload_cap},
       authenticator_(config),
       viewer_reporter_(config.key),

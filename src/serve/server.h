@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "protocol/control_messages.h"
 #include "protocol/node.h"
 #include "serve/authenticator.h"
 #include "serve/capacity_estimator.h"
@@ -43,6 +44,8 @@ class Server {
   void receive_datagram(TimePoint now, const Datagram& datagram);
   // Returns what the owner should tell the publisher, if `datagram` is a viewer's authentic CorruptionReport.
   std::optional<ForwardedReport> accept_corruption_report(TimePoint now, const Datagram& datagram);
+  // Whether `datagram`, which holds `reminder`, is for this process and from a client that it would serve.
+  [[nodiscard]] bool verify_reminder(TimePoint now, const Datagram& datagram, const Reminder& reminder) const;
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return scheduler_.get_next_timeout(); }
   // Until this time, a driver may delay datagrams and timeouts by a few milliseconds, to handle them in batches.
@@ -53,6 +56,7 @@ class Server {
     output_.send_owner_message(now, destination, message);
   }
 
+  [[nodiscard]] ProcessId get_process_id() const { return process_id_; }
   [[nodiscard]] PacedOutput& get_output() { return output_; }
 
   [[nodiscard]] ServerStatistics get_statistics() const;
@@ -87,6 +91,7 @@ class Server {
   [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
+  ProcessId process_id_;
   DataRate upload_cap_;
   UploadBudget upload_budget_;
   ServerStatistics statistics_;

@@ -108,6 +108,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
+  welcome.process_id = process_id_;
   // A crowd's only bootstrap seeder needs its CPU time for Welcomes, so the crowd should prefer other senders.
   const double queue_fraction =
       to_seconds(hello_age - kMinQueuedHelloAge) / to_seconds(kFullHelloAge - kMinQueuedHelloAge);
@@ -126,6 +127,11 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (message.size() <= kAmplificationLimit * datagram.payload.size()) {
     output_.send_handshake_reply(now, datagram.source, message);
   }
+}
+
+bool Server::verify_reminder(TimePoint now, const Datagram& datagram, const Reminder& reminder) const {
+  return reminder.recipient == process_id_ && !scheduler_.get_content().denials.find_reason(reminder.claims) &&
+         std::holds_alternative<MacKey>(authenticator_.verify_hello(now, datagram, {.claims = reminder.claims}));
 }
 
 void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age) {

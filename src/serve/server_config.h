@@ -1,7 +1,7 @@
 #pragma once
 
 #include "common/units.h"
-#include "protocol/keys.h"
+#include "protocol/messages.h"
 
 namespace braidcast {
 
@@ -17,6 +17,7 @@ struct ServerConfig {
   DataRate upload_cap;
   bool accepts_viewers = true;
   Duration unix_time_offset{};  // Unix time minus the node's time, for token expiry.
+  ProcessId process_id = 0;     // The same in all servers of a process.
 };
 
 }  // namespace braidcast

@@ -1,39 +1,48 @@
 #include "viewer/epoch_reminder.h"
 
-#include "protocol/control_messages.h"
-
 namespace braidcast {
 namespace {
 
 constexpr Duration kSendInterval = 1s;
+// The other side of a split network must not be fenced for a late commit, or before a successor's first one.
+constexpr Duration kConfirmationDelay = 1s;
 
 }  // namespace
 
-void EpochReminder::add_edge(TimePoint now, const SegmentDescriptor& edge) {
-  if (!is_reminder_due(now)) return;
-  const Commit& commit = fetcher_.get_recent_commits().back();
-  // The two sides of a split network share a timeline, and an edge does not show that one has failed.
-  if (edge.epoch >= commit.descriptor.epoch || edge.timeline == commit.descriptor.timeline) return;
-  next_send_time_ = now + kSendInterval;
-  MessageBuffer buffer;
-  const ByteView message = encode_message(Reminder{commit}, buffer);
+void EpochReminder::remind_senders(TimePoint now) {
+  if (now < next_send_time_) return;
   for (const auto& path : fetcher_.get_paths()) {
-    if (path->get_status().clock.epoch == edge.epoch) output_.send_message(path->get_endpoint(), message);
+    const SegmentNumber epoch = path->get_status().clock.epoch;
+    if (epoch == 0 || epoch >= fetcher_.get_state().newest_epoch || now < compute_due_time(std::nullopt)) continue;
+    next_send_time_ = now + kSendInterval;
+    send_reminder(path->get_endpoint(), path->get_process_id());
   }
 }
 
-void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Commit& other) {
-  if (!is_reminder_due(now)) return;
-  const Commit& commit = fetcher_.get_recent_commits().back();
-  if (other.descriptor.epoch >= commit.descriptor.epoch || other.descriptor.timeline != commit.descriptor.timeline ||
-      other.descriptor.position < commit.get_end_position())
-    return;
-  MessageBuffer buffer;
-  output_.send_message(seeder, encode_message(Reminder{commit}, buffer));
+void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) const {
+  const std::optional<Commit>& commit = welcome.newest_commit;
+  const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
+  if (epoch != 0 && epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
+    send_reminder(seeder, welcome.process_id);
 }
 
-bool EpochReminder::is_reminder_due(TimePoint now) const {
-  return !fetcher_.get_recent_commits().empty() && now >= std::max(next_send_time_, fetcher_.get_commit_due_time());
+TimePoint EpochReminder::compute_due_time(const std::optional<Commit>& other) const {
+  const std::span<const Commit> commits = fetcher_.get_recent_commits();
+  // The other side has published the very media that the viewer is waiting for.
+  const bool is_overtaken = other && !commits.empty() &&
+                            commits.back().descriptor.epoch == fetcher_.get_state().newest_epoch &&
+                            other->descriptor.timeline == commits.back().descriptor.timeline &&
+                            other->descriptor.position >= commits.back().get_end_position();
+  if (is_overtaken) return fetcher_.get_commit_due_time();
+  return std::max(fetcher_.get_commit_due_time(), fetcher_.get_epoch_time()) + kConfirmationDelay;
+}
+
+void EpochReminder::send_reminder(const Endpoint& seeder, ProcessId process_id) const {
+  Reminder reminder{.recipient = process_id};
+  if (!fetcher_.get_recent_commits().empty()) reminder.commit = fetcher_.get_recent_commits().back();
+  if (!reminder.commit || reminder.commit->descriptor.epoch < fetcher_.get_state().newest_epoch)
+    reminder.ingest_record = fetcher_.get_newest_ingest_record();
+  fetcher_.send_reminder(seeder, reminder);
 }
 
 }  // namespace braidcast

@@ -4,24 +4,23 @@
 
 namespace braidcast {
 
-// After a restart of all servers, only viewers know the former segment numbers. A publisher whose wall clock is behind
-// then starts below them, and running viewers would ignore it. This passes their newest commit back to the pool, which
-// makes that publisher begin a higher epoch.
+// A viewer never returns to a lower epoch. When its own has stopped, as after the failure of its side of a split
+// network or a restart of all servers, this passes the signed evidence of it to the seeders that have a lower one.
+// Their publisher then begins a higher epoch.
 class EpochReminder {
  public:
-  EpochReminder(const ViewerFetcher& fetcher, NodeOutput& output) : fetcher_(fetcher), output_(output) {}
+  explicit EpochReminder(const ViewerFetcher& fetcher) : fetcher_(fetcher) {}
 
-  // `edge` is a sender's newest segment.
-  void add_edge(TimePoint now, const SegmentDescriptor& edge);
-  // `other` is the newest commit of `seeder`. In a split network it shows that the viewer's side has failed, and that
-  // the side with the lower epoch continues.
-  void add_welcome(TimePoint now, const Endpoint& seeder, const Commit& other);
+  // Call it when a sender has announced a segment.
+  void remind_senders(TimePoint now);
+  void add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) const;
 
  private:
-  [[nodiscard]] bool is_reminder_due(TimePoint now) const;
+  // From when the viewer's epoch counts as stopped. `other` is the newest commit of a lower epoch, if one is known.
+  [[nodiscard]] TimePoint compute_due_time(const std::optional<Commit>& other) const;
+  void send_reminder(const Endpoint& seeder, ProcessId process_id) const;
 
   const ViewerFetcher& fetcher_;
-  NodeOutput& output_;
   TimePoint next_send_time_ = kDistantPast;
 };
 

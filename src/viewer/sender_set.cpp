@@ -117,7 +117,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   for (Candidate& candidate : pool_.get_candidates()) {
     if (!candidate.ticket.is_valid(now) || candidate.ticket.available_rate < kTokenRate ||
         candidate.ticket.clock.epoch < get_state().newest_epoch || !candidate.is_eligible(now, shortage) ||
-        fetcher_.find_path(candidate.get_endpoint()) != nullptr) {
+        fetcher_.find_path(candidate.get_endpoint()) != nullptr || fetcher_.is_alias_of_sender(candidate.ticket)) {
       continue;
     }
     const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||

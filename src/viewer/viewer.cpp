@@ -105,14 +105,14 @@ void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
 
 void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
   playout_.add_edge(now, descriptor);
-  epoch_reminder_.add_edge(now, descriptor);
+  epoch_reminder_.remind_senders(now);
 }
 
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   playout_.add_welcome(now, welcome);
   playout_.add_ticket(ticket);
   selector_.add_welcome(now, ticket, welcome);
-  if (welcome.newest_commit) epoch_reminder_.add_welcome(now, ticket.endpoint, *welcome.newest_commit);
+  epoch_reminder_.add_welcome(now, ticket.endpoint, welcome);
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {

@@ -91,7 +91,7 @@ class Viewer : public Node, private FetchObserver {
   ViewerFetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
-  EpochReminder epoch_reminder_{fetcher_, output_};
+  EpochReminder epoch_reminder_{fetcher_};
   Commit newest_commit_;
   std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;

@@ -152,7 +152,7 @@ class FalselyInvitingSeeder : public WrappedNode {
   void send_burst(const Burst& burst) override {
     std::optional<Inventory> inventory = decode_control_message<Inventory>(burst.message);
     if (!inventory) return WrappedNode::send_burst(burst);
-    inventory->under_replicated_segments.ranges = {{1000, 200}};
+    inventory->under_replicated_segments = SegmentSet::from_range(1000, 200);
     MessageBuffer buffer;
     WrappedNode::send_burst({burst.destination, {}, encode_message(*inventory, key_, buffer)});
   }

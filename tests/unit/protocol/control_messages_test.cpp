@@ -79,7 +79,10 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             15ms,
                                             16,
                                             kMember.endpoint,
-                                            ForwardedReports(kMaxForwardedReportCount, {kMember.endpoint, 14, 0.2F})});
+                                            ForwardedReports(kMaxForwardedReportCount, {kMember.endpoint, 14, 0.2F}),
+                                            IngestRecord{sample::kDescriptor, {17}},
+                                            18});
+  expect_authenticated_round_trip(Reminder{{.token_id = 1}, 2, commit, IngestRecord{sample::kDescriptor, {3}}});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());
   expect_authenticated_round_trip(Notice{kEpochRecord, commit});
@@ -101,8 +104,7 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
                       .echo = Cookie{TimePoint{3s}, 4},
                       .group_size = 2,
                       .members = std::vector(Inventory::kMaxMemberCount, kMember)};
-  for (int index = 0; index < SegmentSet::kMaxRangeCount; ++index)
-    inventory.segments.append_segment(INT64_MAX - 2 * index);
+  for (SegmentNumber segment = INT64_MAX; inventory.segments.append_segment(segment);) segment -= 2;
   inventory.under_replicated_segments = inventory.segments;
   expect_authenticated_round_trip(inventory);
   inventory.group_size = Inventory::kMaxMemberCount + 1;

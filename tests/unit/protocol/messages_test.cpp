@@ -177,7 +177,8 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
   status.commit = sample::seal_segment({}).commit;
   status.ingest_record = {sample::kDescriptor, {9}};
   status.omits_edge = true;
-  status.holdings = Holdings{{{{sample::kEpoch, 30}, {5, 1}}}, {{UINT64_MAX, UINT64_MAX}}};
+  status.holdings = Holdings{SegmentSet::from_range(sample::kEpoch, 30), {{UINT64_MAX, UINT64_MAX}}};
+  status.holdings->published.append_segment(5);
   const Status decoded = transcode_message(status);
   const auto get_fields = [](const Status& value) {
     const Holdings& holdings = value.holdings.value();
@@ -186,8 +187,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                     value.edge.part_index, value.edge.is_last_part, value.ingest_record, value.omits_edge,
                     value.committed_rate, value.burst_rate, value.load.utilization, value.load.excess_loss,
                     value.load.is_draining, value.load.capacity_fraction, value.load.is_corrupting,
-                    value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit,
-                    holdings.published.ranges.at(0).count, holdings.published.ranges.at(1).first,
+                    value.burst_packet_count, value.burst_job_count, value.sent_jobs, value.commit, holdings.published,
                     holdings.partial.at(0).segment, holdings.partial.at(0).part_mask);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(status));

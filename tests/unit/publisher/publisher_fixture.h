@@ -22,7 +22,9 @@ class PublisherTest : public testing::Test {
 
   void add_seeders(int count) {
     for (; count > 0; --count)
-      seeders_.push_back({.session_id = seeders_.size() + 1, .upload_cap = DataRate::from_mbps(100)});
+      seeders_.push_back({.session_id = seeders_.size() + 1,
+                          .upload_cap = DataRate::from_mbps(100),
+                          .process_token = seeders_.size() + 1});
   }
 
   void start_pool(int seeder_count) {

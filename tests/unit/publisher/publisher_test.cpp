@@ -123,7 +123,7 @@ TEST_F(PublisherTest, IgnoresReplayedHeartbeats) {
   ++captured.sequence;
   EXPECT_FALSE(is_accepted(get_address(9)));
 
-  seeders_[2] = {.session_id = 50};
+  seeders_[2] = {.session_id = 50, .process_token = 50};
   advance_time(100ms);
   EXPECT_FALSE(is_accepted(get_address(2)));
   seeders_.pop_back();
@@ -134,7 +134,7 @@ TEST_F(PublisherTest, IgnoresReplayedHeartbeats) {
 
 TEST_F(PublisherTest, RelaySpeaksOnlyForASeederThatIsCutOff) {
   start_pool(4);
-  Heartbeat relayed{.session_id = 60};
+  Heartbeat relayed{.session_id = 60, .process_token = compute_process_id(seeders_[3].process_token)};
   const auto send_relayed_heartbeat = [&] {
     ++relayed.sequence;
     MessageBuffer buffer;

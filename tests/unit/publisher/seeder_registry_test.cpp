@@ -27,7 +27,7 @@ TEST_F(SeederRegistryTest, SeederCountsOnceWhileItsAddressChanges) {
     EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(address, 1), {.session_id = 5}));
     EXPECT_EQ(registry_.get_live_count(), 1);
   }
-  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(3, 1), {.session_id = 6}));
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(3, 1), {.session_id = 6, .process_token = 1}));
   EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(4, 1), {.session_id = 5}));
   EXPECT_EQ(registry_.get_live_count(), 2);
 }
@@ -49,8 +49,49 @@ TEST_F(SeederRegistryTest, SeederOnLoopbackDoesNotAlsoRegisterThroughARelay) {
   const Endpoint advertised_endpoint = Endpoint::from_ipv4(9, 1);
   EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(0x7F000001, 1),
                               {.session_id = 5, .advertised_endpoint = advertised_endpoint}));
-  EXPECT_FALSE(register_seeder(advertised_endpoint, {.session_id = 6}, true));
+  EXPECT_FALSE(register_seeder(advertised_endpoint, {.session_id = 6, .process_token = compute_process_id(0)}, true));
   EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(10, 1), {.session_id = 7}, true));
+}
+
+TEST_F(SeederRegistryTest, ProcessWithSeveralSessionsAndSourcesCountsOnce) {
+  for (int round = 0; round < 3; ++round, now_ += 250ms) {
+    for (const auto& [session_id, address] : {std::pair(5U, 2U), {6, 1}, {7, 1}}) {
+      EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(address, 1), {.session_id = session_id, .process_token = 9}));
+      EXPECT_EQ(registry_.get_live_count(), 1);
+      EXPECT_EQ(registry_.get_voter_count(), 1);
+    }
+    EXPECT_THAT(registry_.get_registrations(), testing::ElementsAre(testing::Key(Endpoint::from_ipv4(1, 1))));
+  }
+  now_ += 250ms;
+  register_seeder(Endpoint::from_ipv4(2, 1), {.session_id = 5, .process_token = 9});
+  EXPECT_THAT(registry_.get_registrations(), testing::ElementsAre(testing::Key(Endpoint::from_ipv4(2, 1))));
+}
+
+TEST_F(SeederRegistryTest, SessionsFromOneSourceDoNotDisplaceEachOther) {
+  const Endpoint source = Endpoint::from_ipv4(1, 1);
+  Heartbeat heartbeat{.session_id = 5, .sequence = 1};
+  heartbeat.cookie = registry_.accept_heartbeat(now_, source, heartbeat, false).cookie;
+  now_ += 10ms;
+  EXPECT_TRUE(register_seeder(source, {.session_id = 6}));
+  EXPECT_TRUE(registry_.accept_heartbeat(now_, source, heartbeat, false).is_registered);
+  EXPECT_TRUE(register_seeder(source, {.session_id = 6}));
+  EXPECT_FALSE(registry_.accept_heartbeat(now_, source, heartbeat, false).is_registered);
+}
+
+TEST_F(SeederRegistryTest, SeederThatReturnsFromARelayCountsOnce) {
+  EXPECT_TRUE(
+      register_seeder(Endpoint::from_ipv4(1, 1), {.session_id = 5, .process_token = compute_process_id(9)}, true));
+  EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(2, 1), {.session_id = 6, .process_token = 9}));
+  EXPECT_EQ(registry_.get_live_count(), 1);
+  EXPECT_FALSE(registry_.get_registrations().at(Endpoint::from_ipv4(2, 1)).is_relayed);
+}
+
+TEST_F(SeederRegistryTest, RelayCannotTakeOverARegistrationWithItsProcessId) {
+  const Heartbeat forgery{.session_id = 6, .is_leaving = true, .process_token = compute_process_id(9)};
+  register_seeder(Endpoint::from_ipv4(2, 1), {.session_id = 5, .process_token = 9});
+  EXPECT_FALSE(register_seeder(Endpoint::from_ipv4(1, 1), forgery, true));
+  register_seeder(Endpoint::from_ipv4(1, 1), forgery);
+  EXPECT_TRUE(registry_.get_registrations().at(Endpoint::from_ipv4(2, 1)).is_live);
 }
 
 }  // namespace

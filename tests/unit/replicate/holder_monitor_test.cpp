@@ -109,7 +109,7 @@ TEST_F(HolderMonitorTest, ReplacesAMemberOfTheGroupOnlyWithAMuchLargerSeeder) {
 TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
   for (const int index : {1, 2}) {
     Inventory invitation{.sender = make_member(index).endpoint, .recipient = make_member(0).endpoint};
-    invitation.under_replicated_segments.ranges = {{100, static_cast<std::uint16_t>(30 - index)}};
+    invitation.under_replicated_segments = SegmentSet::from_range(100, 30 - index);
     deliver_inventory(invitation);
     invitation.echo = output_.take_messages<Inventory>().back().second.cookie;
     deliver_inventory(invitation);

@@ -56,7 +56,7 @@ TEST(SegmentWindowTest, ListsHoldingsNewestFirst) {
   window.add_part(make_segment(7).parts[1]);
   window.add_commit(make_segment(4).commit);
   const Holdings holdings = window.get_holdings();
-  EXPECT_THAT(holdings.published.ranges, testing::ElementsAre(testing::FieldsAre(5, 2), testing::FieldsAre(1, 3)));
+  EXPECT_THAT(holdings.published.list_segments(), testing::ElementsAre(6, 5, 3, 2, 1));
   EXPECT_THAT(holdings.partial, testing::ElementsAre(testing::FieldsAre(7, 0b10)));
   EXPECT_EQ(window.get_newest_commit()->descriptor.segment, 6);
 }

@@ -329,7 +329,7 @@ TEST(StatusSizeTest, LargestStatusIsWithinTheReservedSize) {
   Status status{.commit = Commit{}};
   status.holdings.emplace();
   status.sent_jobs.resize(kStatusJobCount);
-  status.holdings->published.ranges.resize(SegmentSet::kMaxRangeCount);
+  for (SegmentNumber segment = INT64_MAX; status.holdings->published.append_segment(segment);) --segment;
   status.holdings->partial.resize(Holdings::kMaxPartialCount);
   MessageBuffer buffer;
   EXPECT_LE(encode_message(status, {}, buffer).size() + 48, kMaxStatusSize.bytes);
