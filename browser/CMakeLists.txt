@@ -63,7 +63,7 @@ target_link_options(viewer.wasm PRIVATE -mexec-model=reactor -Qunused-arguments
 set_target_properties(viewer.wasm PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${site})
 
 set(shared_assets codecs.js icon.svg latency_controller.js live_player.js playback_state.js segment_record.js style.css
-    transmuxer.js)
+    transmuxer.js fullscreen_message.js)
 list(TRANSFORM shared_assets PREPEND ${root}/web/)
 include(${root}/cmake/NpmPackage.cmake)
 fetch_mpegts_js(mpegts_js_path)

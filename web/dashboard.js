@@ -103,4 +103,5 @@ export function renderStatistics(statistics, player) {
   document.querySelector('#skipped').classList.toggle('has-skips', statistics.skipped_count > 0);
   const lastSkip = segments.findLast((segment) => segment.state === 'skipped');
   if (lastSkip) setText('#skip-reason', `last: ${lastSkip.skip_reason.replaceAll('_', ' ')}`);
+  else if (!statistics.skipped_count) setText('#skip-reason', 'segments');
 }

@@ -1,6 +1,7 @@
 // Gets segments and statistics from `braidcast watch`. No other playback code knows where they come from.
 
 import { RECORD_HEADER_SIZE, getRecordSize, parseRecord } from './segment_record.js';
+import { TabLimiter } from './tab_limiter.js';
 
 const POLL_INTERVAL_MS = 150;
 const RETRY_DELAY_MS = 500;
@@ -37,6 +38,7 @@ async function readRecords(body, handleRecord) {
 export class HttpSource {
   #segmentRequest = new AbortController();
   #isRefused = false;
+  #tabLimiter = new TabLimiter(() => this.#segmentRequest.abort());
 
   // `handlers` has handleSegment(segment) and handleStatistics(statistics). While the viewer does not answer, the
   // statistics have only a `state`.
@@ -47,6 +49,7 @@ export class HttpSource {
 
   async #receiveSegments(url, handleSegment) {
     for (;; await waitForTimeout(RETRY_DELAY_MS)) {
+      if (this.#tabLimiter.isOverLimit) continue;
       this.#segmentRequest = new AbortController();
       try {
         const response = await fetch(url, { signal: this.#segmentRequest.signal });
@@ -65,7 +68,7 @@ export class HttpSource {
         .catch((error) => ({ state: error.name === 'TimeoutError' ? 'viewer_unresponsive' : 'viewer_unreachable' }));
       // A connection that a network change has broken would otherwise stay open.
       if (statistics.state === 'viewer_unresponsive') this.#segmentRequest.abort();
-      if (statistics.senders && this.#isRefused) statistics.state = 'too_many_players';
+      if (statistics.senders && (this.#isRefused || this.#tabLimiter.isOverLimit)) statistics.state = 'too_many_players';
       handleStatistics(statistics);
     }
   }

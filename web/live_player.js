@@ -43,6 +43,7 @@ export class LivePlayer {
     clearInterval(this.#intervalId);
     this.#listeners.abort();
     this.#destroyTransmuxer();
+    this.#lastFrame.hidden = true; // Another player may use the element.
   }
 
   // By the user, or by a browser that refuses to start by itself.

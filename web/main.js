@@ -1,5 +1,6 @@
 import { listSupportedCodecs } from './codecs.js';
 import { renderStatistics, setText } from './dashboard.js';
+import { renderFullscreenMessage } from './fullscreen_message.js';
 import { HttpSource } from './http_source.js';
 import { LivePlayer } from './live_player.js';
 import { describePlayback } from './playback_state.js';
@@ -13,6 +14,7 @@ function renderPlayback(status) {
   setText('#state', label);
   setText('#message', message);
   setText('#notice', notice);
+  renderFullscreenMessage(video, { label, message });
   document.querySelector('#state').dataset.state = label;
   const { video_codec: videoCodec, audio_codec: audioCodec } = player.latestSegment;
   const size = video.videoWidth && `${video.videoWidth} × ${video.videoHeight}`;

@@ -6,18 +6,25 @@ const STREAM_STATES = {
   no_seeder: ['No connection', 'No server of this stream answers. Check your internet connection. Retrying.'],
   not_started: ['Waiting', 'The stream has not started. It will play here when it does.'],
   starting: ['Starting', 'The stream is about to play.'],
-  source_stopped: ['No signal', 'The broadcaster has stopped sending. Your connection works, and playback will ' +
+  source_stopped: ['No signal', 'The servers have no new video. Your connection works, and playback will ' +
                                 'continue when the signal returns.'],
   delay_too_short: ['Delay too short', 'The live delay is too short for this connection.'],
   skipping: ['Poor connection', 'The video does not arrive in time. Your connection or the servers are too slow.'],
   pool_full: ['Servers full', 'The servers have no room for another viewer. Playback will start when they do.'],
   ended: ['Ended', 'The stream has ended. The next one will play here.'],
+  no_playlist: ['Waiting', 'No stream is available now. It will play here when one is.'],
+  playlist_refused: ['No connection', 'The server of this stream reports an error. Retrying.'],
   viewer_unresponsive: ['Not responding', '"braidcast watch" does not answer. It may be suspended.'],
   viewer_unreachable: ['Disconnected', '"braidcast watch" is not running, or cannot be reached. Playback will ' +
                                        'continue when it is back.'],
   too_many_players: ['Busy', 'Too many players are connected to "braidcast watch". Close one of them.'],
   no_media_source: ['Unsupported', 'This browser cannot play live video in a page. Open the HLS address instead.'],
 };
+
+export function describeStreamState(state) {
+  const [label, message] = STREAM_STATES[state];
+  return { label, message };
+}
 
 function describeUnplayableTrack(kind, cause) {
   return cause === 'scrambled' ? `The ${kind} is scrambled.` : `This browser cannot play ${cause}.`;
@@ -33,7 +40,7 @@ export function describePlayback(status, player) {
   // Buffered media may outlast the stream, but says nothing about a source that is not there.
   const isBuffered = player.isPlaying && ['ended', 'starting', 'skipping'].includes(status.state);
   if (status.state !== 'playing' && !isBuffered) {
-    const [label, message] = STREAM_STATES[status.state];
+    const { label, message } = describeStreamState(status.state);
     const delayMs = status.suggested_live_delay_ms;
     return describeState(label, delayMs ? `${message} Use a live delay of ${delayMs} ms or more.` : message);
   }

@@ -10,68 +10,102 @@ const MIN_SPARE_COUNT = 2;
 const OPTIONAL_RETRY_DELAY_MS = 2000;
 // Lets a seeder that has ended a session finish its restart.
 const RECONNECT_DELAY_MS = 5000;
-// While it has too few. It doubles with each consecutive failure, and the maximum keeps them at about 10.
-const URGENT_RETRY_DELAY_MS = 500;
+// While it has too few, handshakes are as far apart as the outage is old. The maximum keeps the failures at about 10.
+const MIN_URGENT_RETRY_DELAY_MS = 700;
 const MAX_URGENT_RETRY_DELAY_MS = 25_000;
-const LINK_CHECK_INTERVAL_MS = 1000;
+const CONNECT_TIMEOUT_MS = 10_000;
+const LINK_CHECK_INTERVAL_MS = 250;
+const LINK_CHECK_TIMEOUT_MS = 3000;
+const MAX_LINK_ANSWER_AGE_MS = 2000;
 
 export class HandshakeLimiter {
+  #isThrottled;
   #pendingCount = 0;
   #failures = []; // Each has an `address` and a `time`. Oldest first.
-  #consecutiveFailureCount = 0;
+  #outageTime = null; // Of the first failure since the last success.
+  #startTime = -Infinity; // Of the latest handshake.
+  #answerTime = -Infinity; // Of the latest datagram from any seeder.
   #endTimes = new Map(); // By address, of the last session or failed handshake.
   #failedAddresses = new Set(); // Whose last handshake failed.
   #linkCheckTime = -Infinity;
-  #linkAnswerTime = -Infinity;
+  #linkAnswer = { checkTime: -Infinity, time: -Infinity };
   #lastEndTime = -Infinity;
+
+  // `isThrottled` tells whether the browser delays handshakes after failed ones.
+  constructor(isThrottled) {
+    this.#isThrottled = isThrottled;
+  }
+
+  // Includes the longest time for which the browser may delay the start. A shorter one would cancel every handshake.
+  get connectTimeoutMs() {
+    const delayMs = Math.min(7.5 * 2 ** (this.#failures.length + this.#pendingCount), 90_000);
+    return CONNECT_TIMEOUT_MS + (this.#isThrottled ? delayMs : 0);
+  }
 
   // `sessionCount` is the number of sessions whose seeders answer.
   canStartHandshake(now, address, sessionCount) {
-    if (!this.#isHandshakeDue(now, address, sessionCount)) return false;
+    this.#failures = this.#failures.filter(({ time }) => now - time < FAILURE_MEMORY_MS);
+    // A session that has been silent since another one ended may be about to end for the same reason.
+    const hasContact = sessionCount > 0 && this.#answerTime > this.#lastEndTime;
+    if (!this.#isHandshakeDue(now, address, sessionCount, hasContact)) return false;
     // The web server may be down too, so its silence only delays a handshake.
-    return sessionCount > 0 || now - this.#lastEndTime >= MAX_URGENT_RETRY_DELAY_MS || this.#checkHomeLink(now);
+    return hasContact || !this.#isThrottled || now - this.#lastEndTime >= MAX_URGENT_RETRY_DELAY_MS ||
+      this.#checkHomeLink(now);
   }
 
   // Returns whether the page's web server has just answered. Unlike a handshake, asking it can fail at no cost.
   #checkHomeLink(now) {
-    if (now - this.#linkAnswerTime < 2 * LINK_CHECK_INTERVAL_MS) return true;
-    if (now - this.#linkCheckTime < LINK_CHECK_INTERVAL_MS) return false;
+    const { checkTime, time } = this.#linkAnswer;
+    if (checkTime >= this.#lastEndTime && now - time < MAX_LINK_ANSWER_AGE_MS) return true;
+    if (now - this.#linkCheckTime < LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 20) return false;
     this.#linkCheckTime = now;
-    fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(3 * LINK_CHECK_INTERVAL_MS) })
-      .then(() => (this.#linkAnswerTime = performance.now()), () => (this.#consecutiveFailureCount = 0));
+    fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(LINK_CHECK_TIMEOUT_MS) })
+      .then(() => (this.#linkAnswer = { checkTime: now, time: performance.now() }), () => (this.#outageTime = null));
     return false;
   }
 
-  #isHandshakeDue(now, address, sessionCount) {
-    if (this.#pendingCount >= MAX_PENDING_COUNT) return false;
-    this.#failures = this.#failures.filter(({ time }) => now - time < FAILURE_MEMORY_MS);
-    const failureAgeMs = now - (this.#failures.at(-1)?.time ?? -Infinity);
-    if (sessionCount >= MIN_SENDER_COUNT + (this.#endTimes.has(address) ? 0 : MIN_SPARE_COUNT)) {
-      return failureAgeMs >= OPTIONAL_RETRY_DELAY_MS * 2 ** this.#failures.length &&
-        now - (this.#endTimes.get(address) ?? -Infinity) >= RECONNECT_DELAY_MS;
+  #isHandshakeDue(now, address, sessionCount, hasContact) {
+    const endAgeMs = now - (this.#endTimes.get(address) ?? -Infinity);
+    if (this.#pendingCount >= MAX_PENDING_COUNT) {
+      return !this.#isThrottled && !hasContact && now - this.#startTime >= LINK_CHECK_INTERVAL_MS;
     }
-    if (this.#consecutiveFailureCount === 0 || (sessionCount > 0 && !this.#failedAddresses.has(address))) return true;
-    const delayMs = Math.min(URGENT_RETRY_DELAY_MS * 2 ** this.#consecutiveFailureCount, MAX_URGENT_RETRY_DELAY_MS);
+    if (sessionCount >= MIN_SENDER_COUNT + (this.#endTimes.has(address) ? 0 : MIN_SPARE_COUNT)) {
+      const failureAgeMs = now - (this.#failures.at(-1)?.time ?? -Infinity);
+      return failureAgeMs >= OPTIONAL_RETRY_DELAY_MS * 2 ** this.#failures.length && endAgeMs >= RECONNECT_DELAY_MS;
+    }
+    const hasFailed = this.#failedAddresses.has(address);
+    if (!this.#isThrottled) return !hasFailed || endAgeMs >= MIN_URGENT_RETRY_DELAY_MS;
+    // Without contact, one handshake shows whether the seeders of ended sessions are back.
+    if (this.#outageTime === null) return hasContact || this.#pendingCount === 0 || !this.#endTimes.has(address);
+    if (hasContact && !hasFailed) return true;
+    if (this.#pendingCount > 0) return false;
+    if (!this.#endTimes.has(address)) return true;
+    const delayMs = Math.max(MIN_URGENT_RETRY_DELAY_MS, Math.min(this.#startTime - this.#outageTime, MAX_URGENT_RETRY_DELAY_MS));
     // The seeders that have failed least often are due first.
     const ownFailureCount = this.#failures.filter((failure) => failure.address === address).length;
-    return this.#pendingCount === 0 && failureAgeMs >= delayMs + URGENT_RETRY_DELAY_MS * ownFailureCount;
+    return now - this.#startTime >= delayMs + MIN_URGENT_RETRY_DELAY_MS * ownFailureCount;
   }
 
-  recordStart() {
+  recordStart(now) {
     ++this.#pendingCount;
+    this.#startTime = now;
   }
 
   recordResult(now, address, isSuccess) {
     --this.#pendingCount;
     if (isSuccess) {
-      this.#consecutiveFailureCount = 0;
+      this.#outageTime = null;
+      this.#answerTime = now;
       this.#failedAddresses.delete(address);
     } else {
-      // Handshakes that overlap count once.
-      if (this.#pendingCount === 0 || this.#consecutiveFailureCount === 0) ++this.#consecutiveFailureCount;
+      this.#outageTime ??= now;
       this.#failedAddresses.add(address);
       this.#failures.push({ address, time: now });
     }
+  }
+
+  recordAnswer(now) {
+    this.#answerTime = now;
   }
 
   recordEnd(now, address) {

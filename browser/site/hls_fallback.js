@@ -1,57 +1,112 @@
 // Plays the broadcaster's HLS address where WebTransport is missing or blocked.
 
-const RETRY_DELAY_MS = 2000;
+import { describeStreamState } from './playback_state.js';
+
+const CONTROL_INTERVAL_MS = 2000;
+const PLAYLIST_TIMEOUT_MS = 5000;
+const PROGRESS_TIMEOUT_MS = 1000;
+// Three target durations. A CDN serves its last playlist for as long as no origin has a newer one.
+const MAX_PLAYLIST_AGE_MS = 6000;
+// Without progress although the playlist advances.
+const RESTART_TIMEOUT_MS = 20_000;
+// In target durations. The maximum is above the longest playlist.
+const HLS_CONFIG = { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 12 };
 
 export class HlsFallback {
   #video;
+  #url;
   #hls = null;
-  #retryTimer;
-  #isDestroyed = false;
-  #hasFailed = false;
+  #listeners = new AbortController();
+  #isActive = false; // The element has a source that has neither failed nor ended.
+  #startTime = 0;
+  #pauseTime = Infinity;
+  #progress = { time: -Infinity, position: 0 };
+  #playlist = { text: '', changeTime: 0 };
+  #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
 
   constructor(video, url) {
     this.#video = video;
-    this.#startPlayback(url).catch(() => (this.#hasFailed = true));
+    this.#url = url;
+    const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
+    addListener('timeupdate', () => this.#recordProgress());
+    addListener('pause', () => (this.#pauseTime = performance.now()));
+    addListener('play', () => performance.now() - this.#pauseTime > CONTROL_INTERVAL_MS && this.#startPlayback());
+    for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
+    this.#controlPlayback();
   }
 
   // Returns a state as describePlayback does.
   describePlayback() {
-    const video = this.#video;
     const notice = 'Playing over HLS, with a longer delay.';
-    if (video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) {
-      this.#hasFailed = false;
-      return { label: video.paused ? 'Paused' : 'Live', message: '', notice };
-    }
-    if (this.#hasFailed) return { label: 'No connection', message: 'The stream cannot be loaded.', notice: '' };
-    return { label: video.ended ? 'Ended' : 'Buffering', message: '', notice };
+    if (this.#isPlaying) return { label: 'Live', message: '', notice };
+    if (this.#playlistState !== 'playing') return { ...describeStreamState(this.#playlistState), notice: '' };
+    return { label: this.#isPaused ? 'Paused' : 'Buffering', message: '', notice };
   }
 
   destroy() {
-    this.#isDestroyed = true;
-    clearTimeout(this.#retryTimer);
+    this.#listeners.abort();
     this.#hls?.destroy();
-    this.#video.onerror = null;
     this.#video.removeAttribute('src');
     this.#video.load();
   }
 
-  async #startPlayback(url) {
-    await import('./hls.light.min.js');
-    if (this.#isDestroyed) return;
-    const scheduleRetry = () => {
-      this.#hasFailed = true;
-      clearTimeout(this.#retryTimer);
-      this.#retryTimer = setTimeout(() => this.#startPlayback(url), RETRY_DELAY_MS);
-    };
+  get #isPlaying() {
+    return !this.#video.paused && performance.now() - this.#progress.time < PROGRESS_TIMEOUT_MS;
+  }
+
+  get #isPaused() {
+    return this.#isActive && this.#video.paused;
+  }
+
+  #recordProgress() {
+    const { currentTime, seeking } = this.#video;
+    if (!seeking && currentTime > this.#progress.position) this.#progress.time = performance.now();
+    this.#progress.position = currentTime;
+  }
+
+  // While the picture stands, the playlist tells why, and when to start again.
+  async #controlPlayback() {
+    const { signal } = this.#listeners;
+    for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, CONTROL_INTERVAL_MS))) {
+      if (this.#isPlaying) {
+        this.#playlistState = 'playing';
+        continue;
+      }
+      const previousState = this.#playlistState;
+      this.#playlistState = await this.#fetchPlaylistState().catch(() => 'no_seeder');
+      // A browser's own HLS player needs no CORS, unlike fetch.
+      if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
+      if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
+      const stallMs = performance.now() - Math.max(this.#startTime, this.#progress.time);
+      if (!this.#isActive || previousState !== 'playing' || stallMs > RESTART_TIMEOUT_MS) this.#startPlayback();
+    }
+  }
+
+  async #fetchPlaylistState() {
+    // A browser remembers a failed import by its URL.
+    if (!window.Hls) await import(`./hls.light.min.js#${performance.now()}`);
+    const response = await fetch(this.#url, { cache: 'no-store', signal: AbortSignal.timeout(PLAYLIST_TIMEOUT_MS) });
+    if (response.status === 503) return this.#progress.time > 0 ? 'source_stopped' : 'no_playlist';
+    if (!response.ok) return 'playlist_refused';
+    const text = await response.text();
+    if (text !== this.#playlist.text) this.#playlist = { text, changeTime: performance.now() };
+    if (text.includes('#EXT-X-ENDLIST')) return 'ended';
+    return performance.now() - this.#playlist.changeTime > MAX_PLAYLIST_AGE_MS ? 'source_stopped' : 'playing';
+  }
+
+  #startPlayback() {
+    if (!window.Hls || this.#listeners.signal.aborted) return;
     this.#hls?.destroy();
+    this.#isActive = true;
+    this.#startTime = performance.now();
+    this.#pauseTime = Infinity;
     if (Hls.isSupported()) {
-      this.#hls = new Hls();
-      this.#hls.on(Hls.Events.ERROR, (_, error) => error.fatal && scheduleRetry());
-      this.#hls.loadSource(url);
+      this.#hls = new Hls(HLS_CONFIG);
+      this.#hls.on(Hls.Events.ERROR, (_, error) => (this.#isActive &&= !error.fatal));
+      this.#hls.loadSource(this.#url);
       this.#hls.attachMedia(this.#video);
     } else {
-      this.#video.onerror = scheduleRetry;
-      this.#video.src = url;
+      this.#video.src = this.#url;
     }
     this.#video.play().catch(() => {}); // If the browser refuses to start by itself, its controls show a play button.
   }

@@ -1,3 +1,7 @@
+import { renderFullscreenMessage } from './fullscreen_message.js';
+
+const RETRY_DELAY_MS = 3000;
+
 const video = document.querySelector('video');
 const unmuteButton = document.getElementById('unmute');
 
@@ -7,7 +11,9 @@ function renderStatus({ state, label, message, notice }) {
     if (element.textContent !== text) element.textContent = text; // Screen readers announce each assignment.
   }
   document.getElementById('state').dataset.state = label;
-  video.controls = video.readyState >= HTMLMediaElement.HAVE_METADATA || state === 'hls';
+  renderFullscreenMessage(video, { label, message });
+  // Once shown they stay, since the element would lose the focus without them.
+  video.controls ||= video.readyState >= HTMLMediaElement.HAVE_METADATA || state === 'hls';
   unmuteButton.hidden = label !== 'Live' || notice.startsWith('No sound');
 }
 
@@ -18,7 +24,12 @@ async function fetchConfig() {
 }
 
 async function startPlayer() {
-  const [config, { BraidcastPlayer }] = await Promise.all([fetchConfig(), import('./braidcast.js')]);
+  const [config, { BraidcastPlayer }] = await Promise.all([fetchConfig(), import('./braidcast.js').catch(() => ({}))]);
+  if (!BraidcastPlayer) {
+    // Only a reload repeats a failed import. The web server has just answered.
+    setTimeout(() => location.reload(), RETRY_DELAY_MS);
+    throw new Error('its scripts did not load');
+  }
   // Browsers send the fragment to no server, not even in a Referer header.
   const player = new BraidcastPlayer(video, {
     token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
@@ -28,9 +39,15 @@ async function startPlayer() {
   player.addEventListener('status', ({ detail }) => renderStatus(detail));
 }
 
+function startPlayerWithRetries() {
+  startPlayer().catch((error) => {
+    renderStatus({ label: 'Disconnected', message: `This page is not set up: ${error.message}. Retrying.`, notice: '' });
+    setTimeout(startPlayerWithRetries, RETRY_DELAY_MS * (1 + Math.random()));
+  });
+}
+
 document.getElementById('load-failure').remove();
 unmuteButton.addEventListener('click', () => (video.muted = false));
 video.addEventListener('volumechange', () => video.muted || unmuteButton.remove());
 addEventListener('hashchange', () => location.reload());
-startPlayer().catch((error) => (
-  renderStatus({ label: 'Disconnected', message: `This page is not set up: ${error.message}.`, notice: '' })));
+startPlayerWithRetries();

@@ -3,10 +3,9 @@
 import { DatagramWriter } from './datagram_writer.js';
 import { HandshakeLimiter } from './handshake_limiter.js';
 
+const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 // See QuicConnection::limit_coalescing in src/webtransport.
-const SESSION_PATH = navigator.userAgent.includes('Firefox/') ? '/braidcast?limit-coalescing' : '/braidcast';
-// Includes the time for which Chromium delays the start of a handshake.
-const CONNECT_TIMEOUT_MS = 10_000;
+const SESSION_PATH = IS_FIREFOX ? '/braidcast?limit-coalescing' : '/braidcast';
 // Eight senders, and spare sessions for a failover without a handshake. Both sides close idle ones after 30 s.
 const MAX_SESSION_COUNT = 24;
 // A session that was used this recently may be a sender's, and is not replaced.
@@ -35,7 +34,7 @@ export class SessionPool {
   #certificates;
   #handlers;
   #sessions = new Map();
-  #limiter = new HandshakeLimiter();
+  #limiter = new HandshakeLimiter(!IS_FIREFOX);
   #spacedSendTime = -Infinity;
   #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
 
@@ -85,8 +84,8 @@ export class SessionPool {
   async #runSession(address, session) {
     const { transport } = session;
     const closed = transport.closed.catch(() => {});
-    this.#limiter.recordStart();
-    const timeout = new Promise((resolve) => setTimeout(resolve, CONNECT_TIMEOUT_MS, false));
+    this.#limiter.recordStart(performance.now());
+    const timeout = new Promise((resolve) => setTimeout(resolve, this.#limiter.connectTimeoutMs, false));
     const isReady = await Promise.race([transport.ready.then(() => true, () => false), timeout]);
     this.#limiter.recordResult(performance.now(), address, isReady);
     if (!isReady) return transport.close();
@@ -105,6 +104,7 @@ export class SessionPool {
     const reader = session.transport.datagrams.readable.getReader();
     for (let payload; (payload = (await reader.read().catch(() => ({}))).value);) {
       this.#unansweredTime = session.unansweredTime = Infinity;
+      this.#limiter.recordAnswer(performance.now());
       this.#handlers.handleDatagram(address, payload);
     }
   }

@@ -2,6 +2,7 @@ import pytest
 
 pytest.register_assert_rewrite("deployment", "processes", "streams")
 
+from browser_site import Site  # noqa: E402
 from deployment import Deployment  # noqa: E402
 from players import Browser  # noqa: E402
 from streams import encode_sample  # noqa: E402
@@ -16,6 +17,13 @@ def deployment(tmp_path):
     """Fresh keys and no process. Processes that a test starts through it end with the test."""
     with Deployment(tmp_path) as instance:
         yield instance
+
+
+@pytest.fixture
+def site(deployment):
+    with Site(deployment) as instance:
+        yield instance
+        instance.shutdown()
 
 
 @pytest.fixture

@@ -3,17 +3,10 @@ from pathlib import Path
 
 import pytest
 
-from browser_site import BROWSERS, Site, start_relayed_seeder, start_seeders_behind_link
+from browser_site import BROWSERS, start_relayed_seeder, start_seeders_behind_link
 from players import start_nginx, start_server_viewer
 from processes import allocate_address, run_braidcast, wait_until
 from test_failover import start_feed
-
-
-@pytest.fixture
-def site(deployment):
-    with Site(deployment) as instance:
-        yield instance
-        instance.shutdown()
 
 
 def wait_for_status(browser, label):

@@ -1,0 +1,18 @@
+// A video element in full screen hides the page, and so its message.
+
+// These last until the user or the broadcaster acts.
+const FINAL_LABELS = ['No access', 'Ended', 'Disconnected', 'Unsupported'];
+const CUE_END_S = 1e9;
+
+let track;
+
+// Shows the message of a passing state as a caption, and leaves full screen for another.
+export function renderFullscreenMessage(video, { label, message }) {
+  const text = document.fullscreenElement === video ? message : '';
+  if (text && FINAL_LABELS.includes(label)) document.exitFullscreen().catch(() => {});
+  if (text === (track?.cues?.[0]?.text ?? '')) return;
+  track ??= video.addTextTrack('captions', 'Status');
+  track.mode = 'showing';
+  for (const cue of [...track.cues]) track.removeCue(cue);
+  if (text) track.addCue(new VTTCue(0, CUE_END_S, text));
+}
