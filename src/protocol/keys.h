@@ -21,6 +21,8 @@ struct Claims {
   std::uint8_t viewer_limit = 0;    // Of an issued token, up to kMaxViewerLimit. 0 is unlimited.
   // Not part of the token: each viewer draws it. It is sent only with a `viewer_limit`.
   std::uint32_t viewer_id = 0;
+  // Not part of the token, and sent only in a Hello: it travels within WebTransport, where no observer can record it.
+  bool is_in_session = false;
 
   bool operator==(const Claims&) const = default;
 };

@@ -14,6 +14,8 @@ constexpr double kJitterMargin = 0.004;
 
 constexpr double kControlShare = 0.1;
 constexpr double kUnauthenticatedShare = 0.02;
+// Handshakes cannot be told apart before their token arrives, so they may also use this much of an idle cap.
+constexpr double kSpareShare = 0.25;
 constexpr Duration kShareBucketDuration = 250ms;
 
 // The owner may send a message to each member of a large pool at once. A later handshake reply than this has been
@@ -42,6 +44,8 @@ void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capaci
   bucket_.set_rate(now, limit * (1 - kJitterMargin) - batch_size * 2 / Duration{1s}, depth);
   set_share(control_bucket_, now, std::max(limit, grant_capacity) * kControlShare);
   set_share(unauthenticated_bucket_, now, limit * kUnauthenticatedShare);
+  unauthenticated_reserve_ = std::max(kMaxIpPacketSize, limit * kUnauthenticatedShare * (kShareBucketDuration / 2));
+  set_share(spare_bucket_, now, limit * kSpareShare);
   owner_queue_.max_size = std::max(kMinQueueSize, limit * kOwnerQueueDuration);
   handshake_queue_.max_size = std::max(kMinQueueSize, limit * kHandshakeQueueDuration);
 }
@@ -89,18 +93,25 @@ void PacedOutput::send_handshake_reply(TimePoint now, const Endpoint& destinatio
 }
 
 void PacedOutput::send_unauthenticated_reply(TimePoint now, const Endpoint& destination, ByteView message) {
-  if (!has_budget(now, false)) return;
+  if (!bucket_.has_tokens(now, {0}) || !unauthenticated_bucket_.has_tokens(now, unauthenticated_reserve_)) return;
   unauthenticated_bucket_.consume_tokens(now, send_burst(now, {destination, {}, message}, 0));
 }
 
-bool PacedOutput::has_budget(TimePoint now, bool is_authenticated) const {
-  return bucket_.has_tokens(now, {0}) && (is_authenticated || unauthenticated_bucket_.has_tokens(now, {0}));
+bool PacedOutput::has_budget(TimePoint now, TrafficClass traffic_class) const {
+  const DataSize reserve = traffic_class == TrafficClass::kExcess ? unauthenticated_reserve_ : DataSize{};
+  return bucket_.has_tokens(now, {0}) && (traffic_class == TrafficClass::kAuthenticated || has_spare_capacity(now) ||
+                                          unauthenticated_bucket_.has_tokens(now, reserve));
 }
 
-void PacedOutput::consume_budget(TimePoint now, DataSize size, bool is_authenticated) {
+void PacedOutput::consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) {
+  if (traffic_class != TrafficClass::kAuthenticated)
+    (has_spare_capacity(now) ? spare_bucket_ : unauthenticated_bucket_).consume_tokens(now, size);
   bucket_.consume_tokens(now, size);
-  if (!is_authenticated) unauthenticated_bucket_.consume_tokens(now, size);
   sent_size_ += size;
+}
+
+bool PacedOutput::has_spare_capacity(TimePoint now) const {
+  return !has_media_backlog_ && spare_bucket_.has_tokens(now, {0});
 }
 
 void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> messages) {

@@ -59,9 +59,11 @@ class PacedOutput final : public TransportBudget {
   // When the next queued message may be sent, or kNever.
   [[nodiscard]] TimePoint get_queue_timeout() const;
 
-  [[nodiscard]] bool has_budget(TimePoint now, bool is_authenticated) const override;
-  void consume_budget(TimePoint now, DataSize size, bool is_authenticated) override;
-  void add_burst_overhead(DataSize size) override { consume_budget(bucket_.get_update_time(), size, true); }
+  [[nodiscard]] bool has_budget(TimePoint now, TrafficClass traffic_class) const override;
+  void consume_budget(TimePoint now, DataSize size, TrafficClass traffic_class) override;
+  void add_burst_overhead(DataSize size) override {
+    consume_budget(bucket_.get_update_time(), size, TrafficClass::kAuthenticated);
+  }
 
   [[nodiscard]] DataSize get_sent_size() const { return sent_size_; }
 
@@ -76,6 +78,7 @@ class PacedOutput final : public TransportBudget {
     void pop_message();
   };
 
+  [[nodiscard]] bool has_spare_capacity(TimePoint now) const;
   [[nodiscard]] TimePoint get_message_time() const;
   [[nodiscard]] TimePoint get_train_time() const;
 
@@ -83,6 +86,8 @@ class PacedOutput final : public TransportBudget {
   TokenBucket bucket_;
   TokenBucket control_bucket_;
   TokenBucket unauthenticated_bucket_;
+  DataSize unauthenticated_reserve_;  // The level of that bucket below which kExcess gets nothing.
+  TokenBucket spare_bucket_;
   int max_burst_packet_count_ = 1;
   bool has_media_backlog_ = false;
   DataSize sent_size_;

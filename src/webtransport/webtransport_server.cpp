@@ -13,6 +13,11 @@ constexpr Duration kAuthenticationTimeout = 10s;
 constexpr Duration kIdleTimeout = 30s;
 // With more unauthenticated sessions, a client must prove its address before it costs a TLS handshake.
 constexpr std::size_t kMaxUnvalidatedCount = 128;
+// An address's further handshakes, and a session's further bytes before its token, are TrafficClass::kExcess.
+constexpr Duration kHandshakeInterval = 2s;
+constexpr int kMaxHandshakeBurstCount = 8;
+constexpr DataSize kMaxHandshakeSize{8000};
+constexpr std::size_t kAddressBucketCount = 16'384;
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
 
@@ -37,19 +42,22 @@ DataSize compute_ip_size(const Endpoint& destination, std::size_t size, std::siz
 class WebTransportServer::Session : private QuicObserver {
  public:
   Session(TimePoint now, WebTransportServer& server, std::uint32_t index, const Endpoint& peer,
-          const InitialPacket& initial, const QuicConnectionId& initial_id)
+          const InitialPacket& initial, const QuicConnectionId& initial_id, TrafficClass traffic_class)
       : server_(server),
         index_(index),
         peer_(peer),
         expiry_time_(now + kAuthenticationTimeout),
+        traffic_class_(traffic_class),
         connection_(now, server.get_tls_context(), server.reset_secret_, peer, &initial, *this) {
     Session::handle_connection_id(initial_id, true);
     ++server_.unauthenticated_count_;
+    permit_eviction(now);
   }
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() override {
-    server_.unauthenticated_count_ -= is_authenticated_ ? 0 : 1;
+    server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
+    forbid_eviction();
     for (const QuicConnectionId& id : ids_) server_.sessions_by_id_.erase(id);
     const auto entry = server_.sessions_by_peer_.find(peer_);
     if (entry != server_.sessions_by_peer_.end() && entry->second == this) server_.sessions_by_peer_.erase(entry);
@@ -67,8 +75,11 @@ class WebTransportServer::Session : private QuicObserver {
     const auto datagrams = list_datagrams(burst);
     if (datagrams.empty()) return;
     if (proves_credential(datagrams[0])) {
-      server_.unauthenticated_count_ -= std::exchange(is_authenticated_, true) ? 0 : 1;
+      server_.unauthenticated_count_ -= is_authenticated() ? 0 : 1;
+      traffic_class_ = TrafficClass::kAuthenticated;
       expiry_time_ = now + kIdleTimeout;
+      if (static_cast<MessageType>(datagrams[0][0]) != MessageType::kWelcome) connection_time_ = now;
+      now - connection_time_ < kConnectionIdleTimeout ? forbid_eviction() : permit_eviction(now);
     }
     burst_size_ = {};
     connection_.send_datagrams(now, datagram_prefix_, datagrams);
@@ -80,13 +91,27 @@ class WebTransportServer::Session : private QuicObserver {
 
   // Returns whether the session is still open.
   bool process_timeouts(TimePoint now) {
-    if (now >= expiry_time_) connection_.close_connection(now, Http3Error::kNoError);
+    if (now >= expiry_time_) close_session(now);
     connection_.process_timeouts(now);
     update_timeout(now + 1ms);
     return !connection_.is_closed();
   }
 
+  void close_session(TimePoint now) { connection_.close_connection(now, Http3Error::kNoError); }
+
  private:
+  [[nodiscard]] bool is_authenticated() const { return traffic_class_ == TrafficClass::kAuthenticated; }
+
+  void permit_eviction(TimePoint now) {
+    if (eviction_entry_) return;
+    eviction_entry_ = {now, index_, compute_reporter_tag(peer_)};
+    server_.eviction_order_.add_session(*eviction_entry_);
+  }
+
+  void forbid_eviction() {
+    if (const auto entry = std::exchange(eviction_entry_, {})) server_.eviction_order_.remove_session(*entry);
+  }
+
   void update_timeout(TimePoint earliest_time) {
     server_.timeouts_.set_time(index_, std::max(earliest_time, std::min(expiry_time_, connection_.get_next_timeout())));
   }
@@ -122,8 +147,9 @@ class WebTransportServer::Session : private QuicObserver {
     const DataSize size = compute_ip_size(destination, packets.size(), segment_size);
     if (has_datagrams) {
       burst_size_ += size;
-    } else if (server_.budget_.has_budget(now, is_authenticated_)) {
-      server_.budget_.consume_budget(now, size, is_authenticated_);
+    } else if (server_.budget_.has_budget(now, traffic_class_)) {
+      server_.budget_.consume_budget(now, size, traffic_class_);
+      if (!is_authenticated() && (handshake_size_ += size) > kMaxHandshakeSize) traffic_class_ = TrafficClass::kExcess;
     } else {
       return;
     }
@@ -139,7 +165,10 @@ class WebTransportServer::Session : private QuicObserver {
   TimePoint expiry_time_;
   TimePoint arrival_time_ = kNever;  // Of the packet that is being received.
   DataSize burst_size_;              // Of the burst that is being sent.
-  bool is_authenticated_ = false;
+  DataSize handshake_size_;
+  TrafficClass traffic_class_;
+  TimePoint connection_time_ = kDistantPast;  // Of the seeder's latest message on a connection.
+  std::optional<EvictionOrder::Entry> eviction_entry_;
   std::vector<QuicConnectionId> ids_;
   Http3Acceptor http3_;
   Bytes datagram_prefix_;  // Empty until the session is accepted.
@@ -164,17 +193,29 @@ void WebTransportServer::receive_packet(TimePoint now, const Datagram& packet) {
 
 WebTransportServer::Session* WebTransportServer::accept_connection(TimePoint now, const Datagram& packet,
                                                                    const QuicConnectionId& id) {
-  if (!budget_.has_budget(now, false)) return nullptr;
   if (!has_long_header(packet.payload)) {
-    send_stateless_reply(now, packet.source, encode_stateless_reset(reset_secret_, id, packet.payload.size()));
+    if (budget_.has_budget(now, TrafficClass::kExcess)) {
+      send_stateless_reply(now, packet.source, encode_stateless_reset(reset_secret_, id, packet.payload.size()),
+                           TrafficClass::kExcess);
+    }
     return nullptr;
   }
-  if (get_session_count() >= config_.max_session_count) return nullptr;
+  const std::uint32_t address_tag = compute_reporter_tag(packet.source);
+  const TrafficClass traffic_class = classify_handshake(now, address_tag);
+  if (!budget_.has_budget(now, traffic_class)) return nullptr;
+  const bool is_full = get_session_count() >= config_.max_session_count;
+  const std::optional<std::uint32_t> victim_index =
+      is_full ? eviction_order_.find_victim(now, address_tag) : std::nullopt;
+  if (is_full && !victim_index) return nullptr;
   const std::optional<InitialPacket> initial = parse_initial_packet(now, token_secret_, packet.source, packet.payload);
   if (!initial) return nullptr;
-  if (unauthenticated_count_ >= kMaxUnvalidatedCount && initial->original_destination_id.empty()) {
-    send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial));
+  if ((is_full || unauthenticated_count_ >= kMaxUnvalidatedCount) && initial->original_destination_id.empty()) {
+    send_stateless_reply(now, packet.source, encode_retry(now, token_secret_, packet.source, *initial), traffic_class);
     return nullptr;
+  }
+  if (victim_index) {
+    sessions_[*victim_index]->close_session(now);
+    remove_session(*victim_index);
   }
   if (free_indexes_.empty()) {
     free_indexes_.push_back(sessions_.size());
@@ -182,13 +223,27 @@ WebTransportServer::Session* WebTransportServer::accept_connection(TimePoint now
   }
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
-  sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id);
+  sessions_[index] = std::make_unique<Session>(now, *this, index, packet.source, *initial, id, traffic_class);
   return sessions_[index].get();
 }
 
-void WebTransportServer::send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet) {
+TrafficClass WebTransportServer::classify_handshake(TimePoint now, std::uint32_t address_tag) {
+  handshake_times_.resize(kAddressBucketCount, kDistantPast);
+  TimePoint& time = handshake_times_[address_tag % kAddressBucketCount];
+  if (time >= now + kMaxHandshakeBurstCount * kHandshakeInterval) return TrafficClass::kExcess;
+  time = std::max(time, now) + kHandshakeInterval;
+  return TrafficClass::kUnauthenticated;
+}
+
+void WebTransportServer::remove_session(std::uint32_t index) {
+  sessions_[index].reset();
+  free_indexes_.push_back(index);
+}
+
+void WebTransportServer::send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet,
+                                              TrafficClass traffic_class) {
   if (packet.empty()) return;
-  budget_.consume_budget(now, compute_ip_size(destination, packet.size(), packet.size()), false);
+  budget_.consume_budget(now, compute_ip_size(destination, packet.size(), packet.size()), traffic_class);
   output_.send_segments(destination, packet, packet.size());
 }
 
@@ -207,9 +262,7 @@ void WebTransportServer::send_burst(TimePoint now, const Burst& burst) {
 void WebTransportServer::process_timeouts(TimePoint now) {
   for (int count = 0; count < kMaxTimeoutCount && timeouts_.get_first_time() <= now; ++count) {
     const std::uint32_t index = timeouts_.get_first_index();
-    if (sessions_[index]->process_timeouts(now)) continue;
-    sessions_[index].reset();
-    free_indexes_.push_back(index);
+    if (!sessions_[index]->process_timeouts(now)) remove_session(index);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "common/indexed_heap.h"
 #include "protocol/transport_budget.h"
+#include "webtransport/eviction_order.h"
 #include "webtransport/quic_packets.h"
 #include "webtransport/tls_context.h"
 #include "webtransport/tunnel.h"
@@ -43,7 +44,10 @@ class WebTransportServer : public Tunnel {
 
   // Returns null unless `packet` starts a connection.
   Session* accept_connection(TimePoint now, const Datagram& packet, const QuicConnectionId& id);
-  void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet);
+  // Counts a handshake from `address_tag`.
+  TrafficClass classify_handshake(TimePoint now, std::uint32_t address_tag);
+  void send_stateless_reply(TimePoint now, const Endpoint& destination, ByteView packet, TrafficClass traffic_class);
+  void remove_session(std::uint32_t index);
   const TlsContext& get_tls_context();
 
   WebTransportConfig config_;
@@ -57,6 +61,8 @@ class WebTransportServer : public Tunnel {
   absl::flat_hash_map<QuicConnectionId, Session*> sessions_by_id_;
   absl::flat_hash_map<Endpoint, Session*> sessions_by_peer_;
   IndexedHeap timeouts_;
+  EvictionOrder eviction_order_;
+  std::vector<TimePoint> handshake_times_;  // By hash of the address: when its handshakes so far stop counting.
   std::vector<std::uint32_t> free_indexes_;
   std::vector<std::unique_ptr<Session>> sessions_;  // Last, because a session removes itself from the maps.
 };

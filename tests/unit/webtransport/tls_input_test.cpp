@@ -37,9 +37,9 @@ class TlsInputTest : public testing::Test, public TunnelOutput, public Transport
     return callbacks;
   }
 
-  [[nodiscard]] bool has_budget(TimePoint /*now*/, bool /*is_authenticated*/) const override { return true; }
+  [[nodiscard]] bool has_budget(TimePoint /*now*/, TrafficClass /*traffic_class*/) const override { return true; }
   void add_burst_overhead(DataSize /*size*/) override {}
-  void consume_budget(TimePoint /*now*/, DataSize /*size*/, bool /*is_authenticated*/) override {}
+  void consume_budget(TimePoint /*now*/, DataSize /*size*/, TrafficClass /*traffic_class*/) override {}
   void deliver_datagram(const Datagram& /*datagram*/) override {}
   void send_segments(const Endpoint& /*destination*/, ByteView packet, std::size_t /*segment_size*/) override {
     ngtcp2_conn_read_pkt(client, path.get_path(), nullptr, packet.data(), packet.size(), to_timestamp(now));

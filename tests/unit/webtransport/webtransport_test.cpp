@@ -11,10 +11,17 @@ namespace braidcast {
 namespace {
 
 constexpr Endpoint kServerEndpoint = Endpoint::from_ipv4(0x7F000001, 7000);
-constexpr ByteArray<30> kHello{static_cast<std::uint8_t>(MessageType::kHello)};
 constexpr ByteArray<70> kStatus{static_cast<std::uint8_t>(MessageType::kStatus)};
 constexpr ByteArray<10> kRefusal{static_cast<std::uint8_t>(MessageType::kRefusal)};
 constexpr Duration kOneWayDelay = 150ms;
+
+Bytes encode_hello(bool is_in_session) {
+  MessageBuffer buffer;
+  const ByteView hello = encode_message(Hello{.claims = {.is_in_session = is_in_session}}, MacKey{}, buffer);
+  return {hello.begin(), hello.end()};
+}
+
+const Bytes kHello = encode_hello(true);
 
 // A server and its clients on a network in virtual time.
 class WebTransportTest : public testing::Test, public TransportBudget {
@@ -59,14 +66,18 @@ class WebTransportTest : public testing::Test, public TransportBudget {
 
   WebTransportTest() { restart_server(); }
 
-  [[nodiscard]] bool has_budget(TimePoint /*now*/, bool /*is_authenticated*/) const override { return is_under_cap; }
-  void consume_budget(TimePoint /*now*/, DataSize size, bool /*is_authenticated*/) override { charged_size += size; }
+  [[nodiscard]] bool has_budget(TimePoint /*now*/, TrafficClass traffic_class) const override {
+    return is_under_cap && (has_excess_budget || traffic_class != TrafficClass::kExcess);
+  }
+  void consume_budget(TimePoint /*now*/, DataSize size, TrafficClass /*traffic_class*/) override {
+    charged_size += size;
+  }
   void add_burst_overhead(DataSize size) override { charged_size += size; }
 
   void restart_server() { server.emplace(config, server_host, *this); }
 
-  Client& add_client() {
-    Client& client = clients.emplace_back(*this, Endpoint::from_ipv4(0x7F000002, 1 + clients.size()));
+  Client& add_client(std::uint32_t address = 0x7F000002) {
+    Client& client = clients.emplace_back(*this, Endpoint::from_ipv4(address, 1 + clients.size()));
     client.send_message(kHello);
     return client;
   }
@@ -109,6 +120,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
   Random random{1};
   double loss = 0;
   bool is_under_cap = true;
+  bool has_excess_budget = true;
   DataSize charged_size;
   std::deque<Packet> packets;
   WebTransportConfig config{
@@ -206,7 +218,32 @@ TEST_F(WebTransportTest, ManyHandshakesMustProveTheirAddressAndStayWithinTheLimi
   EXPECT_EQ(server->get_session_count(), 128U);
   advance_time(2s);
   EXPECT_EQ(server->get_session_count(), 140U);
-  EXPECT_EQ(server_host.received.size(), 140U);
+  EXPECT_EQ(server_host.received.size(), 150U);  // The last ten have replaced sessions without a token.
+}
+
+TEST_F(WebTransportTest, FullServerReplacesOnlyASessionWithoutAConnectionOfTheBusiestAddress) {
+  config.max_session_count = 5;
+  restart_server();
+  const Client& spare = add_client(0x7F000003);
+  const Client& playing = connect_client();
+  server->send_burst(now, {playing.endpoint, {}, kStatus});
+  for (int index = 0; index < 3; ++index) {
+    const Client& waiting = connect_client();
+    server->send_burst(now, {waiting.endpoint, {}, ByteArray<9>{static_cast<std::uint8_t>(MessageType::kWelcome)}});
+  }
+  const Client& newcomer = add_client(0x7F000004);
+  advance_time(2s);
+  for (const Client* client : {&spare, &playing, &newcomer}) EXPECT_TRUE(server->has_peer(client->endpoint));
+  EXPECT_EQ(server->get_session_count(), 5U);
+}
+
+TEST_F(WebTransportTest, OneAddressCannotUseUpTheBudgetForHandshakes) {
+  has_excess_budget = false;
+  for (int index = 0; index < 50; ++index) add_client();
+  const Client& other = add_client(0x7F000003);
+  advance_time(1s);
+  EXPECT_TRUE(server->has_peer(other.endpoint));
+  EXPECT_LE(server->get_session_count(), 10U);
 }
 
 TEST_F(WebTransportTest, SendsNothingOfItsOwnWithoutBudget) {
