@@ -24,8 +24,8 @@ constexpr double kMaxDurationSeconds = 7 * 24 * 3600;
 // Half of what a core can host, which leaves room for lossy links and sockets without UDP_GRO.
 constexpr int kDefaultViewersPerThread = 500;
 constexpr Duration kProgressInterval = 5s;
-// A viewer's /health fails at this ratio too.
-constexpr double kDefaultMaxSkipRatio = 0.1;
+// The threshold of the alert BraidcastViewersSkipping.
+constexpr double kDefaultMaxSkipRatio = 0.001;
 
 struct LoadOptions {
   ViewerOptions viewer;
@@ -168,12 +168,14 @@ int run_load_command(const LoadOptions& options) {
   if (!std::ofstream(options.report_path, std::ios::app)) {
     throw UserError("--report {}: cannot open the file: {}", options.report_path, format_errno());
   }
-  const GroupLimits limits{.max_skip_ratio = options.expects_refusals ? 1 : options.max_skip_ratio};
-  const CheckConfig check_config{
-      .live_delay = viewer.live_delay,
-      .viewer_groups = {{.name = "load", .limits = limits, .expects_refusals = options.expects_refusals}},
-      .content_secret = viewer.token.content_secret,
-      .observes_servers = false};
+  const GroupLimits limits{.max_skip_ratio = options.max_skip_ratio};
+  const CheckConfig check_config{.live_delay = viewer.live_delay,
+                                 .viewer_groups = {{.name = "load",
+                                                    .limits = limits,
+                                                    .expects_refusals = options.expects_refusals,
+                                                    .exempts_startup = options.expects_refusals}},
+                                 .content_secret = viewer.token.content_secret,
+                                 .observes_servers = false};
   std::deque<RecordCollector> collectors;
   for (int count = choose_thread_count(options); count > 0; --count) collectors.emplace_back(check_config);
   LoadProgress progress(options.viewer_count);
@@ -210,9 +212,8 @@ CommandRunner configure_load_command(CLI::App& parser) {
   add_number_option(parser, "--join-rate", options->join_rate, 0.01, double{kMaxViewerCount},
                     "Viewers that join per second");
   parser.add_flag("--expect-refusals", options->expects_refusals,
-                  "Viewers that never start count as skipping, but do not fail the run");
-  add_number_option(parser, "--max-skip-ratio", options->max_skip_ratio, 0.0, 1.0, "A higher ratio fails the run")
-      ->excludes("--expect-refusals");
+                  "What a viewer misses before it starts counts as skipped, but does not fail the run");
+  add_number_option(parser, "--max-skip-ratio", options->max_skip_ratio, 0.0, 1.0, "A higher ratio fails the run");
   add_socket_options(parser, options->host.socket);
   parser.add_flag_callback(
       "--webtransport", [options] { options->host.make_tunnel = make_client_tunnel; }, "Connect as browsers do");

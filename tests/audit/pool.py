@@ -31,7 +31,7 @@ def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, vie
             link_arguments = ["--emulate-link", HOME_LINKS[index]] if index < len(HOME_LINKS) else []
             deployment.add_viewer(name, bootstrap_names, *link_arguments, clock_offset_s=CLOCK_OFFSETS_S.get(index, 0))
     if load_viewer_count:
-        deployment.add_load(load_viewer_count, *load_arguments)
+        deployment.add_load(load_viewer_count, "--max-skip-ratio", 0.1, *load_arguments)
     time.sleep(4)
     start_thread(deployment.send_feed)
     return seeders

@@ -127,7 +127,7 @@ def run_overload(deployment, injector):
     start_stream(deployment, cap_mbps=20, load_viewer_count=0)
     injector.sleep_for(10)
     injector.log_fault("64 viewers join")
-    deployment.add_load(64, "--expect-refusals")
+    deployment.add_load(64, "--expect-refusals", "--max-skip-ratio", 1)
     injector.sleep_for(25)
 
 

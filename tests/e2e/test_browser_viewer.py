@@ -144,7 +144,7 @@ def test_many_webtransport_viewers_join_at_once(deployment, long_sample_path):
     deployment.start_seeders(4, "--upload-cap-mbps", 1000)
     deployment.start_publisher(long_sample_path).wait_for_events("published")
     result = run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
-                           "--webtransport", "--viewers", 100, "--duration-s", 8,
+                           "--webtransport", "--viewers", 100, "--duration-s", 8, "--max-skip-ratio", 0.1,
                            "--report", deployment.directory / "report.json")
     assert result.returncode == 0, result.stderr
 

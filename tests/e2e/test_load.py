@@ -24,5 +24,6 @@ def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, t
         assert report["skipped_segments"] >= 11 * 6 + 9 * 3
         assert f"{report['unstarted_viewers']} never started" in loads[name].read_log()
         assert any("never started" in limit for limit in report["exceeded_limits"]) == (name == "strict")
-        assert any("skip_ratio" in limit for limit in report["exceeded_limits"]) == (name == "strict")
+        assert any("skip_ratio" in limit for limit in report["exceeded_limits"]) == (
+            name == "strict" or report["unstarted_viewers"] < 20)
         assert statuses[name] == (0 if report["passed"] else 1)

@@ -23,6 +23,7 @@ struct CheckedGroup {
   std::string name;
   GroupLimits limits;
   bool expects_refusals = false;  // A viewer that never starts does not fail the run.
+  bool exempts_startup = false;   // `max_skip_ratio` covers each viewer only from its first play.
 };
 
 struct CheckConfig {

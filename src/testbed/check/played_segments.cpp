@@ -22,6 +22,18 @@ void append_unplayed_segments(const MediaRange& media, RecordTime deadline, std:
   }
 }
 
+// A file's media times continue without a gap after an outage of the publisher, during which no viewer has a picture.
+MediaTime compute_pause(const PlayedContentRecord& previous, const PlayedContentRecord& next) {
+  if (!previous.media || !next.media || previous.media->encoder != next.media->encoder ||
+      next.media->start_time < previous.media->end_time || previous.estimated_deadline == kNoRecordTime ||
+      next.estimated_deadline == kNoRecordTime) {
+    return {};
+  }
+  const MediaTime pause =
+      (next.estimated_deadline - previous.estimated_deadline) - (next.media->start_time - previous.media->start_time);
+  return pause > kMaxIngestJitter ? pause : MediaTime{};
+}
+
 }  // namespace
 
 // A deadline follows from the seeders' clock readings, and is no earlier than the last play.
@@ -34,6 +46,7 @@ std::vector<StreamSegment> list_played_segments(const CheckConfig& config, const
   }
   std::vector<StreamSegment> segments;
   std::map<std::uint64_t, MediaTime> timeline_offsets;
+  const PlayedContentRecord* previous_content = nullptr;
   for (const auto& [number, content] : contents) {
     StreamSegment segment{
         {number, content.epoch, content.previous_epoch_last_segment, content.media.value_or(MediaRange{})}};
@@ -50,6 +63,8 @@ std::vector<StreamSegment> list_played_segments(const CheckConfig& config, const
           std::max(previous.media.end_time, previous.media.start_time + (segment.deadline - previous.deadline)) -
           segment.media.start_time;
     }
+    if (previous_content != nullptr) offset->second += compute_pause(*previous_content, content);
+    previous_content = &content;
     segment.media.start_time += offset->second;
     segment.media.end_time += offset->second;
     segments.push_back(segment);

@@ -33,7 +33,8 @@ struct MetricSums {
   ViewerMetrics metrics;
   std::map<double, std::int64_t> startup_ms;
   std::map<double, std::int64_t> active_senders;
-  std::int64_t withheld_count = 0;  // The skipped segments that the scenario kept from every publisher.
+  std::int64_t withheld_count = 0;      // The skipped segments that the scenario kept from every publisher.
+  std::int64_t startup_skip_count = 0;  // Those that were due before their viewer's first play.
   double sent_bytes = 0;
   double played_bytes = 0;
   double sender_change_count = 0;
@@ -51,6 +52,7 @@ struct MetricSums {
     for (const MissedSegment& missed : outcome.missed_segments) {
       ++metrics.skips_by_reason[missed.reason];
       withheld_count += is_withheld_from_publishers(timeline, timeline.get_segments()[missed.segment_index]);
+      startup_skip_count += timeline.get_segments()[missed.segment_index].deadline <= viewer.first_play_time;
     }
     metrics.stall_ms += viewer.stall_duration.count();
     metrics.recovery_checked_count += recovery_checked_count;
@@ -170,9 +172,10 @@ void check_limits(const CheckedGroup& group, const MetricSums& sums, Report& rep
     }
   };
   const GroupLimits& limits = group.limits;
+  const std::int64_t exempt_count = group.exempts_startup ? sums.startup_skip_count : sums.withheld_count;
   check_limit("skip_ratio", limits.max_skip_ratio,
-              divide_or_zero(static_cast<double>(metrics.skipped_segments - sums.withheld_count),
-                             static_cast<double>(metrics.viewer_segments - sums.withheld_count)));
+              divide_or_zero(static_cast<double>(metrics.skipped_segments - exempt_count),
+                             static_cast<double>(metrics.viewer_segments - exempt_count)));
   if (limits.max_skip_ratio && sums.withheld_count > 0) {
     report.notes.push_back(fmt::format(
         "{}: max_skip_ratio does not apply to {} skipped segments whose input the faults withheld from every publisher",

@@ -43,6 +43,25 @@ TEST_F(LoadCountTest, OutageCountsItsMediaOnOneTimelineAndItsDurationBetweenTwo)
   EXPECT_EQ(check_records().total.viewer_segments, kSegmentCount);
 }
 
+TEST_F(LoadCountTest, PauseWithinATimelineCounts) {
+  add_contents(kFirstNumber, 0, 25);
+  get_viewer().played_runs[0].count = 25;
+  records.contents.back().is_end_of_stream = true;
+  EXPECT_EQ(check_records().total.skipped_segments, 0);
+  for (PlayedContentRecord& content : std::span(records.contents).subspan(10)) content.estimated_deadline += 15s;
+  EXPECT_EQ(check_records().total.skipped_segments, 15);
+}
+
+TEST_F(LoadCountTest, ExpectedRefusalsExemptOnlyTheTimeBeforeTheFirstPlay) {
+  config.viewer_groups[0] = {.limits = {.max_skip_ratio = 0}, .expects_refusals = true, .exempts_startup = true};
+  add_contents(kFirstNumber, 0, kSegmentCount);
+  skip_segment(20, 0ms);
+  EXPECT_FALSE(check_records().exceeded_limits.empty());
+  get_viewer().played_runs.clear();
+  get_viewer().first_play_time = kNoRecordTime;
+  EXPECT_TRUE(check_records().exceeded_limits.empty());
+}
+
 TEST_F(LoadCountTest, OutageThatOutlastsTheRunCounts) {
   add_contents(kFirstNumber, 0, 10);
   get_viewer().played_runs[0].count = 10;
