@@ -54,6 +54,19 @@ def build_example(prefix, output_path):
     return output_path
 
 
+def test_installation_reloads_the_units_and_restarts_no_service(prefix, tmp_path):
+    unshare = ["unshare", "--map-root-user", "--mount"]
+    if subprocess.run([*unshare, "true"]).returncode != 0:
+        pytest.skip("user namespaces are not permitted")
+    control_directory = tmp_path / "control"
+    run_checked("dpkg-deb", "--control", *tmp_path.glob("braidcast_*.deb"), control_directory)
+    for name in "systemctl", "ldconfig":
+        (control_directory / name).write_text(f'#!/bin/sh\necho {name} "$@"\n')
+        (control_directory / name).chmod(0o755)
+    script = 'mount -t tmpfs tmpfs /run && mkdir -p /run/systemd/system && PATH="$PWD" ./postinst configure 0.1.0'
+    assert run_checked(*unshare, "sh", "-c", script, cwd=control_directory) == "ldconfig\nsystemctl daemon-reload\n"
+
+
 def test_services_and_library_deliver_the_stream(deployment, prefix, sample_path, tmp_path):
     symbols = run_checked("nm", "--dynamic", "--defined-only", "--just-symbols", prefix / "lib/libbraidcast.so").split()
     assert symbols and all(symbol.lower().startswith("braidcast_") for symbol in symbols)
