@@ -1,11 +1,49 @@
 # Prometheus rules. docs/runbook.md says what to do about each alert.
 # If there are several streams, each target needs a `stream` label.
+# They hold for scrape intervals of up to 2 minutes: where a range has too few samples, the latest ones replace it.
 groups:
   - name: braidcast
+    interval: 5s
     rules:
+      - record: instance:braidcast_publisher_published_segments:rate15s
+        expr: >-
+          rate(braidcast_publisher_published_segments_total[15s])
+          or irate(braidcast_publisher_published_segments_total[5m]) and braidcast_publisher_published_segments_total
+      - record: instance:braidcast_publisher_unpublished_segments:rate1m
+        expr: >-
+          rate(braidcast_publisher_unpublished_segments_total[1m])
+          or irate(braidcast_publisher_unpublished_segments_total[5m]) and braidcast_publisher_unpublished_segments_total
+      - record: instance:braidcast_seeder_refused_hellos:rate30s
+        expr: >-
+          rate(braidcast_seeder_refused_hellos_total[30s])
+          or irate(braidcast_seeder_refused_hellos_total[5m]) and braidcast_seeder_refused_hellos_total
+      - record: instance:braidcast_seeder_reported_played_segments:rate1m
+        expr: >-
+          rate(braidcast_seeder_reported_played_segments_total[1m])
+          or irate(braidcast_seeder_reported_played_segments_total[5m]) and braidcast_seeder_reported_played_segments_total
+      - record: instance:braidcast_seeder_reported_played_segments:rate30s
+        expr: >-
+          rate(braidcast_seeder_reported_played_segments_total[30s])
+          or irate(braidcast_seeder_reported_played_segments_total[5m]) and braidcast_seeder_reported_played_segments_total
+      - record: instance:braidcast_seeder_reported_skipped_segments:rate1m
+        expr: >-
+          rate(braidcast_seeder_reported_skipped_segments_total[1m])
+          or irate(braidcast_seeder_reported_skipped_segments_total[5m]) and braidcast_seeder_reported_skipped_segments_total
+      - record: instance:braidcast_seeder_shed_connections:rate30s
+        expr: >-
+          rate(braidcast_seeder_shed_connections_total[30s])
+          or irate(braidcast_seeder_shed_connections_total[5m]) and braidcast_seeder_shed_connections_total
+      - record: instance:braidcast_seeder_viewer_hellos:rate30s
+        expr: >-
+          rate(braidcast_seeder_viewer_hellos_total[30s])
+          or irate(braidcast_seeder_viewer_hellos_total[5m]) and braidcast_seeder_viewer_hellos_total
+      - record: instance:braidcast_seeder_timed_out_connections:rate1m
+        expr: >-
+          rate(braidcast_seeder_timed_out_connections_total[1m])
+          or irate(braidcast_seeder_timed_out_connections_total[5m]) and braidcast_seeder_timed_out_connections_total
       # The audience: each viewer plays about one segment per second.
       - record: stream:braidcast_played_segments:rate30s
-        expr: sum by (stream) (rate(braidcast_seeder_reported_played_segments_total[30s]))
+        expr: sum by (stream) (instance:braidcast_seeder_reported_played_segments:rate30s)
       # The connections that a seeder would have if they followed capacity.
       - record: instance:braidcast_expected_connections:count
         expr: >-
@@ -20,12 +58,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Publisher {{ $labels.instance }} has no input from the encoder"
-      # A dead process has no metrics, so any target shows that a stream exists.
+      # A dead process has no metrics, so any target shows that a stream exists. Once one has been scraped twice, the
+      # publisher has been scraped too, but may have no rate yet.
       - alert: BraidcastNothingPublished
         expr: >-
-          group by (stream) (up{job=~"braidcast.*"} or braidcast_healthy
-                                  or braidcast_publisher_published_segments_total)
-          unless sum by (stream) (rate(braidcast_publisher_published_segments_total[15s])) > 0
+          group by (stream) (count_over_time(up{job=~"braidcast.*"}[5m]) > 1 and up
+                             or count_over_time(braidcast_healthy[5m]) > 1 and braidcast_healthy
+                             or instance:braidcast_publisher_published_segments:rate15s)
+          unless sum by (stream) (instance:braidcast_publisher_published_segments:rate15s
+                                  or braidcast_publisher_published_segments_total) > 0
         for: 5s
         labels: {severity: critical}
         annotations:
@@ -38,7 +79,7 @@ groups:
         annotations:
           summary: Prometheus has no target in a job whose name starts with braidcast
       - alert: BraidcastSegmentsUnpublished
-        expr: increase(braidcast_publisher_unpublished_segments_total[1m]) > 0
+        expr: instance:braidcast_publisher_unpublished_segments:rate1m > 0
         labels: {severity: critical}
         annotations:
           summary: "Publisher {{ $labels.instance }} discarded segments that no viewer could play"
@@ -54,8 +95,8 @@ groups:
 
       - alert: BraidcastViewersSkipping
         expr: >-
-          sum by (stream) (rate(braidcast_seeder_reported_skipped_segments_total[1m]))
-          > 0.001 * sum by (stream) (rate(braidcast_seeder_reported_played_segments_total[1m]))
+          sum by (stream) (instance:braidcast_seeder_reported_skipped_segments:rate1m)
+          > 0.001 * sum by (stream) (instance:braidcast_seeder_reported_played_segments:rate1m)
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -73,12 +114,12 @@ groups:
       # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0.
       - alert: BraidcastViewersRefused
         expr: >-
-          sum by (stream) (rate(braidcast_seeder_viewer_hellos_total[30s])) > 0
+          sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s) > 0
           and (sum by (stream) (braidcast_seeder_available_bytes_per_second)
                < 1.25 * max by (stream) (braidcast_publisher_stream_bytes_per_second)
-               or sum by (stream) (rate(braidcast_seeder_refused_hellos_total[30s]))
-               > 0.75 * sum by (stream) (rate(braidcast_seeder_viewer_hellos_total[30s])))
-          or sum by (stream) (rate(braidcast_seeder_shed_connections_total[30s])) > 0
+               or sum by (stream) (instance:braidcast_seeder_refused_hellos:rate30s)
+               > 0.75 * sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s))
+          or sum by (stream) (instance:braidcast_seeder_shed_connections:rate30s) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -89,13 +130,20 @@ groups:
         expr: >-
           braidcast_server_committed_bytes_per_second / braidcast_server_capacity_bytes_per_second > 0.85
           and braidcast_seeder_registered
-          or avg_over_time(braidcast_seeder_cpu_utilization_ratio[30s]) > 0.8
+          or (avg_over_time(braidcast_seeder_cpu_utilization_ratio[30s])
+              or braidcast_seeder_cpu_utilization_ratio) > 0.8
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "Seeder {{ $labels.instance }} has committed over 85% of its capacity or uses over 80% of its CPU"
+      # Viewers that have left report nothing, so the seeder's own probes then show whether the loss continues.
       - alert: BraidcastSeederLinkLossy
-        expr: avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s]) > 0.02
+        expr: >-
+          (avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
+           or braidcast_seeder_reported_excess_loss_ratio) > 0.02
+          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
+          and braidcast_seeder_probe_loss == 1
+          and braidcast_seeder_viewer_connections < 0.1 * instance:braidcast_expected_connections:count
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -106,7 +154,7 @@ groups:
         expr: >-
           braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
-          and (increase(braidcast_seeder_viewer_hellos_total[30s]) < 0.01 * instance:braidcast_expected_connections:count
+          and (30 * instance:braidcast_seeder_viewer_hellos:rate30s < 0.01 * instance:braidcast_expected_connections:count
                or braidcast_seeder_viewer_connections == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count
@@ -116,6 +164,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Seeder {{ $labels.instance }} is healthy, but viewers do not reach it or have all left it"
+      # A viewer that leaves closes its connections. One that is cut off cannot.
+      - alert: BraidcastViewersCutOff
+        expr: >-
+          60 * instance:braidcast_seeder_timed_out_connections:rate1m > 5
+          > 0.1 * max_over_time(braidcast_seeder_viewer_connections[5m])
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the viewers of seeder {{ $labels.instance }} fell silent within a minute"
       - alert: BraidcastProcessDown
         expr: up{job=~"braidcast.*"} == 0
         for: 10s

@@ -225,3 +225,56 @@ tests:
       - <<: *no_alerts
         eval_time: 30s
         exp_samples: [{labels: '{alertname="BraidcastNothingPublished"}', value: 1}]
+
+  - name: with a scrape interval of 15 s, a stream stops after 6 minutes, and its viewers skip
+    interval: 15s
+    input_series:
+      - {series: 'up{job="braidcast", instance="a"}', values: 1x48}
+      - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+15x24 369x24}
+      - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+150x24 3600x24}
+      - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x24 9+9x24}
+    promql_expr_test: &stops_after_6m
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[6m])', eval_time: 6m, exp_samples: []}
+      - <<: *no_alerts
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="BraidcastNothingPublished"}', value: 1}
+          - {labels: '{alertname="BraidcastAudienceDropped"}', value: 1}
+          - {labels: '{alertname="BraidcastViewersSkipping"}', value: 1}
+
+  - name: with a scrape interval of 60 s, a stream stops after 6 minutes, and its viewers skip
+    interval: 60s
+    input_series:
+      - {series: 'up{job="braidcast", instance="a"}', values: 1x12}
+      - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+60x6 369x6}
+      - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+600x6 3600x6}
+      - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x6 9+9x6}
+    promql_expr_test: *stops_after_6m
+
+  - name: with a scrape interval of 120 s, a stream stops after 6 minutes, and its viewers skip
+    interval: 120s
+    input_series:
+      - {series: 'up{job="braidcast", instance="a"}', values: 1x6}
+      - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 9+120x3 369x3}
+      - {series: 'braidcast_seeder_reported_played_segments_total{instance="s"}', values: 0+1200x3 3600x3}
+      - {series: 'braidcast_seeder_reported_skipped_segments_total{instance="s"}', values: 0x3 9+9x3}
+    promql_expr_test: *stops_after_6m
+
+  - name: a fifth of one seeder's viewers are cut off, and all have left another's link, which is still lossy
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_viewer_connections{instance="s"}', values: 100x40 80x8}
+      - {series: 'braidcast_seeder_timed_out_connections_total{instance="s"}', values: 0x20 3x19 23x8}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="s"}', values: 100x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="t"}', values: 100x28 0x20}
+      - {series: 'braidcast_seeder_reported_excess_loss_ratio{instance="t"}', values: 0x24 0.1x3 0x20}
+      - {series: 'braidcast_seeder_probe_loss{instance="t"}', values: 0x24 1x24}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="t"}', values: 100x49}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastViewersCutOff", instance="s"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="t"}', value: 1}

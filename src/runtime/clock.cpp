@@ -19,6 +19,12 @@ Duration read_unix_time() { return read_system_clock(CLOCK_REALTIME); }
 
 Duration read_thread_cpu_time() { return read_system_clock(CLOCK_THREAD_CPUTIME_ID); }
 
-Duration read_unix_time_offset() { return read_unix_time() - read_clock().time_since_epoch(); }
+Duration read_unix_time_offset() {
+  while (true) {  // A pause between the readings must not look like a step of the wall clock.
+    const TimePoint time = read_clock();
+    const Duration unix_time = read_unix_time();
+    if (read_clock() - time < 10ms) return unix_time - time.time_since_epoch();
+  }
+}
 
 }  // namespace braidcast

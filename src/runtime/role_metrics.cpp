@@ -43,6 +43,8 @@ void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& 
   snapshot.add_metric("seeder_refused_hellos_total", server.refused_hello_count, "Those to which it offered no rate");
   snapshot.add_metric("seeder_shed_connections_total", server.shed_viewer_count,
                       "Viewers' connections ended by an overload");
+  snapshot.add_metric("seeder_timed_out_connections_total", server.timed_out_viewer_count,
+                      "Viewers' connections that fell silent without being closed");
   snapshot.add_metric("seeder_revoked_tokens", statistics.revoked_token_count, "Revoked tokens that it knows");
   snapshot.add_metric("seeder_denied_connections_total", server.denied_connection_count,
                       "Connections ended by a revocation or a viewer limit");
@@ -106,6 +108,7 @@ MonitorSnapshot make_seeder_snapshot(const SeederStatistics& statistics, const S
                       "Viewers that left this seeder after a corrupt packet");
   snapshot.add_metric("seeder_reported_excess_loss_ratio", server.excess_loss,
                       "Loss that viewers report beyond that of their other paths");
+  snapshot.add_metric("seeder_probe_loss", server.has_probe_loss, "1 if a probe of its link was lost within 10 s");
   add_server_metrics(server, snapshot);
   add_socket_metrics(socket, snapshot);
   return snapshot;

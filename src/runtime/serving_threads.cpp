@@ -48,6 +48,7 @@ class ServingThreads::BudgetTimer {
       : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
             server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time()});
+            server_.set_unix_time_offset(now, read_unix_time_offset());
             update_budget(now);
           });
         }) {

@@ -36,6 +36,8 @@ class Authenticator {
 
   // In the node's time, or kNever.
   [[nodiscard]] TimePoint get_expiry_time(const Claims& claims) const;
+  [[nodiscard]] Duration get_unix_time_offset() const { return config_.unix_time_offset; }
+  void set_unix_time_offset(Duration offset) { config_.unix_time_offset = offset; }
 
  private:
   // Cookies are valid in the period of their creation and in the next.

@@ -85,6 +85,8 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.usable_capacity += part.usable_capacity;
     total.excess_loss += part.excess_loss / static_cast<double>(entries_.size());
     total.cpu_utilization = std::max(total.cpu_utilization, part.cpu_utilization);
+    total.has_probe_loss |= part.has_probe_loss;
+    total.timed_out_viewer_count += part.timed_out_viewer_count;
     total.shed_viewer_count += part.shed_viewer_count;
     total.available_rate += part.available_rate;
     total.viewer_hello_count += part.viewer_hello_count;

@@ -23,6 +23,9 @@ constexpr int kMinBusyTokenConnectionCount = 8;
 // A fall of the link's measured rate to below this ratio explains the loss so far.
 constexpr double kSignificantRateRatio = 0.9;
 
+// Smaller changes of the wall clock's offset are noise of its reading.
+constexpr Duration kMinClockStep = 100ms;
+
 // Fewer viewers cause too few wakeups for batches to be worth a delay of replication.
 constexpr int kMinBatchedViewerCount = 100;
 constexpr std::size_t kPrefetchBatchSize = 64;
@@ -60,6 +63,18 @@ void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
   upload_budget_ = budget;
   update_estimates(now);  // A thread that viewers avoid gets no datagram that would do so.
   update_limits(now);
+}
+
+void Server::set_unix_time_offset(TimePoint now, Duration offset) {
+  const Duration step = offset - authenticator_.get_unix_time_offset();
+  if (abs(step) < kMinClockStep) return;
+  authenticator_.set_unix_time_offset(offset);
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    Connection& connection = connections_[index];
+    if (connection.id == 0 || connection.is_shed || connection.end_time == kNever) continue;
+    connection.end_time -= step;
+    scheduler_.schedule_connection(now, index);
+  }
 }
 
 void Server::prefetch_connections(std::span<const Datagram> datagrams) const {
@@ -110,7 +125,9 @@ void Server::process_timeouts(TimePoint now) {
   detect_stall(now);
   scheduler_.prefetch_elapsed_timers(now);
   while (const auto index = scheduler_.find_elapsed_timer(now)) {
-    if (connections_[*index].get_expiry_time() <= now) {
+    if (const Connection& connection = connections_[*index]; connection.get_expiry_time() <= now) {
+      statistics_.timed_out_viewer_count +=
+          connection.role == Claims::Role::kViewer && connection.end_time > now ? 1 : 0;
       close_connection(now, *index);
     } else {
       scheduler_.schedule_connection(now, *index);
@@ -143,6 +160,7 @@ ServerStatistics Server::get_statistics() const {
     if (connection_count >= kMinBusyTokenConnectionCount) statistics.busiest_token = {connection_count, token_id};
   }
   statistics.excess_loss = estimator_.get_reported_loss();
+  statistics.has_probe_loss = scheduler_.get_content().may_drop_packets;
   statistics.sent_size = output_.get_sent_size();
   return statistics;
 }

@@ -34,6 +34,8 @@ class Server {
   // For a driver that measures its thread, at least every 100 ms. Grants and the advertised load then follow the CPU
   // where it is scarcer than the upload cap, and an overload sheds viewers.
   void record_thread_times(TimePoint now, const ThreadTimes& times);
+  // For a driver whose wall clock may be corrected. The expiry of open connections follows it too.
+  void set_unix_time_offset(TimePoint now, Duration offset);
 
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
