@@ -66,6 +66,7 @@ int run_without_command(int argument_count, const char* const* arguments) {
 
 int run_command_line(int argument_count, const char* const* arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // Writers report EPIPE instead.
+  std::signal(SIGXFSZ, SIG_IGN);  // And EFBIG.
   const std::string_view name = argument_count > 1 ? arguments[1] : "";
   const Command* command = std::ranges::find(kCommands, name, &Command::name);
   const bool is_command = command != std::end(kCommands);

@@ -8,6 +8,8 @@
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "media/cdn_origin.h"
+#include "runtime/directory_sync.h"
+#include "runtime/output_check.h"
 
 namespace braidcast {
 namespace {
@@ -57,11 +59,14 @@ std::vector<std::string> read_cdn_secrets(const std::string& path) {
 
 void create_secret_file(const std::filesystem::path& path, const std::string& text) {
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open()) throw UserError("cannot create {}: {}", path.string(), format_errno());
-  if (dprintf(file.get(), "%s\n", text.c_str()) < 0 || fsync(file.get()) != 0) {
-    const std::string reason = format_errno();
+  if (!file.is_open()) throw_file_error(errno, "cannot create " + path.string());
+  try {
+    check_system_call(dprintf(file.get(), "%s\n", text.c_str()), "write");
+    check_system_call(fsync(file.get()), "fsync");
+    sync_parent_directories(path);
+  } catch (const std::system_error& error) {
     unlink(path.c_str());
-    throw UserError("cannot write {}: {}", path.string(), reason);
+    throw_file_error(error.code().value(), "cannot write " + path.string());
   }
 }
 

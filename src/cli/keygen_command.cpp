@@ -2,8 +2,8 @@
 
 #include "cli/command.h"
 #include "cli/key_files.h"
-#include "common/error.h"
 #include "runtime/log.h"
+#include "runtime/output_check.h"
 
 namespace braidcast {
 namespace {
@@ -22,14 +22,15 @@ int generate_keys(const std::filesystem::path& directory) {
     std::filesystem::permissions(directory, std::filesystem::perms::group_write | std::filesystem::perms::others_write,
                                  std::filesystem::perm_options::remove, error);
   }
-  if (error) throw UserError("cannot create directory {}: {}", directory.string(), error.message());
+  if (error) throw_file_error(error.value(), "cannot create directory " + directory.string());
   for (auto file = files.begin(); file != files.end(); ++file) {
     try {
       create_secret_file(file->first, file->second);
-    } catch (const UserError& failure) {
+    } catch (const std::runtime_error&) {
       // A partial set would not match the files that were there before.
       for (auto created = files.begin(); created != file; ++created) std::filesystem::remove(created->first, error);
-      throw UserError("{}; no file was changed", failure.what());
+      log_info("no file was changed");
+      throw;
     }
   }
   log_info("wrote publisher.key, seeder.key, issuer.key and viewer.token to {}", directory.string());

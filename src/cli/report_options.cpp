@@ -30,7 +30,7 @@ void ReportOptions::check_report_paths() const {
 }
 
 void ReportOptions::check_events_path(const std::string& path) const {
-  check_output_format("--events", path, kEventLogFormat);
+  check_output_format("--events", path, kSimulationLogFormat);
   check_distinct_outputs("--report", report_path_, "--events", path);
   check_distinct_outputs("--html", html_path_, "--events", path);
 }

@@ -28,7 +28,7 @@ struct RevokeOptions {
 
 // `text` is a token ID, a token, a link, a page's address or a line of `token --with-id`. `source` names it in an
 // error.
-std::uint64_t parse_token_id(std::string_view text, const std::string& source) {
+std::uint64_t parse_token_id(std::string_view text, const std::string& source, const IssuerKey& key) {
   std::uint64_t token_id = 0;
   const std::size_t digit_count = std::from_chars(text.begin(), text.end(), token_id, 16).ptr - text.begin();
   const bool has_id = digit_count == kTokenIdDigitCount;
@@ -37,32 +37,34 @@ std::uint64_t parse_token_id(std::string_view text, const std::string& source) {
   if (const std::size_t index = text.find("#braidcast-"); index != std::string_view::npos)
     text.remove_prefix(index + 1);
   try {
-    const std::uint64_t claimed_id = parse_stream_link(text).token.credential.claims.token_id;
+    const ViewerToken token = parse_stream_link(text).token;
+    if (token.publisher_public_key != key.publisher_public_key) throw UserError("it belongs to another set of keys");
+    const std::uint64_t claimed_id = token.credential.claims.token_id;
     if (has_id && claimed_id != token_id) throw UserError("its token has the ID {:016x}", claimed_id);
     return claimed_id;
   } catch (const UserError& error) {
-    throw UserError("{} is neither an ID of {} hex digits nor a token, so nothing was revoked: {}", source,
+    throw UserError("{} is neither an ID of {} hex digits nor a token of --key, so nothing was revoked: {}", source,
                     kTokenIdDigitCount, error.what());
   }
 }
 
-void read_token_ids(const std::string& path, std::vector<std::uint64_t>& token_ids) {
+void read_token_ids(const std::string& path, const IssuerKey& key, std::vector<std::uint64_t>& token_ids) {
   std::ifstream file(path == "-" ? "/dev/stdin" : path);
   std::string line;
   for (int line_number = 1; token_ids.size() <= kMaxTokenCount && std::getline(file, line); ++line_number) {
     const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF")));
-    if (!text.empty()) token_ids.push_back(parse_token_id(text, fmt::format("line {} of {}", line_number, path)));
+    if (!text.empty()) token_ids.push_back(parse_token_id(text, fmt::format("line {} of {}", line_number, path), key));
   }
   if (!file.is_open() || file.bad()) throw UserError("--token-file {}: cannot read the file: {}", path, format_errno());
 }
 
 // Sorted, so that a repeated command adds no revocation.
-std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options) {
+std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options, const IssuerKey& key) {
   std::vector<std::uint64_t> token_ids(options.tokens.size());
   for (std::size_t index = 0; index < options.tokens.size(); ++index) {
-    token_ids[index] = parse_token_id(options.tokens[index], fmt::format("TOKEN {}", index + 1));
+    token_ids[index] = parse_token_id(options.tokens[index], fmt::format("TOKEN {}", index + 1), key);
   }
-  if (!options.token_path.empty()) read_token_ids(options.token_path, token_ids);
+  if (!options.token_path.empty()) read_token_ids(options.token_path, key, token_ids);
   if (token_ids.empty()) throw UserError("no token is given; expected TOKEN or a --token-file with a token");
   if (token_ids.size() > kMaxTokenCount)
     throw UserError("too many tokens are given; expected at most {}", kMaxTokenCount);
@@ -72,7 +74,8 @@ std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options) {
 }
 
 int revoke_tokens(const RevokeOptions& options) {
-  const RevocationSubmitterConfig config{read_issuer_key(options.key_path), collect_token_ids(options),
+  const IssuerKey key = read_issuer_key(options.key_path);
+  const RevocationSubmitterConfig config{key, collect_token_ids(options, key),
                                          resolve_endpoints("--seeders", options.seeders)};
   EventLoop loop;
   HostedNode<RevocationSubmitter> submitter(loop, {.handle_event = [&loop](const Event&) { loop.request_stop(); }},

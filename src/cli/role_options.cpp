@@ -1,5 +1,7 @@
 #include "cli/role_options.h"
 
+#include <absl/strings/ascii.h>
+
 #include <CLI/CLI.hpp>
 
 #include "cli/key_files.h"
@@ -31,7 +33,13 @@ CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number
     return fmt::format("the value is \"{}\"; expected {} from {} to {}", text,
                        std::is_integral_v<Number> ? "an integer" : "a number", minimum, maximum);
   };
-  CLI::Option* option = parser.add_option(name, value, description)->check(check_range)->type_name("N");
+  // CLI11 would read them as the mark of an octal number.
+  const auto remove_leading_zeros = [](std::string text) {
+    while (text.starts_with('0') && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+    return text;
+  };
+  CLI::Option* option =
+      parser.add_option(name, value, description)->transform(remove_leading_zeros)->check(check_range)->type_name("N");
   return value >= minimum ? option->capture_default_str() : option;
 }
 template CLI::Option* add_number_option(CLI::App&, const std::string&, int&, int, int, const std::string&);

@@ -5,9 +5,22 @@
 #include <CLI/CLI.hpp>
 
 #include "common/error.h"
+#include "common/file_descriptor.h"
 
 namespace braidcast {
 namespace {
+
+// A list of ten thousand seeders fits. The limit stops a video or a device from being read.
+constexpr std::streamsize kMaxConfigSize = 1 << 20;
+
+// toml++ would seek in the stream, and take a pipe for empty.
+std::string read_text(std::istream& input) {
+  std::string text(kMaxConfigSize, '\0');
+  text.resize(input.read(text.data(), kMaxConfigSize).gcount());
+  if (input.bad()) throw UserError("--config: cannot read the file: {}", format_errno());
+  if (!input.eof()) throw UserError("--config: the file has {} bytes or more; expected fewer", kMaxConfigSize);
+  return text;
+}
 
 std::string format_value(std::string_view key, const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
@@ -26,13 +39,13 @@ class TomlReader : public CLI::ConfigTOML {
   std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
     toml::table table;
     try {
-      table = toml::parse(input);
+      table = toml::parse(read_text(input));
     } catch (const toml::parse_error& error) {
       throw UserError("--config: line {} is not valid TOML: {}", error.source().begin.line, error.description());
     }
     std::vector<CLI::ConfigItem> entries;
     for (const auto& [key, node] : table) {
-      CLI::ConfigItem& item = entries.emplace_back();
+      CLI::ConfigItem item;
       item.name = key.str();
       std::ranges::replace(item.name, '_', '-');
       const CLI::Option* option = parser_.get_option_no_throw("--" + item.name);
@@ -44,6 +57,9 @@ class TomlReader : public CLI::ConfigTOML {
       } else {
         item.inputs.push_back(format_value(key, node));
       }
+      const bool is_unset_flag = option->get_expected_min() == 0 && node.value_exact<bool>() == false;
+      const auto is_given = [](const CLI::Option* other) { return !other->empty(); };
+      if (!is_unset_flag && std::ranges::none_of(option->get_excludes(), is_given)) entries.push_back(std::move(item));
     }
     return entries;
   }
@@ -57,6 +73,7 @@ class TomlReader : public CLI::ConfigTOML {
 void add_config_option(CLI::App& parser) {
   parser.config_formatter(std::make_shared<TomlReader>(parser));
   parser.set_config("--config", "", "TOML file of long option names and values; the command line takes precedence")
+      ->check([](const std::string& path) { return path.empty() ? "the value is empty; expected a file" : ""; })
       ->type_name("FILE");
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/background_writer.h"
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include <condition_variable>
@@ -8,9 +9,17 @@
 namespace braidcast {
 namespace {
 
+// Removes the incomplete last line of `written_bytes`, if they end a regular file.
+void remove_partial_line(int descriptor, std::string_view written_bytes) {
+  const auto partial_size = static_cast<off_t>(written_bytes.size() - (written_bytes.rfind('\n') + 1));
+  const off_t offset = lseek(descriptor, 0, SEEK_CUR);
+  if (partial_size > 0 && offset >= partial_size && offset == lseek(descriptor, 0, SEEK_END))
+    std::ignore = ftruncate(descriptor, offset - partial_size);
+}
+
 // Returns errno, or 0.
-int write_all(int descriptor, std::string_view bytes) {
-  while (!bytes.empty()) {
+int write_all(int descriptor, std::string_view lines) {
+  for (std::string_view bytes = lines; !bytes.empty();) {
     const ssize_t written_size = write(descriptor, bytes.data(), bytes.size());
     if (written_size >= 0) {
       bytes.remove_prefix(written_size);
@@ -18,7 +27,9 @@ int write_all(int descriptor, std::string_view bytes) {
       pollfd request{.fd = descriptor, .events = POLLOUT};
       poll(&request, 1, -1);
     } else if (errno != EINTR) {
-      return errno;
+      const int error = errno;
+      remove_partial_line(descriptor, lines.substr(0, lines.size() - bytes.size()));
+      return error;
     }
   }
   return 0;
@@ -30,6 +41,7 @@ struct BackgroundWriter::State {
   FileDescriptor descriptor;
   std::size_t max_queued_size = 0;
   std::function<void(int)> handle_error;
+  std::string fifo_path;
 
   std::mutex mutex;
   std::condition_variable change;
@@ -46,7 +58,8 @@ struct BackgroundWriter::State {
       const std::string bytes = std::exchange(queue, {});
       is_writing = true;
       lock.unlock();
-      const int error = write_all(descriptor.get(), bytes);
+      if (!descriptor.is_open()) descriptor = FileDescriptor(open(fifo_path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+      const int error = descriptor.is_open() ? write_all(descriptor.get(), bytes) : errno;
       lock.lock();
       is_writing = false;
       has_failed = error != 0;
@@ -57,8 +70,8 @@ struct BackgroundWriter::State {
 };
 
 BackgroundWriter::BackgroundWriter(FileDescriptor descriptor, std::size_t max_queued_size,
-                                   std::function<void(int)> handle_error)
-    : state_(new State{std::move(descriptor), max_queued_size, std::move(handle_error)}),
+                                   std::function<void(int)> handle_error, std::string fifo_path)
+    : state_(new State{std::move(descriptor), max_queued_size, std::move(handle_error), std::move(fifo_path)}),
       thread_([state = state_] { state->write_until_closed(); }) {}
 
 BackgroundWriter::~BackgroundWriter() {

@@ -11,11 +11,13 @@
 
 namespace braidcast {
 
-// Writes records to a descriptor from its own thread, so that a slow reader or disk never blocks the caller.
+// Writes lines to a descriptor from its own thread, so that a slow reader or disk never blocks the caller.
 class BackgroundWriter {
  public:
   // `handle_error` gets the errno of the first failed write, on the writer's thread. Later records are discarded.
-  BackgroundWriter(FileDescriptor descriptor, std::size_t max_queued_size, std::function<void(int)> handle_error = {});
+  // If `descriptor` is not open, that thread opens `fifo_path` instead, which waits for a reader.
+  BackgroundWriter(FileDescriptor descriptor, std::size_t max_queued_size, std::function<void(int)> handle_error = {},
+                   std::string fifo_path = {});
   // Does not wait for a write that is blocked.
   ~BackgroundWriter();
 

@@ -7,13 +7,23 @@
 namespace braidcast {
 
 // Runs `function` on a new thread, which may outlive the caller. Unlike that of std::async, the future's destructor
-// does not wait.
+// does not wait. The future is invalid if no thread can be started now, and the caller tries again later.
 template <typename Function>
-auto start_detached_task(Function function) {
-  std::packaged_task<decltype(function())()> task(std::move(function));
+std::future<std::invoke_result_t<Function>> start_detached_task(Function function) try {
+  std::packaged_task<std::invoke_result_t<Function>()> task([function = std::move(function)]() mutable {
+    while (true) {
+      try {
+        return function();
+      } catch (const std::bad_alloc&) {
+        std::this_thread::sleep_for(std::chrono::seconds{1});
+      }
+    }
+  });
   auto future = task.get_future();
   std::thread(std::move(task)).detach();
   return future;
+} catch (const std::exception&) {
+  return {};
 }
 
 template <typename Result>

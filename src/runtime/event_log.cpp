@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <fstream>
+
 #include "common/error.h"
 #include "runtime/log.h"
 #include "runtime/output_check.h"
@@ -13,11 +15,21 @@ namespace {
 constexpr std::size_t kMaxQueuedSize = 4 << 20;
 constexpr Duration kFlushTimeout = 5s;
 
+// The result is not open for a FIFO that has no reader yet.
 FileDescriptor open_for_append(const std::string& path) {
   check_output_format("--events", path, kEventLogFormat);
-  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  if (!file.is_open()) throw UserError("--events {}: cannot open the file: {}", path, format_errno());
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK | O_CLOEXEC, 0666));
+  if (const int error = errno; !file.is_open() && (error != ENXIO || !std::filesystem::is_fifo(path)))
+    throw_file_error(error, fmt::format("--events {}: cannot open the file", path));
   return file;
+}
+
+// As a crash can leave it.
+bool has_partial_line(const std::string& path) {
+  std::error_code error;
+  char last_character = '\n';
+  if (std::filesystem::is_regular_file(path, error)) std::ifstream(path).seekg(-1, std::ios::end).get(last_character);
+  return last_character != '\n';
 }
 
 std::int64_t to_whole_milliseconds(Duration duration) { return duration / 1ms; }
@@ -25,9 +37,14 @@ std::int64_t to_whole_milliseconds(Duration duration) { return duration / 1ms; }
 }  // namespace
 
 EventLog::EventLog(const std::string& path)
-    : path_(path), writer_(open_for_append(path), kMaxQueuedSize, [path](int error) {
-        log_error("--events {}: cannot write: {}; the stream continues without events", path, format_errno(error));
-      }) {}
+    : path_(path),
+      needs_line_end_(has_partial_line(path)),
+      writer_(
+          open_for_append(path), kMaxQueuedSize,
+          [path](int error) {
+            log_error("--events {}: cannot write: {}; the stream continues without events", path, format_errno(error));
+          },
+          path) {}
 
 void EventLog::write_published(const PublishedEvent& event) {
   const SegmentDescriptor& descriptor = event.commit.descriptor;
@@ -59,6 +76,7 @@ bool EventLog::wait_until_written() {
 }
 
 void EventLog::write_event(std::string_view name, SegmentNumber segment, std::string_view fields, Duration unix_time) {
+  if (std::exchange(needs_line_end_, false)) writer_.queue_record("\n");
   const std::string line = fmt::format(R"({{"event":"{}","time_ms":{},"segment":{}{}}})"
                                        "\n",
                                        name, to_whole_milliseconds(unix_time), segment, fields);

@@ -29,6 +29,7 @@ class EventLog {
                    Duration unix_time = read_unix_time());
 
   std::string path_;
+  bool needs_line_end_;
   BackgroundWriter writer_;
   bool has_discarded_events_ = false;
 };

@@ -50,11 +50,14 @@ std::shared_ptr<spdlog::logger>& get_logger() {
 std::string sanitize_log_message(std::string_view message) {
   // Bounded repetition, because std::regex recurses once per character. The longest key has 156.
   static const std::regex kSecretPattern(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,512})");
+  // What a space or a line break has split off a key: a long word outside a path, with many letters of both cases.
+  static const std::regex kFragmentPattern(
+      R"((^|[ "]|\\[nrt])(?=(?:[-_a-z0-9]{0,64}[A-Z]){5})(?=(?:[-_A-Z0-9]{0,64}[a-z]){5})[-\w]{20,512}(?![-\w./]))");
   std::string text;
   for (const char character : message) {
     text += absl::ascii_iscntrl(character) ? absl::CHexEscape({&character, 1}) : std::string{character};
   }
-  return std::regex_replace(text, kSecretPattern, "$1[redacted]");
+  return std::regex_replace(std::regex_replace(text, kSecretPattern, "$1[redacted]"), kFragmentPattern, "$1[redacted]");
 }
 
 void start_logging(std::string_view name) {

@@ -7,11 +7,12 @@ namespace braidcast {
 
 struct OutputFormat {
   std::string_view name;
-  std::string_view signature;  // The first characters, without white space.
+  const char* pattern;  // A regular expression for the first characters, without white space.
 };
 
-inline constexpr OutputFormat kEventLogFormat{"an event log", "{"};
-inline constexpr OutputFormat kJsonReportFormat{"a JSON report", R"({"title":)"};
+inline constexpr OutputFormat kEventLogFormat{"an event log", R"(\{"event":"\w+","time_ms":)"};
+inline constexpr OutputFormat kSimulationLogFormat{"a simulation's event log", R"(\{"time_ms":[^,]+,"node":)"};
+inline constexpr OutputFormat kJsonReportFormat{"a JSON report", R"(\{"title":".*","passed":)"};
 inline constexpr OutputFormat kHtmlReportFormat{"an HTML report",
                                                 R"(<!doctypehtml><htmllang="en"><metacharset="utf-8"><title>)"};
 
@@ -19,8 +20,13 @@ inline constexpr OutputFormat kHtmlReportFormat{"an HTML report",
 // recording.
 void check_output_format(std::string_view option, const std::filesystem::path& path, const OutputFormat& format);
 
-// Throws UserError if both options name one regular file, which need not exist yet.
+// Throws UserError if both options name one pipe, socket or file, which need not exist yet. `path` may be "-", for
+// standard output.
 void check_distinct_outputs(std::string_view option, const std::filesystem::path& path, std::string_view other_option,
                             const std::filesystem::path& other_path);
+
+// Throws `message` with the description of `error`, an errno value: as std::runtime_error if the disk or a resource has
+// failed, and otherwise as UserError.
+[[noreturn]] void throw_file_error(int error, const std::string& message);
 
 }  // namespace braidcast

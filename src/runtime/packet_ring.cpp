@@ -148,7 +148,6 @@ bool PacketRing::add_message(TimePoint now, Endpoint source, const Endpoint& des
   return true;
 }
 
-// After an error, the kernel resumes at the failed slot in the next call.
 void PacketRing::flush_messages() {
   if (unflushed_count_ == 0 || is_rejected_) return;
   if (send(socket_.get(), nullptr, 0, MSG_DONTWAIT) < 0 && (errno == EINVAL || errno == EMSGSIZE)) {
@@ -156,9 +155,16 @@ void PacketRing::flush_messages() {
                 format_errno());
     is_rejected_ = true;
   }
-  auto& last_header =
-      *reinterpret_cast<tpacket2_hdr*>(slots_.get() + (slot_index_ + kSlotCount - 1) % kSlotCount * kSlotSize);
-  if (std::atomic_ref(last_header.tp_status).load() != TP_STATUS_SEND_REQUEST) unflushed_count_ = 0;
+  // Refused frames are discarded, because they would leave unpaced later. The kernel resumes at the first of their
+  // slots.
+  for (; unflushed_count_ > 0; --unflushed_count_) {
+    const auto index = (slot_index_ + kSlotCount - 1) % kSlotCount;
+    const std::atomic_ref status(reinterpret_cast<tpacket2_hdr*>(slots_.get() + index * kSlotSize)->tp_status);
+    if (status.load() != TP_STATUS_SEND_REQUEST) break;
+    status.store(TP_STATUS_AVAILABLE);
+    slot_index_ = index;
+  }
+  unflushed_count_ = 0;
 }
 
 }  // namespace braidcast

@@ -83,7 +83,9 @@ SeederAddressUpdater::SeederAddressUpdater(NodeHost& host, Seeder& seeder, const
 
 void SeederAddressUpdater::poll_interfaces() {
   if (has_result(pending_addresses_)) {
-    inputs_.interface_addresses = pending_addresses_.get();
+    // An empty list is a failure, as for lack of descriptors.
+    if (auto addresses = pending_addresses_.get(); !addresses.empty())
+      inputs_.interface_addresses = std::move(addresses);
     update_advertisement();
   }
   if (!pending_addresses_.valid()) pending_addresses_ = start_detached_task(list_interface_addresses);

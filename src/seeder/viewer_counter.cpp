@@ -9,6 +9,9 @@ constexpr Duration kCountInterval = 500ms;
 // Viewers are counted at an instant this long ago, for which the reports have arrived. A viewer that had stopped by
 // then does not count, although its connections may still be open.
 constexpr Duration kSampleAge = kViewerReportInterval + 1500ms;
+// Seeders date a request by its arrival, on clocks that run ahead by up to a round trip. So a viewer's last request may
+// seem later than its successor's start, by less than this.
+constexpr Duration kMinOverlap = 1500ms;
 constexpr Duration kSessionLifetime = 10s;
 // A denied viewer exits within seconds.
 constexpr Duration kDenialLifetime = 60s;
@@ -65,7 +68,7 @@ void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
 void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
   std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Start times and IDs.
   for (const auto& [viewer_id, session] : token.sessions) {
-    if (session.start_time <= sample_time && session.request_time > sample_time)
+    if (session.start_time <= sample_time - kMinOverlap && session.request_time > sample_time)
       viewers.emplace_back(session.start_time, viewer_id);
   }
   std::ranges::sort(viewers, std::greater{});

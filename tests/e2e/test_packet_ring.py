@@ -1,4 +1,5 @@
 """`seed --packet-ring`, between two network namespaces."""
+import json
 import re
 
 from namespaces import Machine
@@ -17,9 +18,10 @@ def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_
                              "route add default via 192.0.2.2")
     client.configure_network("address add 192.0.2.2/24 dev eth0", "address add 2001:db8::2/64 dev eth0 nodad",
                              "address add 198.51.100.1 dev lo", "route add 192.0.2.1 dev eth0 src 198.51.100.1")
-    for port in range(7100, 7103):
+    for host, port in ("[2001:db8::1]", 7100), ("192.0.2.1", 7101), ("192.0.2.1", 7102):
         server.start_role("seed", "--key", deployment.seeder_key_path, "--publisher", "127.0.0.1:7000", "--listen",
-                          f"[::]:{port}", "--upload-cap-mbps", 100, "--packet-ring", "eth0").wait_for_log("listening")
+                          f"[::]:{port}", "--advertise", f"{host}:{port}", "--upload-cap-mbps", 100, "--packet-ring",
+                          "eth0").wait_for_log("listening")
     viewers = [client.start_role("watch", "--token-file", deployment.token_path, "--seeders", f"{host}:7100",
                                  "--output", deployment.make_path_prefix("watch").with_suffix(".ts"))
                for host in ("192.0.2.1", "[2001:db8::1]")]
@@ -41,3 +43,31 @@ def test_an_unknown_device_is_a_usage_error(deployment):
     seeder = deployment.start_seeder("--packet-ring", "absent0")
     assert seeder.wait(30) == 2
     assert '--packet-ring is "absent0"; expected the name of a network device' in seeder.read_log()
+
+
+def test_frames_that_the_device_refused_are_not_sent_later(deployment, long_sample_path, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.touch()
+    server = Machine(deployment, hosts_path)
+    client = Machine(deployment, hosts_path, neighbor=server)
+    server.configure_network("address add 192.0.2.1/24 dev eth0")
+    client.configure_network("address add 192.0.2.2/24 dev eth0")
+    for port in range(7100, 7103):
+        server.start_role("seed", "--key", deployment.seeder_key_path, "--publisher", "127.0.0.1:7000", "--listen",
+                          f"[::]:{port}", "--upload-cap-mbps", 100, "--packet-ring", "eth0")
+    publisher = server.start_role("publish", "--key", deployment.publisher_key_path, "--listen", "127.0.0.1:7000",
+                                  "--input", long_sample_path)
+    access = ["--token-file", deployment.token_path, "--seeders", "192.0.2.1:7100"]
+    viewer = client.start_role("watch", *access, "--output", "/dev/null")
+    viewer.wait_for_events("played", 2)
+    server.run_command("ip", "link", "set", "eth0", "down")
+    viewer.kill()
+    publisher.wait_for_events("published", 7)  # The viewer's connections expire.
+
+    def read_received_size():
+        return json.loads(client.run_command("ip", "-j", "-s", "link", "show", "eth0"))[0]["stats64"]["rx"]["bytes"]
+
+    initial_size = read_received_size()
+    server.run_command("ip", "link", "set", "eth0", "up")
+    publisher.wait_for_events("published", 2)
+    assert read_received_size() - initial_size < 10_000

@@ -55,7 +55,7 @@ def test_issuer_key_issues_many_tokens_and_permits_nothing_else(deployment):
     assert (result.returncode, result.stdout) == (2, "") and "--operator" in result.stderr
 
 
-def test_revoke_fails_unless_a_seeder_has_saved_the_revocation(deployment, tmp_path):
+def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, tmp_path):
     seeder = deployment.start_seeder("--state-directory", tmp_path / "state")
     seeder.wait_for_log("listening")
     (tmp_path / "state").write_text("a file in place of the directory")
@@ -66,7 +66,14 @@ def test_revoke_fails_unless_a_seeder_has_saved_the_revocation(deployment, tmp_p
         assert result.returncode == 1 and cause in result.stderr
     assert "cannot save revocations" in seeder.read_log()
     (tmp_path / "state").unlink()
+    wait_until(lambda: list(tmp_path.glob("state/*")), "the seeder's copy")
+    result = revoke_tokens(deployment, seeder.address, "0123456789abcdef", "--timeout-s", 3)
+    assert result.returncode == 1 and "expected 2 servers" in result.stderr
+    deployment.start_publisher(f"udp://{allocate_address()}", "--emulate-link", "rtt_ms=20")
     assert revoke_tokens(deployment, seeder.address, "0123456789abcdef").returncode == 0
+    foreign_path = REPOSITORY / "tests" / "fixtures" / "keys_v1" / "viewer.token"
+    result = revoke_tokens(deployment, seeder.address, "--token-file", foreign_path)
+    assert result.returncode == 2 and "another set of keys" in result.stderr
 
     list_path = issue_token(deployment, "list", "--count", 2, "--with-id")
     token = issue_token(deployment, "fan").read_text().strip()

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "common/error.h"
+#include "runtime/output_check.h"
 
 namespace braidcast {
 
@@ -18,7 +19,7 @@ std::string read_file(const std::filesystem::path& path) {
 
 void write_file(const std::filesystem::path& path, std::string_view content) {
   std::ofstream file(path, std::ios::binary);
-  if (!(file << content << std::flush)) throw UserError("cannot write {}: {}", path.string(), std::strerror(errno));
+  if (!(file << content << std::flush)) throw_file_error(errno, "cannot write " + path.string());
 }
 
 }  // namespace braidcast

@@ -2,8 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "common/error.h"
-#include "common/file_descriptor.h"
+#include "runtime/output_check.h"
 #include "testbed/sim/addressing.h"
 
 namespace braidcast {
@@ -81,7 +80,7 @@ void EventWriter::write_fault(const FaultChange& change) {
 }
 
 void EventWriter::flush_file() {
-  if (!file_.flush()) throw UserError("--events {}: cannot write the file: {}", path_.string(), format_errno());
+  if (!file_.flush()) throw_file_error(errno, "--events " + path_.string() + ": cannot write the file");
 }
 
 }  // namespace braidcast

@@ -50,5 +50,13 @@ TEST(LogTest, RedactsSecretsAndEscapesControlCharacters) {
             "x:1/braidcast-viewer-v1.[redacted]: braidcast-publisher-v1.[redacted]");
 }
 
+TEST(LogTest, RedactsATokenWithASpaceInIt) {
+  const std::string token = format_key(kToken);
+  EXPECT_EQ(sanitize_log_message(token.substr(0, 40) + " " + token.substr(40)),
+            "braidcast-viewer-v1.[redacted] [redacted]");
+  const std::string message = "cannot open MatchDayRecordingFinalCutTwo.ts";
+  EXPECT_EQ(sanitize_log_message(message), message);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -1,0 +1,72 @@
+"""Configuration files, event files and failed writes."""
+import json
+import os
+import resource
+
+import pytest
+
+from processes import REPOSITORY, run_braidcast, wait_until
+
+WATCH = ["watch", "--token-file", "keys/viewer.token", "--seeders", "127.0.0.1:1"]
+TOKEN = ["token", "--key", "keys/publisher.key"]
+SIM = ["sim", REPOSITORY / "scenarios" / "match.toml"]
+EVENT_LINE = '{"event":"stored","time_ms":1,"segment":1}\n'
+
+
+def limit_file_size(size):
+    return lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (size, size))
+
+
+@pytest.mark.parametrize("text, arguments, token_count", [
+    ("count = 3", [], 3), ("count = 3", ["--count", "010"], 10),
+    ("count = 2\noperator = false\nmax-viewers = 2", [], 2), ("count = 2\nmax-viewers = 2", ["--operator"], 2)])
+def test_piped_configuration_applies_below_the_command_line(deployment, text, arguments, token_count):
+    result = run_braidcast(*TOKEN, "--config", "/dev/stdin", *arguments, input=text, cwd=deployment.directory)
+    assert len(result.stdout.splitlines()) == token_count, result.stderr
+
+
+@pytest.mark.parametrize("path", ["", "/dev/zero", "keys"])
+def test_unusable_configuration_is_a_usage_error(deployment, path):
+    result = run_braidcast(*TOKEN, "--config", path, cwd=deployment.directory)
+    assert (result.returncode, result.stdout) == (2, "")
+
+
+@pytest.mark.parametrize("arguments, content", [
+    ([*WATCH, "--events"], '{"version": 1}'), ([*SIM, "--events"], EVENT_LINE),
+    ([*SIM, "--report"], '{"title": "a schema", "type": "object"}'), ([*SIM, "--html"], "\0" * 9000 + "an image")],
+    ids=["settings", "events", "schema", "image"])
+def test_output_option_refuses_a_similar_file(deployment, arguments, content):
+    (deployment.directory / "file").write_text(content)
+    result = run_braidcast(*arguments, "file", cwd=deployment.directory)
+    assert result.returncode == 2 and "holds other data" in result.stderr
+    assert (deployment.directory / "file").read_text() == content
+
+
+def test_events_cannot_share_standard_output_with_media(deployment):
+    result = run_braidcast(*WATCH, "--events", "/dev/stdout", cwd=deployment.directory)
+    assert (result.returncode, result.stdout) == (2, "") and "expected two files" in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [["keygen", "other_keys"], [*TOKEN, "--output", "tokens"]])
+def test_failed_write_is_no_usage_error(deployment, arguments):
+    result = run_braidcast(*arguments, cwd=deployment.directory, preexec_fn=limit_file_size(10))
+    assert result.returncode == 1 and "File too large" in result.stderr
+
+
+def test_events_stay_whole_lines_and_block_no_seeder(deployment, sample_path, tmp_path):
+    limited_path, torn_path, fifo_path = (tmp_path / name for name in ("limited", "torn", "fifo"))
+    limited_path.write_text(EVENT_LINE * 1000)
+    torn_path.write_text(EVENT_LINE + EVENT_LINE[:20])
+    os.mkfifo(fifo_path)
+    limited_seeder = deployment.start_seeder("--events", limited_path,
+                                             preexec_fn=limit_file_size(limited_path.stat().st_size + 20))
+    for path in torn_path, fifo_path:
+        deployment.start_seeder("--events", path)
+    deployment.start_publisher(sample_path).wait_for_events("published", 2)  # Each needs all three seeders.
+
+    limited_seeder.wait_for_log("cannot write")
+    assert limited_path.read_text() == EVENT_LINE * 1000
+    wait_until(lambda: torn_path.read_text().count("\n") >= 3, "an event after the incomplete line")
+    assert torn_path.read_text().splitlines()[1] == EVENT_LINE[:20]
+    with fifo_path.open() as fifo:
+        assert json.loads(fifo.readline())["event"] == "stored"
