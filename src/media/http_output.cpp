@@ -111,7 +111,7 @@ class HttpOutput::Server {
   // `convert_segment` returns the bytes to send, or null to end the response, after which the player may reconnect.
   HttpResponse serve_player(const std::string& content_type, StreamHub::StartPoint start_point,
                             const std::function<SharedBytes(const PlayerSegment&)>& convert_segment) {
-    const std::shared_ptr<PlayerQueue> queue = hub_.add_player(start_point);
+    const std::shared_ptr<PlayerQueue> queue = hub_.add_player(start_point, content_type != kTransportStreamType);
     if (!queue) return make_http_error(503, fmt::format("{} players are connected", StreamHub::kMaxPlayerCount));
     const auto poll_piece = [=, this, is_sending = false]() mutable -> std::optional<SharedBytes> {
       if (std::exchange(is_sending, false)) queue->pop_segment();

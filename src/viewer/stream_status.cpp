@@ -1,6 +1,7 @@
 #include "viewer/stream_status.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -30,16 +31,17 @@ void StreamStatusTracker::record_end() {
 StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStatistics& statistics) {
   using enum StreamState;
   if (const Commit& commit = statistics.newest_commit; commit.descriptor.segment > newest_segment_) {
-    newest_segment_ = commit.descriptor.segment;
     if (now - publication_time_ > kSilenceTimeout || commit.flags.is_discontinuity) publication_start_time_ = now;
     publication_time_ = now;
+    // The viewer has started after the end.
+    if (std::exchange(newest_segment_, commit.descriptor.segment) == 0 && commit.flags.is_end_of_stream) record_end();
   }
   if (now - play_time_ <= kPlayTimeout) return {kPlaying};
   if (statistics.is_waiting) waiting_time_ = now;
   if (now - waiting_time_ <= kSilenceTimeout) return {kPoolFull};  // Also during a retry, which may fail.
   const bool has_contact = now - statistics.contact_time <= kSilenceTimeout;
   if (has_contact && now - publication_time_ <= kSilenceTimeout) return diagnose_missing_segments(now, statistics);
-  if (has_ended_) return {kEnded};
+  if (has_ended_ && has_contact) return {kEnded};
   if (now - start_time_ <= kSilenceTimeout) return {kConnecting};
   // Only a seeder that answers well after the last commit shows that the source is at fault.
   if (!has_contact || statistics.contact_time - publication_time_ < kPlayTimeout) return {kNoSeeder};

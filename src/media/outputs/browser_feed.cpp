@@ -23,6 +23,10 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
   if (segment.flags.starts_with_keyframe) {
     const TrackSelection previous = std::exchange(selection_, selector_.select_tracks());
     is_break |= previous.pmt_entries != selection_.pmt_entries;
+    // Chromium stalls if mpegts.js passes on another picture size.
+    const Bytes parameters = find_sequence_parameter_set(*segment.media, selection_.video);
+    is_break |= !parameters.empty() && !sequence_parameters_.empty() && parameters != sequence_parameters_;
+    if (!parameters.empty()) sequence_parameters_ = parameters;
   }
   const bool is_seek_point = segment.flags.starts_with_keyframe && seek_point_age_ >= kSeekPointInterval;
   seek_point_age_ = (is_seek_point ? 0s : seek_point_age_) + segment.duration;

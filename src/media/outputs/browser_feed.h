@@ -26,6 +26,7 @@ class BrowserFeed {
 
   TrackSelector selector_;
   TrackSelection selection_;
+  Bytes sequence_parameters_;
   Duration seek_point_age_{};
 };
 

@@ -16,6 +16,8 @@ constexpr std::uint16_t kPmtPid = 0x10;  // No elementary stream may use it.
 constexpr std::uint8_t kPayloadFlag = 0x10;
 constexpr std::size_t kMaxPayloadSize = kTsPacketSize - TS_HEADER_SIZE_AF;
 constexpr std::uint64_t kTimestampSignBit = std::uint64_t{1} << 32;  // Of a difference modulo 2^33.
+constexpr std::size_t kMaxPictureHeaderSize = 4096;
+constexpr int kHevcSpsType = 33;
 constexpr ByteArray<3> kStartCode{0, 0, 1};
 // Chromium starts, seeks and frees its buffer only at an IDR picture or at this message: a recovery point with a
 // recovery_frame_cnt of 0 (ITU-T H.264, Section D.1.8). With intra refresh, the first picture is then built up on
@@ -133,6 +135,21 @@ Bytes make_tables(const TrackSelection& selection) {
   std::ranges::copy(selection.pmt_entries, &pmt[1 + PMT_HEADER_SIZE]);
   append_section(output, kPmtPid, pmt);
   return output;
+}
+
+Bytes find_sequence_parameter_set(ByteView media, const ElementaryStream& video) {
+  Bytes pes;
+  visit_packets(media, [&](TsPacket packet) {
+    if (packet.get_pid() == video.pid && pes.size() < kMaxPictureHeaderSize) append_bytes(pes, packet.get_payload());
+  });
+  for (ByteView unit : split_nal_units(ByteView(pes).subspan(get_header_size(pes)))) {
+    while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);  // Of the next start code.
+    if (video.kind == StreamKind::kH264Video ? has_type(unit, H264NAL_TYPE_SPS)
+                                             : !unit.empty() && unit[0] >> 1 == kHevcSpsType) {
+      return {unit.begin(), unit.end()};
+    }
+  }
+  return {};
 }
 
 KeyframeSegment adapt_keyframe_segment(Bytes media, const ElementaryStream& video, bool is_seek_point) {

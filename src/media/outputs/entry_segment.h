@@ -7,6 +7,9 @@ namespace braidcast {
 // Returns a PAT and a PMT that list only the selected tracks.
 Bytes make_tables(const TrackSelection& selection);
 
+// Returns the H.264 or HEVC sequence parameter set at the start of `video` in `media`, or nothing.
+Bytes find_sequence_parameter_set(ByteView media, const ElementaryStream& video);
+
 struct KeyframeSegment {
   Bytes media;
   // For a decoder that has seen no earlier picture. Empty if `media` will do, as with a closed GOP.

@@ -46,19 +46,18 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
   }
 
   expire_suspended_players(now);
-  bool has_drop = false;
-  bool has_delivery = false;
+  std::map<bool, bool> deliveries;  // By Player::is_page.
   for (Player& player : players_) {
     const std::shared_ptr<PlayerQueue> queue = player.queue.lock();
     if (!queue) continue;
     if (player.has_started) {
-      (queue->push_segment(now, segment) ? has_delivery : has_drop) = true;
+      deliveries[player.is_page] |= queue->push_segment(now, segment);
     } else if (segment.flags.starts_with_keyframe) {
       start_player(player, now);
-      has_delivery = true;
+      deliveries[player.is_page] = true;
     }
   }
-  return has_delivery || !has_drop;
+  return deliveries.empty() || deliveries.begin()->second;
 }
 
 void StreamHub::end_stream() {
@@ -81,7 +80,7 @@ void StreamHub::close_queues() {
   players_.clear();
 }
 
-std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point) {
+std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool is_page) {
   const SteadyTime now = read_clock_();
   const std::lock_guard lock(mutex_);
   expire_suspended_players(now);
@@ -89,7 +88,7 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point) {
   const bool resumes_player = start_point == StartPoint::kRecentBreak && !suspended_players_.empty();
   if (is_closed_ || (players_.size() >= kMaxPlayerCount && !resumes_player)) return nullptr;
   auto queue = std::make_shared<PlayerQueue>();
-  players_.push_back({queue});
+  players_.push_back({queue, is_page});
   if (resumes_player) {
     resume_player(players_.back(), now);
     return queue;

@@ -23,14 +23,14 @@ class StreamHub {
   explicit StreamHub(std::function<SteadyTime()> read_clock = std::chrono::steady_clock::now)
       : read_clock_(std::move(read_clock)) {}
 
-  // Returns false if there are players and all of them dropped the segment.
+  // Returns false if there are players and all of them dropped the segment. Pages count only without other players.
   bool write_segment(const PlayerSegment& segment);
   // Closes the queues of the connected players, and ends the playlist.
   void end_stream();
   void close_hub();
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.
-  std::shared_ptr<PlayerQueue> add_player(StartPoint start_point);
+  std::shared_ptr<PlayerQueue> add_player(StartPoint start_point, bool is_page = false);
   // Keeps the queue of a player whose response has ended at a break, for the next one that starts at kRecentBreak.
   void suspend_player(std::shared_ptr<PlayerQueue> queue);
 
@@ -43,6 +43,7 @@ class StreamHub {
  private:
   struct Player {
     std::weak_ptr<PlayerQueue> queue;
+    bool is_page = false;
     bool has_started = false;
   };
 

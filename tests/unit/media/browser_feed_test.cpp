@@ -53,6 +53,15 @@ TEST_F(BrowserFeedTest, ListsOnlyTracksWithPacketsAndMarksEachChangeAsABreak) {
   EXPECT_THAT(listed_pids, UnorderedElementsAre(builder.video_pid));
 }
 
+TEST_F(BrowserFeedTest, MarksAnotherSequenceParameterSetAsABreak) {
+  convert_media(builder.build_second(0s, true));
+  const Bytes picture = join_bytes({kSps, Bytes{0x33}, kPps, kIdrSlice});
+  for (const bool is_break : {true, false}) {
+    convert_media(join_bytes({builder.build_tables(), builder.build_pes(builder.video_pid, 1s, picture)}));
+    EXPECT_EQ(description["is_break"], is_break);
+  }
+}
+
 TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {
   feed = BrowserFeed({"H.264"});
   convert_second_with_audio(builder.audio_pid);

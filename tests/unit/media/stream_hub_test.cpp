@@ -127,6 +127,15 @@ TEST_F(StreamHubTest, ReportsADropOnlyIfNoPlayerTookTheSegment) {
   EXPECT_FALSE(hub.write_segment(segment));
 }
 
+TEST_F(StreamHubTest, APageDoesNotHideTheDropsOfTheOnlyPlayer) {
+  const auto stalled_player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);
+  const auto page = hub.add_player(StreamHub::StartPoint::kPreviousKeyframe, true);
+  write_seconds("K");
+  drain_queue(*page);
+  now += 3s;
+  EXPECT_FALSE(hub.write_segment(make_segment({1})));
+}
+
 TEST_F(StreamHubTest, LimitsThePlayerCount) {
   std::vector<std::shared_ptr<PlayerQueue>> players(StreamHub::kMaxPlayerCount);
   for (auto& player : players) player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);

@@ -61,8 +61,15 @@ TEST_F(StreamStatusTest, StaysEndedUntilTheNextStreamIsPublished) {
   run_seconds(5, kPlayback);
   tracker.record_end();
   EXPECT_EQ(run_seconds(1, kContact).state, kEnded);
-  EXPECT_EQ(run_seconds(60, kSilence).state, kEnded);
+  EXPECT_EQ(run_seconds(3, kSilence).state, kNoSeeder);
+  EXPECT_EQ(run_seconds(60, kContact).state, kEnded);
   EXPECT_EQ(run_seconds(1, kPublication).state, kStarting);
+}
+
+TEST_F(StreamStatusTest, IsEndedForAViewerThatStartsAfterTheEnd) {
+  statistics.newest_commit.flags.is_end_of_stream = true;
+  EXPECT_EQ(run_seconds(1, kPublication).state, kEnded);
+  EXPECT_EQ(run_seconds(10, kContact).state, kEnded);
 }
 
 }  // namespace
