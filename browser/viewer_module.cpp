@@ -41,7 +41,8 @@ ViewerConfig make_viewer_config(const Json& options) {
   ViewerConfig config{.token = parse_viewer_token(options.at("token").get<std::string>()),
                       .entropy = generate_secret(),
                       .live_delay = from_milliseconds(options.at("live_delay_ms")),
-                      .has_sessions = true};
+                      .has_sessions = true,
+                      .outlives_stream = true};
   for (const Json& seeder : options.at("seeders")) config.bootstrap_seeders.push_back(parse_endpoint(seeder));
   // The first probes go to the end of the list, and each costs a handshake.
   std::ranges::shuffle(config.bootstrap_seeders,
@@ -81,8 +82,11 @@ class BrowserViewer : private NodeOutput {
       post_skip(*skipped);
     } else if (const auto* log = std::get_if<LogEvent>(&event)) {
       post_json({{"type", "log"}, {"message", log->message}});
-    } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
-      post_json({{"type", finished->error.empty() ? "ended" : "error"}, {"message", finished->error}});
+    } else if (std::holds_alternative<StreamEndedEvent>(event)) {
+      status_tracker_.record_end();
+      post_json({{"type", "ended"}, {"message", ""}});
+    } else if (const auto* finished = std::get_if<FinishedEvent>(&event); finished && !finished->error.empty()) {
+      post_json({{"type", "error"}, {"message", finished->error}});
     }
   }
 
@@ -170,6 +174,8 @@ Endpoint parse_input_address(std::size_t size) { return parse_endpoint({input.be
 [[clang::export_name("probeSeeder")]] void probe_seeder() {
   instance->get_viewer().probe_seeder(read_clock(), parse_input_address(input.size()));
 }
+
+[[clang::export_name("verifyClock")]] void verify_clock() { instance->get_viewer().verify_clock(read_clock()); }
 
 // Returns the milliseconds until the next call is due. Any other call may shorten that time.
 [[clang::export_name("processTimeouts")]] double process_timeouts() {

@@ -12,8 +12,6 @@ const STATUS_INTERVAL_MS = 200;
 const FALLBACK_TIMEOUT_MS = 8000;
 // 'starting' does not count, since it lasts until a keyframe, and turns into another state if none arrives.
 const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short'];
-// From the end of a stream until a new viewer waits for the next one.
-const RESTART_DELAY_MS = 5000;
 
 // Streaming compilation would depend on the web server's media type for this file.
 async function compileModule() {
@@ -43,7 +41,6 @@ export class BraidcastPlayer extends EventTarget {
   #status = { state: 'connecting', senders: [] };
   #finalDescription = null;
   #lastSegment = 0;
-  #hasEnded = false;
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
   #statusTimer;
 
@@ -89,17 +86,8 @@ export class BraidcastPlayer extends EventTarget {
       return;
     }
     if (type === 'played') {
-      // The next viewer may start within the stream that has just ended.
-      if (detail.segment <= this.#lastSegment) return;
-      const segment = parseRecord(record);
-      segment.is_break ||= this.#hasEnded;
       this.#lastSegment = detail.segment;
-      this.#hasEnded = false;
-      this.#livePlayer.appendSegment(segment);
-    } else if (type === 'ended') {
-      setTimeout(() => this.#worker?.postMessage(this.#options), RESTART_DELAY_MS * (0.5 + Math.random()));
-      if (this.#hasEnded) return;
-      this.#hasEnded = true;
+      this.#livePlayer.appendSegment(parseRecord(record));
     } else if (type === 'error') {
       const description = describeError(detail.message);
       if (this.#options.hls_url && description.label !== 'No access') {
@@ -114,7 +102,6 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   #reportStatus() {
-    if (this.#hasEnded && this.#worker) this.#status.state = 'ended';
     if (this.#lastSegment > 0 || !FALLBACK_STATES.includes(this.#status.state)) {
       this.#fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
     }

@@ -1,6 +1,6 @@
 // Runs the C++ viewer and its timer. browser/viewer_module.cpp is the other side of this interface.
 
-// performance.now stops while some systems are suspended. The viewer's clock must not, or it would play stale media.
+// performance.now stops while some systems are suspended. Only a seeder can tell that from a step of the date.
 const MIN_SUSPENSION_MS = 1000;
 // The module's C library can refer to standard streams and the environment, which a worker lacks.
 const WASI_NOT_SUPPORTED = 52;
@@ -8,14 +8,11 @@ const WASI_NOT_SUPPORTED = 52;
 const encoder = new TextEncoder();
 const decoder = new TextDecoder();
 let wallClockOffsetMs = Date.now() - performance.now();
-let suspendedMs = 0;
 
-function readClockMs() {
-  const now = performance.now();
-  const stepMs = Date.now() - now - wallClockOffsetMs;
+function detectWallClockStep() {
+  const stepMs = Date.now() - performance.now() - wallClockOffsetMs;
   wallClockOffsetMs += stepMs;
-  if (stepMs > MIN_SUSPENSION_MS) suspendedMs += stepMs;
-  return now + suspendedMs;
+  return stepMs > MIN_SUSPENSION_MS;
 }
 
 export class ViewerCore {
@@ -32,7 +29,7 @@ export class ViewerCore {
         handlers.sendDatagram(readText(address, addressSize), view(payload, payloadSize).slice()),
       postEvent: (json, jsonSize, record, recordSize) =>
         handlers.handleEvent({ ...JSON.parse(readText(json, jsonSize)), record: view(record, recordSize).slice() }),
-      readClockMs,
+      readClockMs: () => performance.now(),
       fillRandom: (pointer, size) => crypto.getRandomValues(view(pointer, size)),
       throwError: (pointer, size) => {
         const message = readText(pointer, size);
@@ -74,6 +71,7 @@ export class ViewerCore {
 
   #processTimeouts() {
     if (!this.#exports) return;
+    if (detectWallClockStep()) this.#exports.verifyClock();
     const timeoutMs = this.#exports.processTimeouts();
     const deadline = performance.now() + timeoutMs;
     if (deadline > this.#timerDeadline - 1) return;

@@ -22,11 +22,11 @@ addEventListener('message', ({ data: options }) => {
     setTimeout(close, STOP_DELAY_MS);
     return core?.stopViewer();
   }
-  sessions ??= new SessionPool(options.certificates, {
+  sessions = new SessionPool(options.certificates, {
     handleDatagram: (address, payload) => core.receiveDatagram(address, payload),
     handleSessionStart: (address) => core.probeSeeder(address),
   });
-  core ??= new ViewerCore(options.module, {
+  core = new ViewerCore(options.module, {
     sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
     handleEvent: (event) => postMessage(event, [event.record.buffer]),
   });

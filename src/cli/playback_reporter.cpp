@@ -37,10 +37,11 @@ void PlaybackReporter::cancel_writes(SegmentNumber last_segment, const std::stri
   confirm_writes(0);
 }
 
-void PlaybackReporter::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
+void PlaybackReporter::report_skip(SegmentNumber segment, const std::string& reason, Duration duration,
+                                   int segment_count) {
   const PlayerSegment skipped_segment{.number = segment, .duration = duration};
   pending_reports_.push_back({skipped_segment, read_unix_time(), reason});
-  count_skip(pending_reports_.back());
+  count_skip(pending_reports_.back(), segment_count);
   confirm_writes(0);
 }
 
@@ -48,12 +49,12 @@ bool PlaybackReporter::has_pending_skip() const {
   return std::ranges::any_of(pending_reports_, [](const Report& report) { return !report.skip_reason.empty(); });
 }
 
-void PlaybackReporter::count_skip(const Report& report) {
+void PlaybackReporter::count_skip(const Report& report, int segment_count) {
   if (last_skipped_segment_ <= last_played_segment_) {
     log_warning("skipping from segment {}: {}", report.segment.number, report.skip_reason);
   }
   last_skipped_segment_ = std::max(last_skipped_segment_, report.segment.number);
-  ++skipped_count_;
+  skipped_count_ += segment_count;
 }
 
 }  // namespace braidcast

@@ -20,7 +20,7 @@ class PlaybackReporter {
   // Reports the queued segments up to `last_segment` as played, and the others as skipped.
   void cancel_writes(SegmentNumber last_segment, const std::string& reason);
   // Logs and counts the skip at once. Its event waits for the reports of the queued segments.
-  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
+  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count);
 
   [[nodiscard]] bool has_pending_skip() const;
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
@@ -33,7 +33,7 @@ class PlaybackReporter {
     std::string skip_reason;  // Empty for a queued segment.
   };
 
-  void count_skip(const Report& report);
+  void count_skip(const Report& report, int segment_count = 1);
 
   EventLog* event_log_;
   std::deque<Report> pending_reports_;

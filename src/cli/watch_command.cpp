@@ -39,7 +39,7 @@ int run_watch_command(const WatchOptions& options) {
       config.output_path = "-";
     }
   }
-  config.outlives_stream = config.output_path.empty();
+  config.viewer.outlives_stream = config.output_path.empty();
   return WatchSession(config).run_until_finished() ? kExitSuccess : kExitFailure;
 }
 

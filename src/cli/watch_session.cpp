@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kDelayWarningInterval = 30s;
-// From the end of a stream until a new viewer waits for the next one.
-constexpr Duration kRestartDelay = 500ms;
 // How long a stalled player can delay the exit after a signal.
 constexpr Duration kShutdownTimeout = 3s;
 // The same after the end of the stream.
@@ -29,16 +27,16 @@ constexpr const char* kStalledReason = "player_stalled";
 
 WatchSession::WatchSession(const WatchConfig& config)
     : viewer_config_(config.viewer),
-      outlives_stream_(config.outlives_stream),
       process_(config.role),
       status_timer_(get_loop(), [this] { update_status(); }),
-      restart_timer_(get_loop(), [this] { start_viewer(); }),
       shutdown_timer_(
           get_loop(),
           [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
       reporter_(process_.get_event_log()),
       status_tracker_(read_clock(), config.viewer.live_delay) {
-  start_viewer();
+  viewer_config_.entropy = generate_secret();
+  viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
+                  viewer_config_);
   if (config.http) {
     http_output_.emplace(*config.http);
     log_info("serving the stream at {}", get_url());
@@ -71,12 +69,6 @@ void WatchSession::open_file_output(const std::string& path) {
   file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion});
 }
 
-void WatchSession::start_viewer() {
-  viewer_config_.entropy = generate_secret();
-  viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
-                  viewer_config_);
-}
-
 ViewerStatistics WatchSession::get_statistics() {
   ViewerStatistics statistics = viewer_->get_node().get_statistics();
   statistics.played_count = reporter_.get_played_count();
@@ -96,9 +88,12 @@ void WatchSession::handle_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration);
-  } else if (finished && finished->error.empty()) {
+    report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration, skipped->segment_count);
+  } else if (std::holds_alternative<StreamEndedEvent>(event)) {
     end_stream();
+    log_info("the stream has ended; waiting for the next one");
+  } else if (finished && finished->error.empty()) {
+    finish_playback();
   } else if (finished && file_output_) {
     viewer_error_ = finished->error;
     shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
@@ -109,16 +104,17 @@ void WatchSession::handle_event(const Event& event) {
 }
 
 void WatchSession::end_stream() {
-  // A viewer that is only stopped must not tell HLS players that nothing follows.
-  if (http_output_ && !is_shutting_down_) http_output_->end_stream();
-  if (cdn_origin_ && !is_shutting_down_) cdn_origin_->end_stream();
-  if (file_output_) return file_output_->close_stream();  // Its completion ends the run.
-  if (!outlives_stream_ || is_shutting_down_) return process_.finish_run();
-  if (std::exchange(ended_stream_segment_, last_segment_) != last_segment_) {
-    log_info("the stream has ended; waiting for the next one");
-  }
+  if (http_output_) http_output_->end_stream();
+  if (cdn_origin_) cdn_origin_->end_stream();
   status_tracker_.record_end();
-  restart_timer_.set_deadline(read_clock() + kRestartDelay);
+}
+
+void WatchSession::finish_playback() {
+  // A viewer that is only stopped must not tell HLS players that nothing follows.
+  if (!is_shutting_down_) end_stream();
+  if (!file_output_) return process_.finish_run();
+  if (!is_shutting_down_) shutdown_timer_.set_deadline(read_clock() + kOutputEndTimeout);
+  file_output_->close_stream();  // Its completion ends the run.
 }
 
 void WatchSession::finish_output(const std::string& error) {
@@ -135,12 +131,10 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
     return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
-  const bool starts_next_stream = last_segment_ != 0 && last_segment_ == ended_stream_segment_;
-  last_segment_ = commit.descriptor.segment;
-  const PlayerSegment segment{last_segment_,
+  const PlayerSegment segment{commit.descriptor.segment,
                               media,
                               commit.flags,
-                              event.follows_gap || release_gate_.follows_skip() || starts_next_stream,
+                              event.follows_gap || release_gate_.follows_skip(),
                               commit.duration,
                               commit.descriptor.timeline,
                               commit.descriptor.position,
@@ -163,11 +157,11 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   health_.record_play(read_clock());
 }
 
-void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration) {
+void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
   drop_stalled_segments(PlayerQueue::kMaxLag);
-  health_.record_skip(read_clock());
-  reporter_.report_skip(segment, reason, duration);
+  health_.record_skip(read_clock(), segment_count);
+  reporter_.report_skip(segment, reason, duration, segment_count);
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
@@ -182,7 +176,6 @@ void WatchSession::begin_shutdown() {
   is_shutting_down_ = true;
   shutdown_timer_.set_deadline(read_clock() + kShutdownTimeout);
   viewer_->begin_shutdown();
-  if (outlives_stream_) process_.finish_run();  // Between two streams, the viewer has finished already.
 }
 
 void WatchSession::update_status() {
@@ -197,6 +190,10 @@ void WatchSession::update_status() {
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);
+  // The other states have their own messages.
+  if (std::exchange(state_, status.state) != status.state &&
+      (state_ == StreamState::kNotStarted || state_ == StreamState::kSourceStopped))
+    log_info("not playing: {}", describe_stream_state(state_));
   if (status.state != StreamState::kDelayTooShort || now - delay_warning_time_ < kDelayWarningInterval) return;
   delay_warning_time_ = now;
   log_warning(
@@ -208,7 +205,7 @@ void WatchSession::update_status() {
 
 MonitorSnapshot WatchSession::take_snapshot() {
   const ViewerStatistics statistics = get_statistics();
-  MonitorSnapshot snapshot{.health_problem = health_.describe_problem(read_clock())};
+  MonitorSnapshot snapshot{.health_problem = health_.describe_problem(read_clock(), describe_stream_state(state_))};
   if (snapshot.health_problem.empty() && cdn_origin_ && !cdn_origin_->is_current()) {
     snapshot.health_problem = "the CDN origin does not have the live playlist";
   }

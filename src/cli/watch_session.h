@@ -17,7 +17,6 @@ struct WatchConfig {
   std::string output_path;  // "-" for standard output, or empty for none.
   std::optional<HttpOutputConfig> http;
   std::optional<CdnOriginConfig> cdn_origin;
-  bool outlives_stream = false;  // At the end of a stream, it waits for the next one.
 };
 
 // Joins a viewer and its player outputs.
@@ -37,19 +36,18 @@ class WatchSession {
 
  private:
   void open_file_output(const std::string& path);
-  void start_viewer();
   void handle_event(const Event& event);
   void end_stream();
+  void finish_playback();
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
-  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration);
+  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   ViewerConfig viewer_config_;
-  bool outlives_stream_;
   bool is_shutting_down_ = false;
   bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
@@ -59,13 +57,11 @@ class WatchSession {
   std::optional<CdnOrigin> cdn_origin_;
   std::optional<FileOutput> file_output_;
   Timer status_timer_;
-  Timer restart_timer_;
   Timer shutdown_timer_;
   PlaybackReporter reporter_;
   StreamStatusTracker status_tracker_;
   TimePoint delay_warning_time_ = kDistantPast;
-  SegmentNumber last_segment_ = 0;          // The last one that the viewer released.
-  SegmentNumber ended_stream_segment_ = 0;  // Its value when a stream last ended.
+  StreamState state_ = StreamState::kConnecting;
   ViewerHealth health_;
   ReleaseGate release_gate_;
   std::optional<HostedViewer> viewer_;

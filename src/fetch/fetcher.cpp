@@ -54,7 +54,8 @@ void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
   }
   jobs_.release_jobs(path);
   path.open_connection(now, ticket, credential_);
-  clock_.add_reading(ticket.hello_time + ticket.rtt, ticket.endpoint, ticket.clock, ticket.hello_time, 0ms);
+  clock_.add_reading(ticket.hello_time + ticket.rtt, ticket.endpoint, ticket.clock, ticket.hello_time, 0ms,
+                     ticket.process_id);
   schedule_timeout(now);
 }
 
@@ -143,7 +144,8 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
 void Fetcher::receive_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   if (const std::optional<TimePoint> request_time = path.find_answered_request_time()) {
-    clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age);
+    clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age,
+                       path.get_process_id());
   }
   if (status.commit) receive_commit(now, *status.commit);
   apply_status(now, path);

@@ -69,10 +69,7 @@ class Fetcher {
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const {
     return clock_.get_offset(now, epoch);
   }
-  // Whether the sender's clock readings contradict those of most others.
-  [[nodiscard]] bool has_false_clock(TimePoint now, const Path& path) const {
-    return clock_.is_outlier(now, path.get_endpoint(), path.get_status().clock.epoch, path.get_rtt());
-  }
+  [[nodiscard]] const ClockEstimator& get_clock() const { return clock_; }
   [[nodiscard]] std::span<const Commit> get_recent_commits() const { return recent_commits_; }
   [[nodiscard]] const FetchState& get_state() const { return state_; }
   [[nodiscard]] const PacketCounts& get_packet_counts() const { return packet_receiver_.get_counts(); }

@@ -12,6 +12,10 @@ constexpr Duration kMaxSegmentDuration = 2s;
 }  // namespace
 
 void StreamProfile::add_commit(const Commit& commit) {
+  if (commit.history.ended_timeline > ended_timeline_) {
+    ended_timeline_ = commit.history.ended_timeline;
+    sample_count_ = 0;
+  }
   samples_[sample_count_++ % kSampleCount] = {
       compute_packet_count(commit.media_size),
       std::clamp(commit.ingest_duration, kMinSegmentDuration, kMaxSegmentDuration)};

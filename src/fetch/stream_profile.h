@@ -29,6 +29,7 @@ class StreamProfile {
 
   std::array<Sample, kSampleCount> samples_{};
   std::int64_t sample_count_ = 0;
+  SegmentNumber ended_timeline_ = 0;  // Identifies the stream of the samples by its predecessor.
   DataRate rate_ = DataRate::from_mbps(4);
   Duration segment_duration_ = 1s;
   int high_packet_count_ = 8 * kPacketsPerPart;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <string>
-#include <utility>
 
 #include "common/time.h"
 
@@ -11,11 +10,14 @@ namespace braidcast {
 class ViewerHealth {
  public:
   void record_play(TimePoint now) { play_time_ = now; }
-  void record_skip(TimePoint now) { previous_skip_time_ = std::exchange(skip_time_, now); }
+  void record_skip(TimePoint now, int segment_count = 1) {
+    previous_skip_time_ = segment_count > 1 ? now : skip_time_;
+    skip_time_ = now;
+  }
 
-  // Empty if the viewer is healthy.
-  [[nodiscard]] std::string describe_problem(TimePoint now) const {
-    if (now - play_time_ > kMaxPlayAge) return "not playing";
+  // Empty if the viewer is healthy. `cause` says why it is not playing.
+  [[nodiscard]] std::string describe_problem(TimePoint now, const std::string& cause) const {
+    if (now - play_time_ > kMaxPlayAge) return "not playing: " + cause;
     return now - previous_skip_time_ < kSkipWindow ? "skipping segments" : "";
   }
 

@@ -89,7 +89,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   if (is_owner(*route)) {
     // A relay could alter the reading.
     if (route->publisher) {
-      clock_.add_reading(reply.send_time, reply.clock);
+      clock_.add_reading(now, reply.send_time, reply.clock);
       forwarding_time_ = kNever;
       if (!was_responsive) contact_time_ = now;
     }

@@ -151,7 +151,11 @@ void Seeder::handle_part(TimePoint now, const PartPointer& part) {
 
 void Seeder::handle_commit(TimePoint now, const Commit& commit) {
   position_.observe_commit(commit);
-  store_.add_commit(now, commit, publisher_client_.get_clock().get_offset(now, commit.descriptor.epoch));
+  clock_.add_commit(now, commit);
+  const SegmentNumber epoch = commit.descriptor.epoch;
+  // The word of peers alone must not evict a segment early.
+  const bool has_own_reading = publisher_client_.get_clock().get_offset(now, epoch).has_value();
+  store_.add_commit(now, commit, has_own_reading ? get_clock_offset(now, epoch) : std::nullopt);
   has_changes_ = true;
 }
 
@@ -308,10 +312,8 @@ void Seeder::finish_drain(TimePoint now) {
   output_.emit_event(FinishedEvent{});
 }
 
-// A peer's reading is less tight and may be false, so it serves only a seeder that has never reached the publisher.
 std::optional<Duration> Seeder::get_clock_offset(TimePoint now, SegmentNumber epoch) const {
-  const std::optional<Duration> offset = publisher_client_.get_clock().get_offset(now, epoch);
-  return offset || epoch == 0 ? offset : fetcher_.get_clock_offset(now, epoch);
+  return clock_.select_offset(now, epoch, publisher_client_.get_clock(), fetcher_.get_clock());
 }
 
 }  // namespace braidcast

@@ -104,6 +104,7 @@ class Seeder : public Node, private FetchObserver {
   MemberTable members_;
   ReplicaStore store_;
   PublisherClient publisher_client_;
+  ServedClock clock_;
   HolderMonitor monitor_;
   SourceSelector selector_;
   std::vector<Endpoint> publishers_;

@@ -53,7 +53,7 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
     return;
   }
   Candidate& other = candidates_[random_.draw_index(candidates_.size())];
-  const bool is_replaceable = !other.is_bootstrap && std::max(other.avoided_until, other.blocked_until) == kDistantPast;
+  const bool is_replaceable = !other.is_bootstrap && other.avoided_until == kDistantPast;
   if (is_replaceable &&
       (other.unanswered_probe_count > kRetryProbeCount || random_.draw_bernoulli(kReplacementProbability))) {
     other = candidate;
@@ -64,11 +64,6 @@ void CandidatePool::add_welcome(const Ticket& ticket, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(ticket.endpoint)) {
     candidate->ticket = ticket;
     candidate->unanswered_probe_count = 0;
-    // The loss that caused a block may have ended, and the Welcome has the seeder's current figure.
-    if (candidate->blocked_until != kDistantPast && ticket.hello_time >= candidate->blocked_until) {
-      candidate->blocked_until = kDistantPast;
-      candidate->excess_loss.reset();
-    }
   }
   for (const MemberRecord& member : welcome.members) add_candidate(member, false);
 }

@@ -16,17 +16,15 @@ struct Candidate {
   float tie_break = 1;               // This viewer's own fixed factor on the score.
   std::optional<float> excess_loss;  // Over the home link's, as measured when it was last a sender.
   TimePoint probe_time = kDistantPast;
-  TimePoint avoided_until = kDistantPast;  // For loss or corruption. Until then it is used only as a last resort.
+  TimePoint avoided_until = kDistantPast;  // For loss, corruption or a false clock. Until then it is a last resort.
   TimePoint retrial_time = kDistantPast;   // From then on, too few senders are reason enough to use it.
-  TimePoint blocked_until = kDistantPast;  // For a false clock, whose effect no hash detects.
   Ticket ticket;
 
   // As corrupting, by other viewers.
   [[nodiscard]] bool is_reported() const { return has_verdict || ticket.load.is_corrupting; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return record.endpoint; }
   [[nodiscard]] bool is_eligible(TimePoint now, Shortage shortage) const {
-    return now >= blocked_until &&
-           (shortage == Shortage::kRate || now >= (shortage == Shortage::kSenderCount ? retrial_time : avoided_until));
+    return shortage == Shortage::kRate || now >= (shortage == Shortage::kSenderCount ? retrial_time : avoided_until);
   }
 };
 

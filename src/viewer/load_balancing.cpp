@@ -45,8 +45,7 @@ const Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Ca
   // Viewers have left a lossy seeder for a reason.
   if (ticket.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
   if (difference < min_difference || !ticket.is_valid(now) || ticket.available_rate < rate ||
-      ticket.clock.epoch < senders.get_state().newest_epoch ||
-      std::max(candidate.avoided_until, candidate.blocked_until) != kDistantPast) {
+      ticket.clock.epoch < senders.get_state().newest_epoch || candidate.avoided_until != kDistantPast) {
     return nullptr;
   }
   // Balance is not worth a worse path. The same tie-break applies to both.

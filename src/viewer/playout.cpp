@@ -7,6 +7,15 @@ namespace {
 
 // A segment that completes late is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
+constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
+
+// Whether the first of `entries` is the number that a publisher leaves out at a gap of its input. Had the number before
+// the open segment been published, every seeder would announce its commit.
+bool is_unused_number(std::span<const TimelineEntry> entries, const SegmentDescriptor& newest) {
+  if (entries.size() < 2 || entries[0].descriptor || entries[1].segment != entries[0].segment + 1) return false;
+  const std::optional<Commit>& next_commit = entries[1].commit;
+  return next_commit ? next_commit->previous_digest == 0 : entries[1].segment == newest.segment;
+}
 
 }  // namespace
 
@@ -28,6 +37,7 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
   start_selector_.add_commit(commit);
   reporter_.add_commit(commit);
   timeline_.add_commit(now, commit);
+  if (commit.flags.is_end_of_stream) end_segment_ = std::max(end_segment_, commit.descriptor.segment);
   next_timeout_ = now;
 }
 
@@ -41,14 +51,13 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
 void Playout::process_timeouts(TimePoint now) {
   const SegmentDescriptor& newest = timeline_.get_newest();
   if (!timeline_.has_started()) {
-    next_timeout_ = newest.segment == 0 ? kNever : now + 10ms;
+    next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
     const std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest);
     if (!first_segment) return;
     timeline_.start_timeline(now, *first_segment);
   }
-  if (!reporter_.has_begun()) {
-    if (const auto origin = start_selector_.find_awaited_origin(now, newest))
-      reporter_.begin_at_origin(newest.timeline, *origin);
+  if (!reporter_.has_begun() && !reporter_.is_between_streams()) {
+    if (const auto origin = start_selector_.find_awaited_origin(now, newest)) reporter_.begin_at_origin(*origin);
   }
   reporter_.detect_pause(now);
   timeline_.update_entries(now);
@@ -68,10 +77,16 @@ std::optional<Segment> Playout::find_preview_segment() {
 }
 
 void Playout::update_downloads(TimePoint now) {
+  const StreamEnd* end = timeline_.get_next_end();
   for (TimelineEntry& entry : timeline_.get_entries()) {
     const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
-    if (entry.is_replaced || deadline <= now || reporter_.has_passed(entry)) continue;
+    const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
+    if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
+    if (entry.learn_time == kNever && entry.segment == end_segment_ + 1) {
+      fetcher_.remove_segment(now, entry.segment);
+      continue;
+    }
     // A standing request for the next segment would compete with one that has yet to start.
     if (entry.learn_time == kNever && entry.segment > received_segment_ + 1) continue;
     part_reuse_.revoke_wrong_parts(now, entry);
@@ -87,7 +102,14 @@ void Playout::update_downloads(TimePoint now) {
 TimePoint Playout::release_entries(TimePoint now) {
   // Predictions and the clock estimate change without an event.
   const TimePoint refresh_time = now + 300ms;
-  while (!is_finished() && timeline_.get_entries().front().learn_time != kNever) {
+  while (timeline_.has_reached_end() || timeline_.get_entries().front().learn_time != kNever) {
+    if (timeline_.has_reached_end()) {
+      end_stream();
+      if (is_finished()) return kNever;
+      continue;
+    }
+    if (reporter_.is_between_streams())
+      reporter_.begin_next_stream(timeline_.get_stream_entries(), timeline_.get_next_end());
     if (is_first_entry_duplicate(now)) {
       timeline_.remove_first_entry(now);
       continue;
@@ -100,16 +122,27 @@ TimePoint Playout::release_entries(TimePoint now) {
     const TimePoint release_time = deadline - get_release_guard();
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
-      if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_entries()) - kFinalGuard; now < time)
+      if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;
+          now < time)
         return std::min(time, refresh_time);
-      skip_first_entry(now, find_skip_reason(entry));
+      skip_first_entry(now, find_skip_reason());
     } else if (entry.is_timed && entry.is_complete()) {
+      if (!fetcher_.get_clock().is_confirmed_since(clock_check_time_)) return now + kPollInterval;
       play_first_entry(now);
     } else {
       return deadline - kFinalGuard;
     }
   }
-  return is_finished() ? kNever : refresh_time;
+  return refresh_time;
+}
+
+void Playout::end_stream() {
+  const StreamEnd& end = *timeline_.get_next_end();
+  const bool is_empty_stream = reporter_.is_between_streams() && end.position == 0s;
+  reporter_.end_stream(end);
+  if (!outlives_stream_) return;
+  timeline_.remove_next_end();
+  if (!is_empty_stream) output_.emit_event(StreamEndedEvent{});
 }
 
 // The first segment sets the player's clock, so each later one that needs its whole deadline would stall the player by
@@ -127,8 +160,10 @@ bool Playout::keeps_download(const TimelineEntry& entry) const {
 }
 
 bool Playout::is_first_entry_duplicate(TimePoint now) {
-  const std::span<const TimelineEntry> entries = timeline_.get_entries();
+  const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
   const TimelineEntry& first = entries.front();
+  // Another publisher has marked the same end again.
+  if (reporter_.is_between_streams() && first.commit && first.commit->media_size == 0) return true;
   if (reporter_.has_passed(first)) return true;
   if (!reporter_.is_first_entry_redundant(entries)) return false;
   // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed.
@@ -151,7 +186,10 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
          std::ranges::any_of(entries, precedes_first);
 }
 
-SkipReason Playout::find_skip_reason(const TimelineEntry& entry) const {
+SkipReason Playout::find_skip_reason() const {
+  const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
+  if (is_unused_number(entries, timeline_.get_newest())) return SkipReason::kUnpublished;
+  const TimelineEntry& entry = entries.front();
   const Download* download = fetcher_.find_segment(entry.segment);
   if (entry.is_complete() || (download == nullptr && !entry.is_replaced)) return SkipReason::kLate;
   if (download != nullptr && download->is_abandoned) return download->abandonment_reason;
@@ -163,19 +201,20 @@ void Playout::play_first_entry(TimePoint now) {
   const Commit& commit = entry.commit.value();
   const bool is_contiguous = played_count_ > 0 && commit.continues_segment(reporter_.get_played_commit());
   if (!is_contiguous && !commit.flags.starts_with_keyframe) return skip_first_entry(now, SkipReason::kNoKeyframe);
-  if (!reporter_.has_begun() && start_selector_.is_premature(now)) return skip_first_entry(now, SkipReason::kLate);
+  if (reporter_.has_begun() ? reporter_.overlaps_report(entry) : start_selector_.is_premature(now))
+    return skip_first_entry(now, SkipReason::kLate);
 
+  const bool follows_gap = played_count_ > 0 && (!is_contiguous || reporter_.is_between_streams());
   reporter_.record_played(entry);
   playout_delay_ = now - entry.local_ingest_time;
-  output_.emit_event(PlayedEvent{
-      {commit, std::move(entry.parts)}, !is_contiguous && played_count_ > 0, entry.local_ingest_time + live_delay_});
+  output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, entry.local_ingest_time + live_delay_});
   ++played_count_;
   fetcher_.report_segment(true);
   timeline_.remove_first_entry(now);
 }
 
 void Playout::skip_first_entry(TimePoint now, SkipReason reason) {
-  reporter_.report_first_entry(timeline_.get_entries(), reason);
+  reporter_.report_first_entry(timeline_.get_stream_entries(), timeline_.get_next_end(), reason);
   timeline_.remove_first_entry(now);
 }
 

@@ -10,8 +10,14 @@ namespace braidcast {
 // Has the segments of the timeline fetched, and plays each at its deadline or reports it as skipped.
 class Playout {
  public:
-  Playout(Duration live_delay, const Secret& content_secret, ViewerFetcher& fetcher, NodeOutput& output)
-      : live_delay_(live_delay), fetcher_(fetcher), output_(output), part_reuse_(content_secret, timeline_, fetcher) {}
+  // See ViewerConfig for `outlives_stream`.
+  Playout(Duration live_delay, const Secret& content_secret, ViewerFetcher& fetcher, NodeOutput& output,
+          bool outlives_stream = false)
+      : live_delay_(live_delay),
+        outlives_stream_(outlives_stream),
+        fetcher_(fetcher),
+        output_(output),
+        part_reuse_(content_secret, timeline_, fetcher) {}
 
   void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
   void add_ticket(const Ticket& ticket) { reporter_.add_welcome_clock(ticket.hello_time, ticket.clock); }
@@ -22,13 +28,16 @@ class Playout {
   void add_commit(TimePoint now, const Commit& commit);
   void add_part(TimePoint now, const PartPointer& part);
 
+  // Plays nothing until a reading that arrives at `time` or later agrees with the clock estimate.
+  void require_clock_confirmation(TimePoint time) { clock_check_time_ = time; }
+
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
   // The first published segment that starts with a keyframe, is complete and waits for its deadline.
   [[nodiscard]] std::optional<Segment> find_preview_segment();
 
-  [[nodiscard]] bool is_finished() const { return timeline_.has_passed_end(); }
+  [[nodiscard]] bool is_finished() const { return !outlives_stream_ && timeline_.has_reached_end(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
@@ -37,16 +46,18 @@ class Playout {
   void update_downloads(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
+  void end_stream();
   [[nodiscard]] Duration get_release_guard() const;
   // Whether it completes the download of a replaced entry.
   [[nodiscard]] bool keeps_download(const TimelineEntry& entry) const;
   // Whether another number stands for the media of the first entry.
   [[nodiscard]] bool is_first_entry_duplicate(TimePoint now);
-  [[nodiscard]] SkipReason find_skip_reason(const TimelineEntry& entry) const;
+  [[nodiscard]] SkipReason find_skip_reason() const;  // Of the first entry.
   void play_first_entry(TimePoint now);
   void skip_first_entry(TimePoint now, SkipReason reason);
 
   Duration live_delay_;
+  bool outlives_stream_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
   StartSelector start_selector_{live_delay_, fetcher_};
@@ -54,9 +65,11 @@ class Playout {
   PartReuse part_reuse_;
   SkipReporter reporter_{live_delay_, fetcher_, output_};
   ReleaseGuard release_guard_{live_delay_};
+  TimePoint clock_check_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
   SegmentNumber received_segment_ = 0;  // The newest of which a manifest or the commit has arrived.
+  SegmentNumber end_segment_ = 0;       // The newest that ends a stream. The number after it is not requested.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};
 };

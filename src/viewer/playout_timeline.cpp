@@ -12,6 +12,10 @@ constexpr SegmentNumber kMaxAddedEntryCount = 128;
 // Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
 constexpr SegmentNumber kMaxEpochGap = 100'000;
 
+bool continues_after_end(const SegmentDescriptor& descriptor, const StreamEnd& end) {
+  return descriptor.timeline == end.timeline && descriptor.segment > end.last_segment;
+}
+
 }  // namespace
 
 bool TimelineEntry::add_part(const PartPointer& part) {
@@ -37,6 +41,7 @@ TimelineEntry* PlayoutTimeline::find_entry(SegmentNumber segment) {
 }
 
 bool PlayoutTimeline::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor) {
+  std::erase_if(ends_, [&](const auto& item) { return continues_after_end(descriptor, item.second); });
   const bool is_newest = descriptor.segment > newest_.segment;
   if (is_newest) {
     const SegmentNumber predecessor = descriptor.previous_epoch_last_segment;
@@ -54,7 +59,10 @@ bool PlayoutTimeline::add_descriptor(TimePoint now, const SegmentDescriptor& des
 void PlayoutTimeline::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   if (commit.descriptor == newest_) newest_ingest_duration_ = commit.ingest_duration;
-  if (commit.flags.is_end_of_stream) end_ = commit.descriptor;
+  if (const StreamHistory& history = commit.history; history.ended_timeline != 0)
+    add_end({history.ended_timeline, history.ended_position, commit.descriptor.timeline - 1});
+  if (commit.flags.is_end_of_stream)
+    add_end({commit.descriptor.timeline, commit.get_end_position(), commit.descriptor.segment});
   if (TimelineEntry* entry = find_entry(commit.descriptor.segment)) entry->commit = commit;
 }
 
@@ -62,11 +70,29 @@ void PlayoutTimeline::start_timeline(TimePoint now, SegmentNumber first_segment)
   first_segment_ = min_segment_ = first_segment;
   add_descriptor(now, newest_);
   for (const Commit& commit : fetcher_.get_recent_commits()) add_commit(now, commit);
+  while (!ends_.empty() && get_next_end()->last_segment < first_segment) remove_next_end();
 }
 
-bool PlayoutTimeline::has_passed_end() const {
-  return end_ && end_->segment >= first_segment_ && end_->segment < min_segment_ &&
-         (newest_.segment == end_->segment || newest_.timeline != end_->timeline);
+void PlayoutTimeline::add_end(const StreamEnd& end) {
+  const auto is_continuation = [&](const TimelineEntry& entry) {
+    return entry.descriptor && continues_after_end(*entry.descriptor, end);
+  };
+  if (std::pair(end.timeline, end.position) <= std::pair(removed_end_.timeline, removed_end_.position) ||
+      continues_after_end(newest_, end) || std::ranges::any_of(entries_, is_continuation))
+    return;
+  StreamEnd& known_end = ends_.try_emplace(end.timeline, end).first->second;
+  if (end.position > known_end.position) known_end = end;
+}
+
+std::span<const TimelineEntry> PlayoutTimeline::get_stream_entries() const {
+  if (ends_.empty()) return entries_;
+  return {entries_.begin(),
+          std::ranges::upper_bound(entries_, get_next_end()->last_segment, {}, &TimelineEntry::segment)};
+}
+
+void PlayoutTimeline::remove_next_end() {
+  removed_end_ = ends_.extract(ends_.begin()).mapped();
+  min_segment_ = std::max(min_segment_, removed_end_.last_segment + 1);
 }
 
 void PlayoutTimeline::add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment) {
@@ -102,9 +128,11 @@ void PlayoutTimeline::update_times(TimePoint now) {
   TimePoint next_ingest_time = now;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     if (entry->epoch != offset_epoch) offset = fetcher_.get_clock_offset(now, offset_epoch = entry->epoch);
-    entry->is_timed = entry->descriptor && offset;
-    if (entry->descriptor && offset) {
-      entry->local_ingest_time = TimePoint{entry->descriptor->ingest_time.time_since_epoch() - *offset};
+    if (offset) entry->clock_offset = offset;
+    entry->is_timed = entry->descriptor && entry->clock_offset;
+    if (entry->is_timed) {
+      entry->local_ingest_time =
+          TimePoint{entry->descriptor.value().ingest_time.time_since_epoch() - entry->clock_offset.value()};
     } else if (entry->segment > newest_.segment) {
       // While the encoder stalls, the prediction follows the present.
       entry->local_ingest_time = std::max(predict_next_ingest_time(now).value_or(now),

@@ -20,8 +20,9 @@ struct TimelineEntry {
   std::optional<Commit> commit;
   std::vector<PartPointer> parts;                  // By index; null where missing.
   std::map<int, IncompletePart> incomplete_parts;  // By index.
-  TimePoint learn_time = kNever;  // When a signed record showed that it exists. kNever for a prediction.
-  TimePoint local_ingest_time{};  // Never later than the true time if `is_timed`; otherwise an estimate.
+  TimePoint learn_time = kNever;         // When a signed record showed that it exists. kNever for a prediction.
+  TimePoint local_ingest_time{};         // Never later than the true time if `is_timed`; otherwise an estimate.
+  std::optional<Duration> clock_offset;  // The latest of its epoch, which the fetcher forgets after three more epochs.
   bool is_timed = false;
   bool is_replaced = false;  // A later number carries some of its media, or its publisher has failed before the commit.
   bool has_reused_parts = false;
@@ -31,6 +32,12 @@ struct TimelineEntry {
   bool add_part(const PartPointer& part);
   // Whether `parts` are all the media that the commit names.
   [[nodiscard]] bool is_complete() const;
+};
+
+struct StreamEnd {
+  SegmentNumber timeline = 0;
+  Duration position{};
+  SegmentNumber last_segment = 0;  // Or any later number before the next stream.
 };
 
 // The segments ahead of a viewer, of all epochs, in the order of their numbers and with their times on its clock.
@@ -53,10 +60,17 @@ class PlayoutTimeline {
   [[nodiscard]] std::span<TimelineEntry> get_entries() { return entries_; }
   [[nodiscard]] TimelineEntry* find_entry(SegmentNumber segment);
   [[nodiscard]] const SegmentDescriptor& get_newest() const { return newest_; }
-  // Whether the stream's last segment has been removed, and no other publisher has continued from it.
-  [[nodiscard]] bool has_passed_end() const;
+
+  // The first end from which no other publisher has continued, or null.
+  [[nodiscard]] const StreamEnd* get_next_end() const { return ends_.empty() ? nullptr : &ends_.begin()->second; }
+  // The entries before that end.
+  [[nodiscard]] std::span<const TimelineEntry> get_stream_entries() const;
+  [[nodiscard]] bool has_reached_end() const { return has_started() && !ends_.empty() && get_stream_entries().empty(); }
+  // Continues with the next stream. Requires has_reached_end().
+  void remove_next_end();
 
  private:
+  void add_end(const StreamEnd& end);
   void add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment);
   TimelineEntry& insert_entry(SegmentNumber segment, SegmentNumber epoch);
   void update_times(TimePoint now);
@@ -71,7 +85,8 @@ class PlayoutTimeline {
   SegmentNumber min_segment_ = 0;    // Above all that were removed.
   SegmentDescriptor newest_;
   std::optional<Duration> newest_ingest_duration_;
-  std::optional<SegmentDescriptor> end_;  // Of the newest segment that ends a stream.
+  std::map<SegmentNumber, StreamEnd> ends_;  // By timeline.
+  StreamEnd removed_end_;
 };
 
 }  // namespace braidcast

@@ -2,11 +2,25 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace braidcast {
 namespace {
 
-// A refusal is final if no seeder serves the viewer for this long.
+// Refusals are final only if no seeder serves the viewer for this long.
 constexpr Duration kRefusalTimeout = 1500ms;
+// A browser needs many seconds to reach most addresses of a long list.
+constexpr std::size_t kMaxBootstrapQuorum = 3;
+
+// Only a seeder of the token's own pool gives these reasons.
+bool recognizes_token(Refusal::Reason reason) {
+  using enum Refusal::Reason;
+  return reason == kExpiredToken || reason == kRevokedToken || reason == kViewerLimit;
+}
+
+std::string format_refusal(const Endpoint& source, Refusal::Reason reason) {
+  return fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
+}
 
 }  // namespace
 
@@ -29,15 +43,31 @@ const char* describe_refusal(Refusal::Reason reason) {
 
 void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
   refusal_time_ = std::min(refusal_time_, now);
-  message_ = fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
+  std::erase_if(reasons_, [&](const auto& item) { return item.first == source; });
+  reasons_.emplace_back(source, reason);
+  if (!is_final_) message_ = format_refusal(source, reason);
   // In a large pool, only one of its senders may learn that a viewer exceeds the limit.
   is_final_ |= has_viewer_limit_ && reason == Refusal::Reason::kViewerLimit;
 }
 
-std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time) {
-  if (contact_time > refusal_time_) refusal_time_ = kNever;
-  if (now - refusal_time_ > kRefusalTimeout || is_final_) return message_;
-  return std::nullopt;
+std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time,
+                                                              std::size_t candidate_count) {
+  if (is_final_) return message_;
+  if (contact_time > refusal_time_) {
+    refusal_time_ = kNever;
+    reasons_.clear();
+    message_.clear();
+  }
+  if (now - refusal_time_ <= kRefusalTimeout) return std::nullopt;
+  const bool was_accepted = contact_time != kDistantPast;
+  // One seeder's wall clock may be wrong.
+  std::size_t missing_count = was_accepted && candidate_count > 1 ? 2 : 1;
+  for (const auto& [source, reason] : reasons_) {
+    if (recognizes_token(reason) && --missing_count == 0) return format_refusal(source, reason);
+  }
+  const std::size_t quorum =
+      was_accepted ? candidate_count / 2 + 1 : std::min(bootstrap_count_ / 2 + 1, kMaxBootstrapQuorum);
+  return reasons_.size() >= quorum ? std::optional(message_) : std::nullopt;
 }
 
 }  // namespace braidcast

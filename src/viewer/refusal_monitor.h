@@ -1,24 +1,33 @@
 #pragma once
 
+#include <vector>
+
 #include "protocol/messages.h"
 
 namespace braidcast {
 
 const char* describe_refusal(Refusal::Reason reason);
 
-// Decides when Refusals end a viewer. They are not authenticated, and one seeder may be wrong.
+// Decides when Refusals end a viewer. They are not authenticated, and an address may belong to another pool by now.
 class RefusalMonitor {
  public:
-  explicit RefusalMonitor(const Claims& claims) : has_viewer_limit_(claims.viewer_limit > 0) {}
+  // `bootstrap_count` is the number of seeders that the user has named.
+  RefusalMonitor(const Claims& claims, std::size_t bootstrap_count)
+      : has_viewer_limit_(claims.viewer_limit > 0), bootstrap_count_(bootstrap_count) {}
 
   void add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason);
-  // Returns the error with which the viewer must finish, if any. `contact_time` is when a seeder last served it.
-  std::optional<std::string> find_final_refusal(TimePoint now, TimePoint contact_time);
+  // Returns the error with which the viewer must finish, if any. `contact_time` is when a seeder last served it, or
+  // kDistantPast.
+  std::optional<std::string> find_final_refusal(TimePoint now, TimePoint contact_time, std::size_t candidate_count);
+  // The latest refusal since that contact, or an empty string.
+  [[nodiscard]] const std::string& get_message() const { return message_; }
 
  private:
   bool has_viewer_limit_;
+  std::size_t bootstrap_count_;
   bool is_final_ = false;
-  TimePoint refusal_time_ = kNever;  // Of the first refusal since the last contact.
+  TimePoint refusal_time_ = kNever;                            // Of the first refusal since the last contact.
+  std::vector<std::pair<Endpoint, Refusal::Reason>> reasons_;  // One per address, since that contact.
   std::string message_;
 };
 

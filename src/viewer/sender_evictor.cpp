@@ -57,26 +57,28 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   }
   absl::InlinedVector<Path*, 12> paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(&senders_.get_path(*path));
+  const ClockEstimator& clock = senders_.get_fetcher().get_clock();
   Path* lossy_path = nullptr;
   for (Path* path : paths) {
     Candidate* candidate = senders_.get_pool().find_candidate(path->get_endpoint());
-    const bool has_false_clock = senders_.get_fetcher().has_false_clock(now, *path);
+    const bool has_false_clock = clock.is_outlier(path->get_endpoint());
     const bool has_answer = path->is_open() || (path->has_connection() && path->get_status().load.is_cpu_limited);
     const bool is_refused = has_answer && path->get_grant().get_committed_rate() <= DataRate{};
-    if (candidate != nullptr && has_false_clock) candidate->blocked_until = now + kDishonestyBlockDuration;
-    if (path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
+    if (has_false_clock || path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
     if (path->get_reputation().is_corrupt())
       verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
     path->get_reputation().set_distrusted(
         check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
+        clock.is_contradicted(path->get_endpoint(), path->get_status().clock.epoch) ||
         is_withholding_alone(senders_.get_state(), *path) || (candidate != nullptr && now < candidate->avoided_until));
-    if (senders_.get_contact().is_dead(*path) || path->get_reputation().is_corrupt() || has_false_clock || is_refused ||
+    if (senders_.get_contact().is_dead(*path) || path->get_reputation().is_corrupt() || is_refused ||
         has_retired(*path)) {
       senders_.remove_sender(now, *path);
     } else if (path->is_retiring()) {
       continue;
-    } else if (path->get_status().load.is_draining || is_dispensable_corrupt_sender(now, *path) ||
+    } else if (path->get_status().load.is_draining ||
+               ((has_false_clock || has_recent_corruption(now, *path)) && is_dispensable_sender(now, *path)) ||
                (is_known_to_lag(now, *path) && senders_.find_best_candidate(now, ranking) != nullptr) ||
                is_replaceable_corrupting_sender(now, *path, ranking)) {
       senders_.retire_sender(*path, ranking);
@@ -124,10 +126,9 @@ bool SenderEvictor::has_retired(const Path& path) const {
   return confirmed_rate >= senders_.get_state().profile.get_rate();
 }
 
-bool SenderEvictor::is_dispensable_corrupt_sender(TimePoint now, const Path& path) const {
+bool SenderEvictor::is_dispensable_sender(TimePoint now, const Path& path) const {
   // A sender that is still opening may be dead too.
-  return has_recent_corruption(now, path) && !senders_.is_starved(now, &path) &&
-         std::ranges::all_of(senders_.list_active_paths(), &Path::is_open);
+  return !senders_.is_starved(now, &path) && std::ranges::all_of(senders_.list_active_paths(), &Path::is_open);
 }
 
 bool SenderEvictor::is_replaceable_corrupting_sender(TimePoint now, const Path& path,

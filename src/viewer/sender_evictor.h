@@ -25,7 +25,7 @@ class SenderEvictor {
   [[nodiscard]] bool has_retired(const Path& path) const;
   void apply_verdicts(TimePoint now);
   [[nodiscard]] bool is_reported(TimePoint now, const Path& path) const;
-  [[nodiscard]] bool is_dispensable_corrupt_sender(TimePoint now, const Path& path) const;
+  [[nodiscard]] bool is_dispensable_sender(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_replaceable_corrupting_sender(TimePoint now, const Path& path,
                                                       const SenderRanking& ranking) const;
   // Whether a candidate with no known fault can become a sender now.

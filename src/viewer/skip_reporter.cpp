@@ -16,9 +16,40 @@ constexpr Duration kMaxEstimateError = 80ms;
 
 }  // namespace
 
-void SkipReporter::begin_at_origin(SegmentNumber timeline, TimePoint ingest_time) {
-  timeline_ = timeline;
-  ingest_time_ = ingest_time;
+void SkipReporter::begin_at_origin(const StreamOrigin& origin) {
+  timeline_ = origin.timeline;
+  position_ = min_position_ = origin.position;
+  ingest_time_ = origin.ingest_time;
+  unlocated_duration_ = {};
+  event_segment_ = 0;
+}
+
+void SkipReporter::end_stream(const StreamEnd& end) {
+  if (has_begun() && end.timeline >= timeline_) {
+    const Duration rest = end.position - (end.timeline == timeline_ ? position_ : 0s);
+    if (end.last_segment > event_segment_ || rest > kMaxEstimateError)
+      report_skip(end.last_segment, SkipReason::kLate, rest);
+  }
+  ended_timeline_ = end.timeline;
+}
+
+void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
+  const auto entry =
+      std::ranges::find_if(entries, [](const auto& each) { return each.descriptor && !each.is_replaced; });
+  StreamOrigin origin{.timeline = end != nullptr ? end->timeline : 0, .ingest_time = entries.front().local_ingest_time};
+  if (entry != entries.end()) {
+    origin.timeline = entry->descriptor.value().timeline;
+    origin.ingest_time =
+        find_ingest_time(*entry).value_or(entry->local_ingest_time) - entry->descriptor.value().position;
+  }
+  if (origin.timeline > ended_timeline_) begin_at_origin(origin);
+}
+
+void SkipReporter::add_commit(const Commit& commit) {
+  if (newest_commit_.descriptor.timeline == timeline_ && newest_commit_.end_timestamp != 0)
+    timestamp_commit_ = newest_commit_;
+  newest_commit_ = commit;
+  max_segment_duration_ = std::max(max_segment_duration_, commit.duration);
 }
 
 void SkipReporter::add_welcome_clock(TimePoint hello_time, const ClockReading& reading) {
@@ -39,6 +70,12 @@ bool SkipReporter::has_passed(const TimelineEntry& entry) const {
   return position_ + measure_timeline_gap(entry) < min_position_ - kMaxEstimateError;
 }
 
+bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
+  const Commit& commit = entry.commit.value();
+  const Duration tolerance = commit.continues_segment(played_commit_) ? 0ms : kMaxEstimateError;
+  return commit.descriptor.timeline == timeline_ && position_ - commit.descriptor.position > tolerance;
+}
+
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
   return has_begun() ? measure_later_gap(entries).value_or(1s) <= 0s : entries.front().is_replaced;
 }
@@ -48,11 +85,15 @@ TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
                   find_ingest_time(entry).value_or(kDistantPast) + live_delay_);
 }
 
-// An estimate that is too high can be corrected only by the next report, so the last one before a played segment waits.
+// An estimate that is too high costs the media that it covers, so it waits while a later number may still get a record.
 TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
-  const TimelineEntry& next = entries[1];
-  if (!has_begun() || entries.front().commit || next.descriptor || next.learn_time == kNever) return kDistantPast;
-  return std::min(compute_report_time(entries.front()), next.local_ingest_time + live_delay_);
+  if (!has_begun() || entries.front().commit) return kDistantPast;
+  TimePoint deadline = kDistantPast;
+  for (const TimelineEntry& later : entries.subspan(1)) {
+    if (later.descriptor || later.learn_time == kNever) break;
+    deadline = later.local_ingest_time + live_delay_;
+  }
+  return std::min(compute_report_time(entries.front()), deadline);
 }
 
 void SkipReporter::report_gap(const TimelineEntry& entry) {
@@ -68,12 +109,13 @@ void SkipReporter::report_gap(const TimelineEntry& entry) {
   }
 }
 
-void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
+void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, SkipReason reason) {
   if (!has_begun()) return;
   const TimelineEntry& entry = entries.front();
   if (entry.commit && !can_measure_gap(entry)) return report_skip(entry.segment, reason, entry.commit->duration);
   report_gap(entry);
-  const std::optional<Duration> later_gap = measure_later_gap(entries);
+  std::optional<Duration> later_gap = measure_later_gap(entries);
+  if (!later_gap && end != nullptr && end->timeline == timeline_) later_gap = end->position - position_;
   const auto next = std::ranges::find_if(entries.subspan(1), [&](const auto& each) { return can_measure_gap(each); });
   const std::ptrdiff_t entry_count = next - entries.begin();
   if (entry.commit || (later_gap && (entry_count == 1 || entry.is_replaced))) {
@@ -86,15 +128,16 @@ void SkipReporter::report_first_entry(Entries entries, SkipReason reason) {
   if (entry.descriptor) min_position_ += 1us;
   // A later report makes up for the error of this estimate, if it is too low. A stall raises the profile's.
   Duration duration = fetcher_.get_state().profile.get_segment_duration();
-  if (max_played_duration_ > 0s) duration = std::min(duration, max_played_duration_);
+  if (max_segment_duration_ > 0s) duration = std::min(duration, max_segment_duration_);
   if (later_gap) {
     const Duration share = *later_gap / entry_count;
     // What the later numbers cannot account for is from an epoch or a time that the viewer has missed.
-    const Duration excess = *later_gap - std::max(duration, max_played_duration_) * (entry_count - 1);
+    const Duration excess = *later_gap - std::max(duration, max_segment_duration_) * (entry_count - 1);
     // The first numbers of an epoch that the viewer joins late stand for media that it has played.
     if (event_segment_ < entry.epoch && !entry.descriptor && excess < duration / 2) return;
-    if (next->epoch == entry.epoch) unlocated_duration_ += std::max({share, excess, duration}) - duration;
-    duration = next->epoch == entry.epoch ? std::max(share, excess) : std::min(duration, share);
+    const bool is_one_epoch = next == entries.end() || next->epoch == entry.epoch;
+    if (is_one_epoch) unlocated_duration_ += std::max({share, excess, duration}) - duration;
+    duration = is_one_epoch ? std::max(share, excess) : std::min(duration, share);
   }
   report_skip(entry.segment, reason, duration);
 }
@@ -107,7 +150,8 @@ void SkipReporter::record_played(const TimelineEntry& entry) {
   ingest_time_ = entry.local_ingest_time + commit.duration;
   event_segment_ = entry.segment;
   played_commit_ = commit;
-  max_played_duration_ = std::max(max_played_duration_, commit.duration);
+  if (timestamp_commit_.descriptor.timeline != timeline_) timestamp_commit_ = commit;
+  ended_timeline_.reset();
 }
 
 std::optional<TimePoint> SkipReporter::find_ingest_time(const TimelineEntry& entry) const {
@@ -135,11 +179,11 @@ Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
 Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   Duration gap = find_ingest_time(entry).value() - ingest_time_;
-  if (played_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
+  if (timestamp_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
     const Duration known_duration =
-        position_ - played_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
+        position_ - timestamp_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
     const auto step =
-        measure_timestamp_step(played_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
+        measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
     if (step) gap = *step - known_duration;
   }
   return gap;
@@ -160,12 +204,17 @@ void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duratio
   if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
   position_ += duration;
   ingest_time_ += duration;
+  ended_timeline_.reset();
   // A stream begins at its first keyframe.
   if (event_segment_ == 0 && reason == SkipReason::kNoKeyframe) return;
   event_segment_ = segment;
   ++skipped_count_;
-  fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason, duration});
+  const Duration segment_duration = std::max<Duration>(fetcher_.get_state().profile.get_segment_duration(), 1s);
+  const int segment_count = duration <= max_segment_duration_
+                                ? 1
+                                : std::max(1, static_cast<int>((duration + segment_duration / 2) / segment_duration));
+  for (int count = 0; count < segment_count; ++count) fetcher_.report_segment(false);
+  output_.emit_event(SkippedEvent{segment, reason, duration, segment_count});
 }
 
 }  // namespace braidcast

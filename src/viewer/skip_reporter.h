@@ -1,6 +1,7 @@
 #pragma once
 
 #include "viewer/playout_timeline.h"
+#include "viewer/start_selector.h"
 
 namespace braidcast {
 
@@ -13,17 +14,25 @@ class SkipReporter {
   SkipReporter(Duration live_delay, ViewerFetcher& fetcher, NodeOutput& output)
       : live_delay_(live_delay), fetcher_(fetcher), output_(output) {}
 
-  // Accounts for `timeline` from its first byte. Otherwise that begins with the first played segment.
-  void begin_at_origin(SegmentNumber timeline, TimePoint ingest_time);
+  // Accounts for the media from `origin` on. Otherwise that begins with the first played segment.
+  void begin_at_origin(const StreamOrigin& origin);
   [[nodiscard]] bool has_begun() const { return timeline_.has_value(); }
+  // Reports the rest of the stream.
+  void end_stream(const StreamEnd& end);
+  // Whether nothing was played or reported since end_stream.
+  [[nodiscard]] bool is_between_streams() const { return ended_timeline_.has_value(); }
+  // Accounts for the stream of `entries` from its first byte. `end` is that stream's, or null.
+  void begin_next_stream(Entries entries, const StreamEnd* end);
   // Dates an epoch in which the viewer has no sender yet. `hello_time` precedes the reading.
   void add_welcome_clock(TimePoint hello_time, const ClockReading& reading);
-  void add_commit(const Commit& commit) { newest_commit_ = commit; }
+  void add_commit(const Commit& commit);
   // Requires a call at least every 300 ms while the viewer runs, so that a longer interval shows a pause.
   void detect_pause(TimePoint now);
 
   // Whether the first byte of `entry` was played or reported under another number.
   [[nodiscard]] bool has_passed(const TimelineEntry& entry) const;
+  // Whether an estimated duration has covered the start of `entry`, which has a commit.
+  [[nodiscard]] bool overlaps_report(const TimelineEntry& entry) const;
   // Whether a later entry begins where the first one would have to.
   [[nodiscard]] bool is_first_entry_redundant(Entries entries) const;
   // When the first entry must be reported if it is still not timed.
@@ -35,7 +44,8 @@ class SkipReporter {
 
   // Reports the media before `entry` for which the viewer has no entry.
   void report_gap(const TimelineEntry& entry);
-  void report_first_entry(Entries entries, SkipReason reason);
+  // `entries` are those before `end`, which may be null.
+  void report_first_entry(Entries entries, const StreamEnd* end, SkipReason reason);
   void record_played(const TimelineEntry& entry);
   // The latest.
   [[nodiscard]] const Commit& get_played_commit() const { return played_commit_; }
@@ -65,12 +75,14 @@ class SkipReporter {
   TimePoint ingest_time_ = kDistantPast;  // Of `position_`, unless the encoder has stalled.
   Duration min_position_{};               // Of a segment that may be played. Below `position_` if that is estimated.
   Duration unlocated_duration_{};         // The part of `ingest_time_` that is a gap which may follow the next entries.
-  Duration max_played_duration_{};
+  std::optional<SegmentNumber> ended_timeline_;
+  Duration max_segment_duration_{};
   Commit played_commit_;
-  Commit newest_commit_;  // By arrival.
+  Commit timestamp_commit_;  // Relates the positions of `timeline_` to the stream's timestamps.
+  Commit newest_commit_;     // By arrival.
   SegmentNumber welcome_epoch_ = 0;
   Duration welcome_clock_offset_{};
-  SegmentNumber event_segment_ = 0;  // Of the latest event.
+  SegmentNumber event_segment_ = 0;  // Of the latest event of this stream.
 };
 
 }  // namespace braidcast

@@ -17,6 +17,7 @@ constexpr Duration kMaxStartDelay = 2s;            // A viewer that is still beh
 }  // namespace
 
 void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newest_commit) {
+  welcome_time_ = std::min(welcome_time_, now);
   if (waiting_time_ != kNever) return;
   if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
   waiting_time_ = now;
@@ -24,14 +25,21 @@ void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newe
 }
 
 void StartSelector::add_commit(const Commit& commit) {
-  if (commit.descriptor.segment > published_.segment) published_ = commit.descriptor;
+  if (commit.descriptor.segment <= published_.segment) return;
+  published_ = commit.descriptor;
+  resume_position_ = commit.history.resume_position;
 }
 
-std::optional<TimePoint> StartSelector::find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const {
-  const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest.epoch);
-  if (!offset || newest.timeline == ended_timeline_) return std::nullopt;
-  const TimePoint origin{newest.ingest_time.time_since_epoch() - *offset - newest.position};
-  return origin + kMaxFirstCommitDelay >= waiting_time_ ? std::optional(origin) : std::nullopt;
+std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const {
+  const auto find_origin = [&](const SegmentDescriptor& later, Duration position) -> std::optional<StreamOrigin> {
+    const std::optional<Duration> offset = fetcher_.get_clock_offset(now, later.epoch);
+    if (!offset || later.timeline == ended_timeline_) return std::nullopt;
+    const TimePoint time{later.ingest_time.time_since_epoch() - *offset - (later.position - position)};
+    if (time + kMaxFirstCommitDelay < waiting_time_ && time < welcome_time_) return std::nullopt;
+    return StreamOrigin{later.timeline, position, time};
+  };
+  const std::optional<StreamOrigin> origin = find_origin(newest, 0s);
+  return origin || resume_position_ == 0s ? origin : find_origin(published_, resume_position_);
 }
 
 std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest) {
@@ -39,11 +47,13 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   if (state.senders.empty()) return std::nullopt;
   const Duration segment_duration = state.profile.get_segment_duration();
   const Duration transfer_duration = segment_duration * 3 / 4;
-  if (const auto origin = find_awaited_origin(now, newest);
-      origin && newest.segment - newest.epoch < kMaxInitialSegmentCount) {
+  const std::optional<StreamOrigin> origin = find_awaited_origin(now, newest);
+  if (origin && origin->position > 0s && origin->position == published_.position) return published_.segment;
+  if (origin && newest.segment - newest.epoch < kMaxInitialSegmentCount) {
     // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it.
-    const bool can_wait = state.compute_round_count(std::max(now, *origin + segment_duration) + transfer_duration,
-                                                    *origin + live_delay_) >= 3;
+    const bool can_wait =
+        state.compute_round_count(std::max(now, origin->ingest_time + segment_duration) + transfer_duration,
+                                  origin->ingest_time + live_delay_) >= 3;
     return can_wait && published_.segment == 0 ? std::nullopt : std::optional(newest.epoch);
   }
 

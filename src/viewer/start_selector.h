@@ -4,6 +4,13 @@
 
 namespace braidcast {
 
+// The first byte of a stream, or the first after a pause of its input.
+struct StreamOrigin {
+  SegmentNumber timeline = 0;
+  Duration position{};
+  TimePoint ingest_time{};  // On the viewer's clock.
+};
+
 // Chooses the segment with which a viewer starts.
 class StartSelector {
  public:
@@ -12,9 +19,9 @@ class StartSelector {
   // `newest_commit` is that of a Welcome.
   void add_welcome(TimePoint now, const std::optional<Commit>& newest_commit);
   void add_commit(const Commit& commit);
-  // The ingest time of the stream's first byte, if the viewer was connected before any of it was published. `newest` is
-  // the newest segment that is known to exist.
-  [[nodiscard]] std::optional<TimePoint> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
+  // The stream's origin, if the viewer was connected before that was published. `newest` is the newest segment that is
+  // known to exist.
+  [[nodiscard]] std::optional<StreamOrigin> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
   // Returns std::nullopt if a later moment is better.
   std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
   // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next
@@ -25,6 +32,8 @@ class StartSelector {
   Duration live_delay_;
   const ViewerFetcher& fetcher_;
   SegmentDescriptor published_;                  // Of the newest commit.
+  Duration resume_position_{};                   // Of the same.
+  TimePoint welcome_time_ = kNever;              // Of the first Welcome.
   TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.
   SegmentNumber ended_timeline_ = UINT64_MAX;    // Of a stream that had ended before a Welcome.

@@ -25,6 +25,21 @@ constexpr const char* format_stream_state(StreamState state) {
   return kNames.at(static_cast<std::size_t>(state));
 }
 
+// Why a viewer in `state` plays nothing, for its log and /health.
+constexpr const char* describe_stream_state(StreamState state) {
+  constexpr std::array kCauses{"connecting to the seeders",
+                               "no seeder answers",
+                               "the seeders answer, but no stream has started",
+                               "the first segment is not yet due",
+                               "the player does not read the output",
+                               "the seeders answer, but have no new segment",
+                               "the live delay is too short",
+                               "segments do not arrive in time",
+                               "the stream has ended",
+                               "the seeders have no capacity for this viewer"};
+  return kCauses.at(static_cast<std::size_t>(state));
+}
+
 struct StreamStatus {
   StreamState state = StreamState::kConnecting;
   // These are set with kDelayTooShort.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kIsolationTimeout = 1s;
 constexpr Duration kContactWarningDelay = 3s;
 constexpr Duration kContactWarningInterval = 30s;
+// Datagrams that arrived before a suspension have been read by then.
+constexpr Duration kReceiveQueueDuration = 20ms;
 
 Verifier make_verifier(const ViewerConfig& config) {
   return Verifier(config.token.publisher_public_key, config.signature_cache);
@@ -25,12 +27,13 @@ Credential make_credential(const ViewerConfig& config) {
 
 Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : output_(output),
-      refusals_(config.token.credential.claims),
+      refusals_(config.token.credential.claims, config.bootstrap_addresses.empty() ? config.bootstrap_seeders.size()
+                                                                                   : config.bootstrap_addresses.size()),
       fetcher_({make_credential(config), make_verifier(config), config.entropy, config.policy}, output, *this),
       selector_(CandidatePool(config.bootstrap_seeders, make_verifier(config),
                               derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
-      playout_(config.live_delay, config.token.content_secret, fetcher_, output),
+      playout_(config.live_delay, config.token.content_secret, fetcher_, output, config.outlives_stream),
       bootstrap_seeders_(config.bootstrap_seeders) {}
 
 void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -71,6 +74,11 @@ bool Viewer::is_isolated(TimePoint now) const {
   return now - selector_.get_contact_time() >= (selector_.is_waiting() ? 5 * kMaxRetryDelay : kIsolationTimeout);
 }
 
+void Viewer::verify_clock(TimePoint now) {
+  playout_.require_clock_confirmation(now + kReceiveQueueDuration);
+  for (const auto& path : fetcher_.get_paths()) fetcher_.poll_sender(now, path->get_endpoint());
+}
+
 void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
   bootstrap_seeders_ = seeders;
   selector_.get_pool().set_bootstrap_seeders(seeders);
@@ -78,11 +86,16 @@ void Viewer::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
 
 void Viewer::check_contact(TimePoint now) {
   const TimePoint contact_time = selector_.get_contact_time();
-  if (const auto error = refusals_.find_final_refusal(now, contact_time)) return finish_viewer(now, *error);
+  if (const auto error = refusals_.find_final_refusal(now, contact_time, selector_.get_candidate_count()))
+    return finish_viewer(now, *error);
 
   if (warning_time_ == kNever || !is_isolated(now)) warning_time_ = now + kContactWarningDelay;
   if (now < warning_time_) return;
   warning_time_ = now + kContactWarningInterval;
+  if (!refusals_.get_message().empty()) {
+    return output_.emit_event(
+        LogEvent{LogEvent::Level::kWarning, refusals_.get_message() + "; no other seeder answers; retrying"});
+  }
   std::vector<std::string> addresses;
   addresses.reserve(bootstrap_seeders_.size());
   for (const Endpoint& endpoint : bootstrap_seeders_) addresses.push_back(format_endpoint(endpoint));

@@ -20,6 +20,8 @@ struct ViewerConfig {
   std::vector<std::string> bootstrap_addresses;
   // As with WebTransport, a probe of a seeder that was not used recently costs that seeder a TLS handshake.
   bool has_sessions = false;
+  // At the end of a stream, the viewer emits a StreamEndedEvent and waits for the next one, instead of finishing.
+  bool outlives_stream = false;
 };
 
 struct SenderStatistics {
@@ -62,6 +64,8 @@ class Viewer : public Node, private FetchObserver {
   [[nodiscard]] std::optional<Segment> find_preview_segment() { return playout_.find_preview_segment(); }
   // Whether no seeder has answered recently.
   [[nodiscard]] bool is_isolated(TimePoint now) const;
+  // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.
+  void verify_clock(TimePoint now);
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
   void probe_seeder(TimePoint now, const Endpoint& seeder) {

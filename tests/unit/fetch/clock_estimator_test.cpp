@@ -33,12 +33,57 @@ TEST(ClockEstimatorTest, BoundAllowsForDriftAsItAges) {
 TEST(ClockEstimatorTest, OneLiarMovesNothingAndIsIdentified) {
   for (const Duration error : {Duration{-5s}, Duration{5s}}) {
     ClockEstimator estimator;
-    for (int index = 0; index < 4; ++index)
-      add_exchange(estimator, index, TimePoint{}, 10ms, 10ms, index == 0 ? error : 0ms);
-    EXPECT_EQ(estimator.get_offset(TimePoint{20ms}, kEpoch), kTrueOffset + 10ms);
-    EXPECT_TRUE(estimator.is_outlier(TimePoint{20ms}, make_source(0), kEpoch, 20ms));
-    EXPECT_FALSE(estimator.is_outlier(TimePoint{20ms}, make_source(1), kEpoch, 20ms));
+    for (TimePoint now{}; now <= TimePoint{4s}; now += 500ms) {
+      for (int index = 0; index < 4; ++index) add_exchange(estimator, index, now, 10ms, 10ms, index == 0 ? error : 0ms);
+      EXPECT_EQ(estimator.get_offset(now + 20ms, kEpoch), kTrueOffset + 10ms);
+    }
+    EXPECT_TRUE(estimator.is_outlier(make_source(0)));
+    EXPECT_FALSE(estimator.is_outlier(make_source(1)));
+    // As the only sender left, it still has no vote.
+    add_exchange(estimator, 0, TimePoint{24s}, 10ms, 10ms, error);
+    EXPECT_EQ(estimator.get_offset(TimePoint{24'020ms}, kEpoch), kTrueOffset + 20ms);
+    add_exchange(estimator, 0, TimePoint{25s}, 10ms, 10ms);
+    EXPECT_FALSE(estimator.is_outlier(make_source(0)));
   }
+}
+
+TEST(ClockEstimatorTest, FirstSendersToShowAStepAreNoOutliers) {
+  for (const Duration step : {Duration{-5s}, Duration{2s}}) {
+    ClockEstimator estimator;
+    for (TimePoint now{}; now < TimePoint{10s}; now += 250ms) {
+      for (int index = 0; index < 5; ++index) {
+        add_exchange(estimator, index, now, 10ms, 10ms, now >= TimePoint{1s + 500ms * index} ? step : 0ms);
+        ASSERT_FALSE(estimator.is_outlier(make_source(index)));
+      }
+    }
+    EXPECT_EQ(estimator.get_offset(TimePoint{9770ms}, kEpoch), kTrueOffset + step + 10ms);
+  }
+}
+
+TEST(ClockEstimatorTest, TightBoundDoesNotContradictThoseOfAQueueingUplink) {
+  ClockEstimator estimator;
+  for (TimePoint now{}; now < TimePoint{10s}; now += 2s) {
+    for (int index = 0; index < 4; ++index) add_exchange(estimator, index, now, index == 0 ? 10ms : 1800ms, 10ms);
+    EXPECT_FALSE(estimator.is_outlier(make_source(0)));
+  }
+}
+
+TEST(ClockEstimatorTest, FormerSendersYieldToTwoLaterReadingsButNotToOne) {
+  ClockEstimator estimator;
+  for (int index = 0; index < 8; ++index) add_exchange(estimator, index, TimePoint{}, 10ms, 10ms);
+  add_exchange(estimator, 0, TimePoint{4s}, 10ms, 10ms, 2s);
+  EXPECT_EQ(estimator.get_offset(TimePoint{4020ms}, kEpoch), kTrueOffset + 12ms);
+  EXPECT_FALSE(estimator.is_confirmed_since(TimePoint{4s}));
+  add_exchange(estimator, 1, TimePoint{4s}, 10ms, 10ms, 2s);
+  EXPECT_EQ(estimator.get_offset(TimePoint{4020ms}, kEpoch), kTrueOffset + 2010ms);
+  EXPECT_TRUE(estimator.is_confirmed_since(TimePoint{4s}));
+}
+
+TEST(ClockEstimatorTest, ProcessWithSeveralAddressesHasOneVote) {
+  ClockEstimator estimator;
+  for (const int index : {0, 1}) add_exchange(estimator, index, TimePoint{}, 0ms, 0ms);
+  for (const int index : {2, 3, 4}) estimator.add_reading({}, make_source(index), {kEpoch, StreamTime{1s}}, {}, 0ms, 9);
+  EXPECT_EQ(estimator.get_offset({}, kEpoch), kTrueOffset);
 }
 
 TEST(ClockEstimatorTest, DelayedReadingsOfNewSendersDoNotMoveTheEstimate) {

@@ -23,7 +23,7 @@ TEST(StreamClockBoundTest, IsATightUpperBoundUnderDriftAndJitter) {
     Random random(1);
     StreamClockBound clock;
     for (TimePoint now{}; now < TimePoint{1h}; now += 250ms) {
-      clock.add_reading(now, {7, read_true_clock(now + random.draw_between(Duration{1ms}, 50ms))});
+      clock.add_reading(now + 51ms, now, {7, read_true_clock(now + random.draw_between(Duration{1ms}, 50ms))});
       const TimePoint later = now + 250ms;
       const Duration error =
           StreamTime{later.time_since_epoch() + clock.get_offset(later, 7).value()} - read_true_clock(later);
@@ -35,9 +35,9 @@ TEST(StreamClockBoundTest, IsATightUpperBoundUnderDriftAndJitter) {
 
 TEST(StreamClockBoundTest, KeepsOnlyTheHighestEpoch) {
   StreamClockBound clock;
-  clock.add_reading({}, {7, StreamTime{1s}});
-  clock.add_reading({}, {9, StreamTime{5s}});
-  clock.add_reading({}, {7, StreamTime{0s}});
+  clock.add_reading({}, {}, {7, StreamTime{1s}});
+  clock.add_reading({}, {}, {9, StreamTime{5s}});
+  clock.add_reading({}, {}, {7, StreamTime{0s}});
   EXPECT_EQ(clock.get_offset({}, 9), 5s);
   EXPECT_FALSE(clock.get_offset({}, 7));
 }

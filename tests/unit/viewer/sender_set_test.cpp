@@ -54,12 +54,6 @@ TEST_F(SenderSetTest, AvoidedSeederIsRetriedAfterADelayOnlyWithUnderFourSenders)
   EXPECT_EQ(find_best_candidate(kStartTime + 15s), nullptr);
 }
 
-TEST_F(SenderSetTest, BlockedSeederIsNotTakenEvenByAStarvedViewer) {
-  receive_ticket(kStartTime, 1).blocked_until = kStartTime + 1s;
-  EXPECT_EQ(senders.get_shortage(kStartTime), Shortage::kRate);
-  EXPECT_EQ(find_best_candidate(kStartTime), nullptr);
-}
-
 TEST_F(SenderSetTest, OneBetterSenderExposesALossyMajority) {
   for (const int index : {1, 2, 3}) add_sender(kStartTime, index).get_estimates().add_packets(kStartTime, 1000, 280);
   add_sender(kStartTime, 4).get_estimates().add_packets(kStartTime, 1000, 90);

@@ -1,0 +1,83 @@
+#include "unit/viewer/playout_fixture.h"
+
+namespace braidcast {
+namespace {
+
+class GapReportTest : public PlayoutTest {
+ protected:
+  // A segment of the old epoch that is ingested at `time_s`, whatever its position.
+  static Segment seal_at_position(int time_s, int number, Duration position) {
+    SegmentDescriptor descriptor = describe_segment(time_s, kOldEpoch + number);
+    descriptor.position = position;
+    return seal_segment(descriptor);
+  }
+  // The publisher of a file abandons the numbers 1 to 6, and offers their media again.
+  void deliver_retried_segment(Duration delay) {
+    deliver_segment(seal_at_position(0, 0, 0s));
+    deliver_segment(seal_at_position(11, 8, 2s));
+    advance_time(12s + delay);
+    deliver_segment(seal_at_position(10, 7, 1s));
+  }
+};
+
+TEST_F(GapReportTest, AbandonedNumbersWaitForTheRecordOfTheRetry) {
+  deliver_retried_segment(300ms);
+  EXPECT_EQ(sum_reports_until(16s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 3);
+}
+
+TEST_F(GapReportTest, SkipsASegmentThatAnEstimateHasCovered) {
+  deliver_retried_segment(1s);
+  EXPECT_EQ(sum_reports_until(16s), 1s);
+  EXPECT_EQ(playout.get_played_count(), 2);
+}
+
+TEST_F(GapReportTest, ShortFirstSegmentDoesNotInflateTheNextGap) {
+  Segment first = seal_at_position(0, 0, 0s);
+  first.commit.duration = 200ms;
+  deliver_segment(first);
+  deliver_segment(seal_at_position(9, 9, 9s));
+  advance_time(10'800ms);
+  deliver_segment(seal_at_position(8, 8, 8s));
+  EXPECT_EQ(sum_reports_until(14s), 7800ms);
+  EXPECT_EQ(playout.get_played_count(), 3);
+}
+
+TEST_F(GapReportTest, TimestampOfASkippedSegmentRelatesTwoTimelines) {
+  Commit first = seal_at_position(0, 0, 0s).commit;
+  first.end_timestamp = 90'000;
+  announce_commit(first);
+  SegmentDescriptor descriptor = describe_segment(5, kNewEpoch);
+  descriptor.ingest_time += 500ms;
+  descriptor.timeline = kNewEpoch;
+  descriptor.position = 0s;
+  Segment segment = seal_segment(descriptor);
+  segment.commit.end_timestamp = 6 * 90'000;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(10s), 5s);
+}
+
+TEST_F(GapReportTest, GapOfTheInputIsUnpublishedAndCountsByItsDuration) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  announce_commit(seal_at_position(11, 2, 11s).commit);
+  playout.process_timeouts(now);
+  while (now < kStartTime + 14s) {
+    advance_time(now - kStartTime + 10ms);
+    fetcher.process_timeouts(now);
+  }
+  const SkippedEvent event = output.get_events<SkippedEvent>().at(0);
+  EXPECT_EQ(event.reason, SkipReason::kUnpublished);
+  EXPECT_EQ(event.segment_count, 10);
+}
+
+TEST_F(GapReportTest, UnusedNumberIsUnpublishedAlthoughItWasNeverRequested) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  announce_commit(seal_at_position(3, 2, 3s).commit);
+  advance_time(4s);
+  fetcher.remove_segment(now, kOldEpoch + 1);
+  advance_time(6500ms);
+  EXPECT_EQ(output.get_events<SkippedEvent>().at(0).reason, SkipReason::kUnpublished);
+}
+
+}  // namespace
+}  // namespace braidcast

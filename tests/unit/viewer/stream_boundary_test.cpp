@@ -1,0 +1,127 @@
+#include "unit/viewer/playout_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::IsEmpty;
+
+// The first stream has three segments. The second begins at 5 s, and has two.
+class TwoStreamTest : public PlayoutTest {
+ protected:
+  explicit TwoStreamTest(Duration live_delay = 4s, bool outlives_stream = true)
+      : PlayoutTest(live_delay, outlives_stream) {}
+
+  static Segment seal_first_stream(int index) {
+    Segment segment = seal_segment(describe_segment(index, kOldEpoch + index));
+    segment.commit.flags.is_end_of_stream = index == 2;
+    return segment;
+  }
+  static Segment seal_second_stream(int index) {
+    SegmentDescriptor descriptor = describe_segment(5 + index, kNewEpoch + index, kOldEpoch + 2);
+    descriptor.timeline = kNewEpoch;
+    descriptor.position = 1s * index;
+    Segment segment = seal_segment(descriptor, 1);
+    segment.commit.history = {kOldEpoch, 3s};
+    segment.commit.flags.is_end_of_stream = index == 1;
+    return segment;
+  }
+  void deliver_both_streams() {
+    for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+    for (const int index : {0, 1}) deliver_segment(seal_second_stream(index));
+  }
+  [[nodiscard]] std::size_t count_ends() const { return output.get_events<StreamEndedEvent>().size(); }
+};
+
+TEST_F(TwoStreamTest, PlaysEachSegmentAndEndOnceAndReportsNothingBetween) {
+  deliver_both_streams();
+  advance_time(20s);
+  deliver_both_streams();
+  EXPECT_THAT(list_reports_until(30s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 5);
+  EXPECT_TRUE(output.get_events<PlayedEvent>().at(3).follows_gap);
+  EXPECT_EQ(count_ends(), 2);
+  EXPECT_FALSE(playout.is_finished());
+  EXPECT_THAT(fetcher.get_state().downloads, IsEmpty());
+}
+
+TEST_F(TwoStreamTest, ReportsTheMissedStartOfTheNextStream) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  deliver_segment(seal_second_stream(1));
+  EXPECT_EQ(sum_reports_until(20s), 1s);
+  EXPECT_EQ(playout.get_played_count(), 4);
+}
+
+TEST_F(TwoStreamTest, IgnoresAnEndThatASecondPublisherRepeats) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  SegmentDescriptor descriptor = describe_segment(10, kNewEpoch, kOldEpoch + 2);
+  descriptor.position = 3s;
+  announce_commit({.descriptor = descriptor, .flags = {.is_end_of_stream = true}});
+  EXPECT_THAT(list_reports_until(20s), IsEmpty());
+  EXPECT_EQ(count_ends(), 1);
+}
+
+class RecorderTest : public TwoStreamTest {
+ protected:
+  RecorderTest() : TwoStreamTest(15s, false) {}
+};
+
+TEST_F(RecorderTest, FinishesAtTheFirstOfTwoEndsWithinItsLiveDelay) {
+  deliver_both_streams();
+  EXPECT_THAT(list_reports_until(30s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 3);
+  EXPECT_TRUE(playout.is_finished());
+}
+
+TEST_F(RecorderTest, LearnsOfAMissedEndFromTheNextStream) {
+  deliver_segment(seal_first_stream(0));
+  deliver_segment(seal_second_stream(0));
+  EXPECT_EQ(sum_reports_until(30s), 2s);
+  EXPECT_EQ(playout.get_played_count(), 1);
+  EXPECT_TRUE(playout.is_finished());
+}
+
+TEST_F(RecorderTest, EndFromWhichAStandbyContinuedDoesNotApplyToALaterRestart) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  deliver_segment(seal_segment(describe_segment(3, kOldEpoch + 3)));
+  Segment restarted = seal_second_stream(0);
+  restarted.commit.history = {};
+  deliver_segment(restarted);
+  advance_time(30s);
+  EXPECT_EQ(playout.get_played_count(), 5);
+  EXPECT_FALSE(playout.is_finished());
+}
+
+TEST_F(RecorderTest, PlaysABufferedSegmentAfterTheClockOfItsEpochIsForgotten) {
+  deliver_segment(seal_first_stream(0));
+  for (const SegmentNumber epoch : {3 * kOldEpoch, 4 * kOldEpoch, 5 * kOldEpoch}) {
+    const Ticket ticket = make_ticket(now, kOldEpoch, epoch);
+    fetcher.remove_sender(now, ticket.endpoint);
+    fetcher.add_sender(now, ticket, DataRate::from_mbps(5));
+  }
+  ASSERT_FALSE(fetcher.get_clock_offset(now, kOldEpoch));
+  EXPECT_THAT(list_reports_until(16s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 1);
+}
+
+TEST_F(PlayoutTest, ViewerThatWaitedDuringAPauseOfTheInputReportsFromItsEnd) {
+  SegmentDescriptor descriptor = describe_segment(9, kOldEpoch + 50);
+  descriptor.position = 104s;
+  Segment segment = seal_segment(descriptor);
+  segment.commit.history.resume_position = 100s;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(14s), 4s);
+  EXPECT_EQ(playout.get_played_count(), 1);
+}
+
+TEST_F(PlayoutTest, HoldsASegmentUntilAReadingConfirmsADoubtfulClock) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  playout.require_clock_confirmation(now);
+  advance_time(3900ms);
+  EXPECT_EQ(playout.get_played_count(), 0);
+  fetcher.add_sender(now, make_ticket(now, 1, kOldEpoch), DataRate::from_mbps(5));
+  EXPECT_THAT(list_reports_until(4s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 1);
+}
+
+}  // namespace
+}  // namespace braidcast
