@@ -25,12 +25,10 @@ NodeHostConfig enable_timestamps(NodeHostConfig config) {
 
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
     : process_(role, kBusyPollInterval),
-      input_(input_location, read_clock,
-             [this](InputEvent event) {
-               process_.get_loop().post_task([this, event = std::move(event)] { handle_input_event(event); });
-             }),
+      input_location_(input_location),
+      input_(open_input()),
       publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
-                 complete_config(config, input_.get_kind())),
+                 complete_config(config, input_->get_kind())),
       readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
   log_server_socket(*publisher_.get_socket());
 }
@@ -40,24 +38,51 @@ bool PublishSession::run_until_finished() {
   return process_.run_until_finished([this] { publisher_.begin_shutdown(); }, [this] { return take_snapshot(); });
 }
 
+std::unique_ptr<Input> PublishSession::open_input() {
+  return std::make_unique<Input>(input_location_, read_clock, [this, count = restart_count_](InputEvent event) {
+    process_.get_loop().post_task([this, count, event = std::move(event)] {
+      if (count == restart_count_) handle_input_event(event);
+    });
+  });
+}
+
 void PublishSession::update_reading() {
   const Publisher& publisher = publisher_.get_node();
-  const bool is_last_update = publisher.is_ready() && input_.get_kind() != InputKind::kFile;
-  // A standby must be at the live edge, whereas the first publisher must lose nothing.
-  if (is_last_update && publisher.get_statistics().is_on_standby) input_.drain_backlog();
-  input_.set_reading(publisher.is_ready());
-  if (is_last_update) return;
+  if (input_->get_kind() == InputKind::kFile) {
+    update_file_reading();
+  } else if (publisher.is_ready()) {
+    if (publisher.get_statistics().is_on_standby) input_->drain_backlog();
+    return input_->set_reading(true);
+  }
   readiness_timer_.set_deadline(read_clock() + kReadinessPollInterval);
+}
+
+void PublishSession::update_file_reading() {
+  const ReadRequest request = publisher_.get_node().get_read_request(read_clock());
+  if (request.needs_restart) {
+    ++restart_count_;
+    input_duration_ = {};
+    input_ = open_input();
+    return publisher_.get_node().restart_input();
+  }
+  input_->read_unpaced(input_duration_ + request.unpaced_duration);
+  input_->set_reading(!request.is_paused);
 }
 
 void PublishSession::handle_input_event(const InputEvent& event) {
   if (const auto* chunk = std::get_if<MediaChunk>(&event)) {
-    publisher_.call_node(
-        [&](TimePoint now) { publisher_.get_node().append_media(now, chunk->ingest_time, chunk->media); });
+    // Only a pipe passes on filler without media, and must still yield to a standby.
+    const bool is_filler = input_->get_kind() == InputKind::kPipe && !media_detector_.read_packets(chunk->media);
+    publisher_.call_node([&](TimePoint now) {
+      if (is_filler) return publisher_.get_node().append_filler(now, chunk->ingest_time, chunk->media);
+      publisher_.get_node().append_media(now, chunk->ingest_time, chunk->media);
+    });
   } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
     publisher_.call_node([&](TimePoint now) {
       publisher_.get_node().finish_segment(now, end->flags, end->duration, end->end_timestamp);
     });
+    input_duration_ += end->duration;
+    if (input_->get_kind() == InputKind::kFile) update_file_reading();
   } else if (const auto* gap = std::get_if<InputGap>(&event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
   } else if (std::holds_alternative<InputLoss>(event)) {
@@ -72,7 +97,7 @@ void PublishSession::handle_input_event(const InputEvent& event) {
 MonitorSnapshot PublishSession::take_snapshot() {
   MonitorSnapshot snapshot =
       make_publisher_snapshot(publisher_.get_node().get_statistics(), publisher_.get_socket_statistics());
-  if (const std::string problem = input_.get_problem(); !problem.empty()) {
+  if (const std::string problem = input_->get_problem(); !problem.empty()) {
     snapshot.health_problem += (snapshot.health_problem.empty() ? "" : "; ") + problem;
   }
   return snapshot;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "media/input.h"
+#include "media/ts/filler_gate.h"
 #include "publisher/publisher.h"
 #include "runtime/role_process.h"
 
@@ -17,12 +18,18 @@ class PublishSession {
   bool run_until_finished();
 
  private:
+  [[nodiscard]] std::unique_ptr<Input> open_input();
   void update_reading();
+  void update_file_reading();
   void handle_input_event(const InputEvent& event);
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   RoleProcess process_;
-  Input input_;
+  std::string input_location_;
+  int restart_count_ = 0;  // Of a file. Events from before a restart may still be queued.
+  std::unique_ptr<Input> input_;
+  Duration input_duration_{};  // Of its segments so far.
+  MediaDetector media_detector_;
   HostedNode<Publisher> publisher_;
   Timer readiness_timer_;
 };

@@ -3,27 +3,32 @@
 #include <algorithm>
 
 #include "protocol/media_digest.h"
-#include "protocol/media_timestamp.h"
 
 namespace braidcast {
 namespace {
 
-// An input that is further behind the stream than this many segments counts as that of another encoder.
 constexpr std::size_t kMaxRecordCount = 128;
 // Each costs a hash of twice the buffer if the feeds differ.
 constexpr std::size_t kRangeSearchCount = 3;
-// A shorter segment has no frame, only tables and filler, which recur.
-constexpr Duration kMinUniqueDuration = 5ms;
-// Below half a frame, the clocks cannot tell which of two encoders' cuts came first.
-constexpr Duration kCutTolerance = 10ms;
-// Viewers report a change of encoder, and do not take its first segment for a copy of the predecessor's open one.
-constexpr Duration kMinSwitchGap = 1ms;
+// One different segment may be an undetected loss on either path.
+constexpr int kDivergedSegmentCount = 2;
+// An input that begins at a segment's first frame may still lack the tables before it.
+constexpr std::int64_t kMaxTableSize = 1504;
+
+bool is_expected_offset(Duration position_offset, std::optional<Duration> expected_offset) {
+  return abs(position_offset - expected_offset.value_or(position_offset)) < CommitLocator::kMaxOffsetError;
+}
 
 }  // namespace
 
-void CommitLocator::add_commit(const Commit& commit) {
-  records_.try_emplace(commit.descriptor.segment, Record{commit});
+void CommitLocator::add_commit(const Commit& commit, std::optional<Location> location) {
+  records_.try_emplace(commit.descriptor.segment, Record{commit, location, buffer_.get_end_offset()});
   if (records_.size() > kMaxRecordCount) records_.erase(records_.begin());
+}
+
+void CommitLocator::clear_locations() {
+  digests_.clear();
+  for (auto& [segment, record] : records_) record = {record.commit};
 }
 
 void CommitLocator::locate_commits() {
@@ -37,36 +42,62 @@ void CommitLocator::locate_commits() {
     const Location* previous_location = is_contiguous ? find_location(previous->descriptor.segment) : nullptr;
     previous = &commit;
     if (record.location || commit.media_size == 0) continue;
-    if (previous_location != nullptr) {
-      if (const InputSegment* next = buffer_.find_segment(previous_location->end_offset)) match_from_cut(record, *next);
-    } else if (commit.duration >= kMinUniqueDuration) {
-      search_whole_segments(record);
-      if (!record.location && is_recent) search_ranges(record);
-    }
+    const InputSegment* next =
+        previous_location != nullptr ? buffer_.find_segment(previous_location->end_offset) : nullptr;
+    if (next != nullptr && match_from_cut(record, *next)) continue;
+    // A shorter segment has only tables and filler, which recur.
+    if (commit.duration >= kMinFrameDuration) search_buffer(record, is_recent);
   }
 }
 
-// The newest match counts, because a looped file repeats its bytes.
-void CommitLocator::search_whole_segments(Record& record) {
+void CommitLocator::search_buffer(Record& record, bool is_recent) {
+  const Commit& commit = record.commit;
+  const Record* anchor = find_anchor(commit.descriptor.timeline);
+  const std::optional<Duration> expected_offset =
+      anchor != nullptr ? anchor->location.value().position_offset : required_offset_;
+  const bool is_covered = covers_timestamps(commit);
+  const auto search_at_offset = [&](std::optional<Duration> position_offset) {
+    search_whole_segments(record, position_offset);
+    if (!record.location && (is_recent || is_covered)) search_ranges(record, position_offset);
+  };
+  search_at_offset(expected_offset);
+  if (expected_offset && !record.location) {
+    // A looped feed repeats its bytes, so another offset counts only after the expected one has failed.
+    const Duration end_position = commit.get_end_position() - *expected_offset;
+    if (end_position > buffer_.get_finished_position() + kMinFrameDuration) return;
+    if (!required_offset_ && commit.descriptor.segment > anchor->commit.descriptor.segment) search_at_offset({});
+  }
+  record.is_different |= is_covered;
+}
+
+// The newest match counts, because a looped feed repeats its bytes.
+void CommitLocator::search_whole_segments(Record& record, std::optional<Duration> expected_offset) {
   for (const InputSegment& segment : buffer_.get_segments()) {
-    if (!segment.is_finished() || segment.media.size() != record.commit.media_size) continue;
+    const Duration position_offset = record.commit.descriptor.position - segment.position;
+    if (!segment.is_finished() || segment.media.size() != record.commit.media_size ||
+        !is_expected_offset(position_offset, expected_offset)) {
+      continue;
+    }
     const auto [digest, is_new] = digests_.try_emplace({segment.offset, segment.media.size()});
     if (is_new) digest->second = compute_segment_digest(digest_key_, segment.media);
-    if (digest->second != record.commit.digest) continue;
-    record.location = {segment.get_end_offset(), record.commit.descriptor.position - segment.position,
-                       segment.get_ingest_time()};
+    if (digest->second == record.commit.digest)
+      record.location = {segment.get_end_offset(), position_offset, segment.get_ingest_time()};
   }
 }
 
 // A timeout of either segmenter moves one end of a segment, and the other is still a common cut.
-void CommitLocator::search_ranges(Record& record) {
+void CommitLocator::search_ranges(Record& record, std::optional<Duration> expected_offset) {
   const Commit& commit = record.commit;
   for (const InputSegment& segment : buffer_.get_segments()) {
-    if (match_from_cut(record, segment)) return;
-    if (segment.offset >= buffer_.get_begin_offset() + commit.media_size &&
-        compare_range(record, segment.offset - commit.media_size)) {
-      record.location = {segment.offset, commit.get_end_position() - (segment.position - segment.gap),
-                         segment.get_ingest_time() - segment.gap - commit.duration};
+    if (is_expected_offset(commit.descriptor.position - segment.position, expected_offset) &&
+        match_from_cut(record, segment)) {
+      return;
+    }
+    const Duration position_offset = commit.get_end_position() - segment.get_end_position();
+    const InputOffset end_offset = segment.get_end_offset();
+    if (segment.is_finished() && end_offset >= buffer_.get_begin_offset() + commit.media_size &&
+        is_expected_offset(position_offset, expected_offset) && compare_range(record, end_offset - commit.media_size)) {
+      record.location = {end_offset, position_offset, segment.get_ingest_time() + segment.duration - commit.duration};
       return;
     }
   }
@@ -88,6 +119,25 @@ bool CommitLocator::compare_range(Record& record, InputOffset offset) const {
          record.commit.digest;
 }
 
+bool CommitLocator::covers_timestamps(const Commit& commit) const {
+  // After a gap, its publisher may have added tables.
+  if (commit.flags.is_discontinuity) return false;
+  const std::deque<InputSegment>& segments = buffer_.get_segments();
+  auto first = segments.begin();  // Of the current run without a gap.
+  for (auto segment = first; segment != segments.end() && segment + 1 != segments.end(); ++segment) {
+    if (segment->gap > 0s || segment->flags.is_discontinuity) first = segment;
+    const std::optional<Duration> offset = segment->compute_timestamp_offset(commit);
+    if (!offset || segment[1].gap > 0s) continue;
+    const Duration end_position = commit.get_end_position() - *offset - kMinFrameDuration;
+    if (end_position < segment->position || end_position > segment->get_end_position()) continue;
+    const Duration margin = commit.descriptor.position - *offset - first->position;
+    const std::int64_t size_difference = std::abs(std::ssize(first->media) - commit.media_size);
+    const bool may_lack_tables = size_difference > 0 && size_difference <= kMaxTableSize;
+    if (margin > (may_lack_tables ? kMinFrameDuration : -kMinFrameDuration)) return true;
+  }
+  return false;
+}
+
 std::optional<Commit> CommitLocator::select_predecessor(TimePoint min_ingest_time,
                                                         const std::function<bool(const Commit&)>& is_held) const {
   if (records_.empty()) return std::nullopt;
@@ -101,70 +151,35 @@ std::optional<Commit> CommitLocator::select_predecessor(TimePoint min_ingest_tim
   }
 }
 
-bool CommitLocator::can_continue(const Predecessor& predecessor) const {
-  return find_anchor(predecessor.commit.descriptor.timeline) != nullptr ||
-         (predecessor.ingest_time && !predecessor.commit.flags.is_end_of_stream);
+bool CommitLocator::follows_ended_stream() const {
+  const Record& record = records_.rbegin()->second;
+  return record.commit.flags.is_end_of_stream && record.input_size == 0;
 }
 
-bool CommitLocator::awaits_timestamp(const Commit& commit) const {
-  const std::deque<InputSegment>& segments = buffer_.get_segments();
-  const auto ends_wait = [](const InputSegment& each) {
-    return each.end_timestamp != 0 || each.flags.is_end_of_stream;
-  };
-  // The first segment may have no frame.
-  return commit.end_timestamp != 0 && segments.size() <= 2 && std::ranges::none_of(segments, ends_wait);
+std::optional<Duration> CommitLocator::compute_input_lead() const {
+  const Commit* commit = get_newest_commit();
+  const Record* anchor = commit != nullptr ? find_anchor(commit->descriptor.timeline) : nullptr;
+  if (anchor == nullptr || follows_ended_stream()) return std::nullopt;
+  return buffer_.get_finished_position() + anchor->location.value().position_offset - commit->get_end_position();
 }
 
-std::optional<Duration> CommitLocator::compute_position_offset(const Predecessor& predecessor) const {
-  const Commit& commit = predecessor.commit;
-  const TimePoint ingest_time = predecessor.ingest_time.value();
-  const std::deque<InputSegment>& segments = buffer_.get_segments();
-  const auto segment = std::ranges::find_if(segments, [](const InputSegment& each) { return each.end_timestamp != 0; });
-  // An input that overlaps the predecessor without a match is from an encoder with another clock.
-  if (segment == segments.end() || segments.front().get_ingest_time() <= ingest_time) return std::nullopt;
-  const Duration arrival_step = segment->get_ingest_time() + segment->duration - ingest_time - commit.duration;
-  const auto step = measure_timestamp_step(commit.end_timestamp, segment->end_timestamp, arrival_step);
-  if (!step) return std::nullopt;
-  return commit.get_end_position() + *step - (segment->position + segment->duration);
-}
-
-std::optional<ResumePoint> CommitLocator::find_resume_point(const Predecessor& predecessor) const {
-  const Commit& commit = predecessor.commit;
-  if (const Location* location = find_location(commit.descriptor.segment)) {
-    const InputSegment* next = buffer_.find_segment(location->end_offset);
-    if (next == nullptr) return std::nullopt;
-    return ResumePoint{next->offset, commit.get_end_position() + next->gap, next->gap == 0s,
-                       location->ingest_time - predecessor.ingest_time.value_or(location->ingest_time)};
-  }
-  // With an anchor the feed is the same, and one path has lost data. Without one, only the times relate the feeds.
-  const Location* anchor = find_anchor(commit.descriptor.timeline);
-  if (anchor == nullptr && awaits_timestamp(commit)) return std::nullopt;
-  const std::optional<Duration> position_offset =
-      anchor != nullptr ? anchor->position_offset : compute_position_offset(predecessor);
-  for (const InputSegment& segment : buffer_.get_segments()) {
-    const Duration gap = position_offset
-                             ? segment.position + *position_offset - commit.get_end_position()
-                             : segment.get_ingest_time() - predecessor.ingest_time.value() - commit.duration;
-    // A predecessor that lacks only some packets ends at the same cut.
-    if (anchor != nullptr && segment.gap == 0s && abs(gap) < kMinSwitchGap) {
-      return ResumePoint{segment.offset, commit.get_end_position(), true};
-    }
-    // Viewers skip an open segment that turns out to lack a keyframe.
-    const bool is_useful =
-        !segment.is_finished() || segment.flags.starts_with_keyframe || segment.flags.is_end_of_stream;
-    if (gap < -kCutTolerance || !is_useful) continue;
-    return ResumePoint{segment.offset,
-                       commit.get_end_position() + std::max(gap, position_offset ? 0us : kMinSwitchGap)};
-  }
-  return std::nullopt;
-}
-
-const CommitLocator::Location* CommitLocator::find_anchor(SegmentNumber timeline) const {
-  for (auto record = records_.rbegin(); record != records_.rend(); ++record) {
-    const Location* location = find_location(record->first);
-    if (location != nullptr && record->second.commit.descriptor.timeline == timeline) return location;
+const CommitLocator::Record* CommitLocator::find_anchor(SegmentNumber timeline) const {
+  int different_count = 0;
+  for (auto entry = records_.rbegin(); entry != records_.rend() && different_count < kDivergedSegmentCount; ++entry) {
+    const Record& record = entry->second;
+    if (record.commit.descriptor.timeline != timeline) continue;
+    if (record.location) return record.location->end_offset >= buffer_.get_begin_offset() ? &record : nullptr;
+    different_count += record.is_different;
   }
   return nullptr;
+}
+
+const CommitLocator::Record* CommitLocator::find_compared_record(SegmentNumber timeline) const {
+  const auto entry = std::find_if(records_.rbegin(), records_.rend(), [&](const auto& each) {
+    const Record& record = each.second;
+    return record.commit.descriptor.timeline == timeline && (record.location || record.is_different);
+  });
+  return entry == records_.rend() ? nullptr : &entry->second;
 }
 
 const CommitLocator::Location* CommitLocator::find_location(SegmentNumber segment) const {

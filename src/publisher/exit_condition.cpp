@@ -10,10 +10,14 @@ namespace {
 constexpr Duration kConfirmationTimeout = 2s;
 // The rest of the open segment, its commit and the successor's takeover.
 constexpr Duration kShutdownTimeout = 2500ms;
+// From the end of the input, whatever remains to be done.
+constexpr Duration kEndOfInputTimeout = 30s;
 
 }  // namespace
 
 void ExitCondition::begin_shutdown(TimePoint now) { deadline_ = std::min(deadline_, now + kShutdownTimeout); }
+
+void ExitCondition::record_input_end(TimePoint now) { input_deadline_ = now + kEndOfInputTimeout; }
 
 bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
   // Seeders that restart may need its copies, and their 2 s begin when there are three of them.
@@ -32,7 +36,7 @@ bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
         work.last_commit == nullptr ? !has_awaited_holders_ : registry_.count_live_seeders(lacks_commit) == 0;
     if (is_idle && is_complete) deadline_ = now;
   }
-  return now >= deadline_ && !std::exchange(has_exited_, true);
+  return now >= std::min(deadline_, input_deadline_) && !std::exchange(has_exited_, true);
 }
 
 }  // namespace braidcast

@@ -19,12 +19,14 @@ class ExitCondition {
   explicit ExitCondition(const SeederRegistry& registry) : registry_(registry) {}
 
   void begin_shutdown(TimePoint now);
+  void record_input_end(TimePoint now);
   // Returns true once. Call it periodically while the publisher is leaving.
   bool check_exit(TimePoint now, const RemainingWork& work);
 
  private:
   const SeederRegistry& registry_;
   TimePoint deadline_ = kNever;
+  TimePoint input_deadline_ = kNever;
   std::uint64_t burst_count_ = 0;  // At the last check.
   bool has_awaited_holders_ = false;
   bool has_exited_ = false;

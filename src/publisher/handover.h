@@ -14,11 +14,12 @@ class Handover {
     bool awaits_quorum = false;
   };
 
-  explicit Handover(StandbyId random_id) : own_id_((random_id | 1) & ~kInexactFeedFlag) {}
+  explicit Handover(StandbyId random_id) : own_id_((random_id | 1) & ~(kInexactFeedFlag | kEndOfInputFlag)) {}
 
   void record_input_end(TimePoint now) { input_end_time_ = now; }
   void record_input_gap(TimePoint now) { gap_time_ = std::min(gap_time_, now); }
   void record_input_loss(TimePoint now) { damage_time_ = std::min(damage_time_, now); }
+  void record_standby() { has_seen_standby_ = true; }
   void end_epoch();
   void begin_shutdown() { is_shutting_down_ = true; }
   // For the active publisher.
@@ -28,7 +29,7 @@ class Handover {
   [[nodiscard]] StandbyId get_successor_id() const { return successor_id_; }
   // Whether it has named a successor without a condition, so that any standby may take over.
   [[nodiscard]] bool needs_any_successor() const {
-    return successor_id_ != 0 && (successor_id_ & kInexactFeedFlag) == 0;
+    return successor_id_ != 0 && (successor_id_ & (kInexactFeedFlag | kEndOfInputFlag)) == 0;
   }
   [[nodiscard]] TimePoint get_input_end_time() const { return input_end_time_; }
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
@@ -37,15 +38,20 @@ class Handover {
   [[nodiscard]] bool may_open_segment() const { return !is_shutting_down_ && gap_time_ == kNever; }
   [[nodiscard]] bool holds_damaged_segment() const { return damage_time_ != kNever; }
   [[nodiscard]] bool may_end_stream() const { return may_end_stream_; }
+  // Whether the end takes so long to decide that the last segment must not wait for it.
+  [[nodiscard]] bool delays_end() const { return delays_end_; }
 
  private:
   StandbyId own_id_;
   StandbyId successor_id_ = 0;
   TimePoint input_end_time_ = kNever;
+  TimePoint offer_start_time_ = kNever;  // Since then, the input has ended and the seeders could report a standby.
   TimePoint gap_time_ = kNever;     // Set while the media after a gap is held back, because a standby may have none.
   TimePoint damage_time_ = kNever;  // The same, for a segment that lacks packets.
   bool is_shutting_down_ = false;
+  bool has_seen_standby_ = false;
   bool may_end_stream_ = false;
+  bool delays_end_ = false;
 };
 
 }  // namespace braidcast

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/media_timestamp.h"
+
 namespace braidcast {
 namespace {
 
@@ -15,9 +17,15 @@ constexpr Duration kMaxFinishDelay = 250ms;
 
 }  // namespace
 
+std::optional<Duration> InputSegment::compute_timestamp_offset(const Commit& commit) const {
+  if (commit.end_timestamp == 0 || end_timestamp == 0) return std::nullopt;
+  return commit.get_end_position() + subtract_media_timestamps(end_timestamp, commit.end_timestamp) -
+         get_end_position();
+}
+
 void InputBuffer::append_media(TimePoint ingest_time, ByteView media) {
   if (segments_.empty() || segments_.back().is_finished()) {
-    const Duration end_position = segments_.empty() ? 0s : segments_.back().position + segments_.back().duration;
+    const Duration end_position = segments_.empty() ? 0s : segments_.back().get_end_position();
     segments_.push_back({.offset = get_end_offset(), .gap = gap_, .position = end_position + gap_});
     gap_ = {};
   }
@@ -63,6 +71,25 @@ void InputBuffer::split_segment(InputOffset offset, Duration position) {
   head->duration = head_duration;
   head->flags.is_end_of_stream = false;
   if (!tail.media.empty()) segments_.insert(head + 1, std::move(tail));
+}
+
+void InputBuffer::detach_end_marker() {
+  InputSegment& last = segments_.back();
+  if (last.media.empty()) return;
+  last.flags.is_end_of_stream = false;
+  finish_segment(last.finish_time, {.is_end_of_stream = true}, 0s, last.end_timestamp);
+}
+
+Duration InputBuffer::get_finished_position() const {
+  if (segments_.empty()) return 0s;
+  const InputSegment& last = segments_.back();
+  return last.is_finished() ? last.get_end_position() : last.position - last.gap;
+}
+
+const InputSegment* InputBuffer::find_timestamped_segment() const {
+  const auto segment =
+      std::ranges::find_if(segments_, [](const InputSegment& each) { return each.end_timestamp != 0; });
+  return segment == segments_.end() ? nullptr : &*segment;
 }
 
 void InputBuffer::remove_old_segments() {

@@ -11,8 +11,6 @@ namespace {
 // with repair time, so the correction is bounded, and shrinks by 500 ppm, which players absorb like a clock's drift.
 constexpr Duration kMaxInputLag = 500ms;
 constexpr int kInverseLagDecay = 2000;
-// Beyond the age at which a segment is useless: its predecessor, and the lead of this feed.
-constexpr Duration kBufferMargin = 4s;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ InputSequencer::InputSequencer(const SequencerConfig& config, SegmentPipeline& p
     : config_(config),
       pipeline_(pipeline),
       output_(output),
-      buffer_(config.max_segment_age + kBufferMargin),
+      buffer_(config.max_segment_age + kMaxCopyLag),
       locator_(buffer_, config.digest_key) {}
 
 void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
@@ -30,28 +28,41 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_ = record.epoch;
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
-  locator_.locate_commits();
+  locate_commits();
   const std::optional<Commit> commit = locator_.select_predecessor(get_min_ingest_time(now), is_held);
   if (!commit) return;
-  Predecessor newest{*commit};
-  if (clock_offset) newest.ingest_time = TimePoint{commit->descriptor.ingest_time.time_since_epoch() - *clock_offset};
+  const Predecessor newest = make_predecessor(now, *commit, clock_offset);
+  const auto is_related = [&](const Predecessor& each) {
+    return locator_.find_anchor(each.commit.descriptor.timeline) != nullptr || each.ingest_time;
+  };
   // A commit that nobody can date is from before a restart of all servers. It only raises the numbers.
-  if (!predecessor_ || locator_.can_continue(newest) || !locator_.can_continue(*predecessor_)) predecessor_ = newest;
+  if (!predecessor_ || is_related(newest) || !is_related(*predecessor_)) predecessor_ = newest;
 }
 
 void InputSequencer::end_epoch() {
-  pipeline_.discard_unpublished_segments();
+  withdraw_all_segments();
   epoch_ = 0;
-  offset_.reset();
-  stale_size_ = 0;
   is_retrying_ = false;
 }
 
+void InputSequencer::locate_commits() {
+  if (has_resumed()) return;
+  if (config_.can_pause_input) follower_.update_search();
+  locator_.locate_commits();
+  coverage_.add_located_commits(locator_);
+}
+
+void InputSequencer::restart_input() {
+  buffer_.clear_segments();
+  locator_.clear_locations();
+  follower_.record_restart();
+}
+
 void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
-  if (epoch_ == 0 || (!offset_ && !resume_stream())) return;
+  if (epoch_ == 0 || (!offset_ && !resume_stream(now))) return;
   while (const InputSegment* segment = buffer_.find_segment(offset_.value())) {
     if (!pipeline_.has_open_segment()) {
-      if (!may_open_segment) return;
+      if (!may_open_segment || (segment->media.empty() && !may_end_stream)) return;
       if (!config_.can_pause_input && !segment->flags.is_end_of_stream &&
           remove_input_lag(segment->get_ingest_time()) < get_min_ingest_time(now)) {
         if (!segment->is_finished()) return;
@@ -66,65 +77,75 @@ void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool ma
   }
 }
 
-void InputSequencer::record_commit(const Commit& commit) {
-  locator_.add_commit(commit);
-  predecessor_ = {commit};
-  discarded_size_ += std::exchange(stale_size_, 0);
+void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
+  const CommitLocator::Location location = pending_locations_.extract(commit.descriptor.segment).mapped();
+  locator_.add_commit(commit, location);
+  follower_.record_own_timeline(timeline_, position_offset_);
+  coverage_.record_commit(commit.descriptor.segment, location.end_offset - commit.media_size, location.end_offset,
+                          now - location.ingest_time > config_.max_segment_age);
+  predecessor_ = make_predecessor(now, commit, std::nullopt);
   is_retrying_ = false;
 }
 
 void InputSequencer::withdraw_stale_segments(TimePoint now) {
-  const std::size_t size = pipeline_.discard_segments_before(now - config_.max_segment_age);
-  if (!config_.can_pause_input) {
-    stale_size_ += size;
-  } else if (size > 0) {
+  const TimePoint min_ingest_time = now - config_.max_segment_age;
+  if (pending_locations_.empty() || pending_locations_.begin()->second.ingest_time >= min_ingest_time) return;
+  if (config_.can_pause_input) {
     // A file has no live edge to keep, so its media is offered again under new numbers and deadlines.
-    pipeline_.discard_unpublished_segments();
-    offset_.reset();
+    withdraw_all_segments();
     is_retrying_ = true;
+    return;
   }
+  pipeline_.discard_segments_before(min_ingest_time);
+  const auto end = pending_locations_.lower_bound(pipeline_.get_first_pending_segment());
+  if (end != pending_locations_.begin()) coverage_.record_discard(std::prev(end)->second.end_offset);
+  pending_locations_.erase(pending_locations_.begin(), end);
 }
 
-bool InputSequencer::resume_stream() {
-  locator_.locate_commits();
-  const std::deque<InputSegment>& segments = buffer_.get_segments();
-  if (predecessor_ && !predecessor_->commit.flags.is_end_of_stream && !locator_.can_continue(*predecessor_)) {
-    // Restarted seeders cannot date a commit. The wall clock can, if the timestamps confirm it.
-    if (locator_.awaits_timestamp(predecessor_->commit)) return false;
-    const Duration unix_time = predecessor_->commit.descriptor.ingest_time.time_since_epoch();
-    const Predecessor dated{predecessor_->commit, TimePoint{unix_time - pipeline_.get_clock_offset()}};
-    if (locator_.compute_position_offset(dated)) predecessor_ = dated;
-  }
-  const Commit* commit = predecessor_ && locator_.can_continue(*predecessor_) ? &predecessor_->commit : nullptr;
-  std::optional<ResumePoint> point;
-  if (commit != nullptr) {
-    point = locator_.find_resume_point(predecessor_.value());
-  } else {
-    const bool is_new_stream = !predecessor_ || predecessor_->commit.flags.is_end_of_stream;
-    const TimePoint start_time = is_new_stream && config_.is_input_finite ? kDistantPast : epoch_start_time_;
-    const auto first = std::ranges::lower_bound(segments, start_time, {}, &InputSegment::get_ingest_time);
-    if (first != segments.end()) point = {first->offset};
-  }
-  if (!point) {
-    if (segments.empty() || !segments.back().flags.is_end_of_stream) return false;
-    // The input has ended with nothing to add, and the viewers must still learn of the end.
-    // On a new timeline they measure the gap by its time.
-    const TimePoint end_time = commit != nullptr ? epoch_start_time_ : segments.back().finish_time;
-    if (!segments.back().media.empty()) buffer_.finish_segment(end_time, {.is_end_of_stream = true}, 0s, 0);
-    point = {buffer_.get_end_offset(), commit != nullptr ? commit->get_end_position() : 0s};
-  }
+bool InputSequencer::has_unfed_input() const {
+  if (offset_) return buffer_.find_segment(*offset_) != nullptr;
+  // An input that ends within an ended stream has nothing to add.
+  return !predecessor_ || !predecessor_->commit.flags.is_end_of_stream;
+}
 
+void InputSequencer::withdraw_all_segments() {
+  pipeline_.discard_unpublished_segments();
+  pending_locations_.clear();
+  offset_.reset();
+}
+
+Predecessor InputSequencer::make_predecessor(TimePoint now, const Commit& commit,
+                                             std::optional<Duration> clock_offset) const {
+  const Duration signed_time = commit.descriptor.ingest_time.time_since_epoch();
+  return {commit, clock_offset ? std::optional(TimePoint{signed_time - *clock_offset}) : std::nullopt,
+          TimePoint{signed_time - pipeline_.get_clock_offset()}, now};
+}
+
+bool InputSequencer::resume_stream(TimePoint now) {
+  locate_commits();
+  if (is_seeking()) return false;
+  const std::optional<ResumePoint> point =
+      find_resume_point({buffer_, locator_, config_.can_pause_input, now}, predecessor_);
+  if (!point) return false;
+  // The input has ended with nothing to add, and the viewers must still learn of the end.
+  if (buffer_.find_segment(point->offset) == nullptr) buffer_.detach_end_marker();
+
+  const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
   offset_ = point->offset;
-  timeline_ = commit != nullptr ? commit->descriptor.timeline : epoch_;
-  position_ = point->position - buffer_.find_segment(point->offset)->gap;
+  coverage_.record_resume_point(point->offset);
+  timeline_ = point->position ? commit->descriptor.timeline : epoch_;
+  // A new timeline includes a gap at the very start of the input.
+  const Duration input_position = buffer_.find_segment(point->offset)->position;
+  position_offset_ = point->position.value_or(point->offset == 0 ? input_position : 0s) - input_position;
   is_contiguous_ = point->is_contiguous;
-  input_lag_ = std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
-  const bool has_previous = predecessor_ && (commit != nullptr || predecessor_->commit.flags.is_end_of_stream);
-  pipeline_.set_previous_commit(has_previous ? std::optional(predecessor_->commit) : std::nullopt);
-  if (commit != nullptr && !is_retrying_) {
+  const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
+  input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
+  const bool has_previous = commit != nullptr && (point->position || commit->flags.is_end_of_stream);
+  pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);
+  if (point->position && !is_retrying_) {
     const std::string outcome = is_contiguous_ ? "at the next byte"
                                                : fmt::format("with {} ms of media missing",
-                                                             (point->position - commit->get_end_position()) / 1ms);
+                                                             (*point->position - commit->get_end_position()) / 1ms);
     output_.emit_event(LogEvent{LogEvent::Level::kInfo, fmt::format("the stream continues after segment {} {}",
                                                                     commit->descriptor.segment, outcome)});
   }
@@ -133,25 +154,28 @@ bool InputSequencer::resume_stream() {
 
 void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
   const TimePoint time = remove_input_lag(segment.get_ingest_time());
-  ingest_time_ = std::max(ingest_time_, config_.can_pause_input && time < get_min_ingest_time(now) ? now : time);
-  position_ += segment.gap;
+  // Viewers estimate a duration for an overdue end marker. They need its time only to measure the gap to a new
+  // timeline.
+  const bool is_late_marker = segment.media.empty() && (is_contiguous_ || timeline_ != epoch_);
+  const bool is_late_file = config_.can_pause_input && time < get_min_ingest_time(now);
+  ingest_time_ = std::max(ingest_time_, is_late_marker || is_late_file ? now : time);
   fed_size_ = 0;
-  pipeline_.open_segment(ingest_time_, timeline_, position_, is_contiguous_ && segment.gap == 0s);
+  pipeline_.open_segment(ingest_time_, timeline_, segment.position + position_offset_,
+                         is_contiguous_ && segment.gap == 0s && segment.offset == offset_);
 }
 
 void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) {
   const TimePoint finish_time = std::min(std::max(remove_input_lag(segment.finish_time), ingest_time_), now);
   pipeline_.finish_segment(finish_time, segment);
+  pending_locations_[pipeline_.get_next_segment() - 1] = {segment.get_end_offset(), position_offset_, ingest_time_};
   // The last segment may be empty.
   offset_ = segment.get_end_offset() + (segment.flags.is_end_of_stream ? 1 : 0);
-  position_ += segment.duration;
   is_contiguous_ = true;
 }
 
 void InputSequencer::skip_segment(const InputSegment& segment) {
-  stale_size_ += segment.media.size();
+  coverage_.record_discard(segment.get_end_offset());
   offset_ = segment.get_end_offset();
-  position_ += segment.gap + segment.duration;
   is_contiguous_ = false;
 }
 

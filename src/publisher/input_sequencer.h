@@ -2,7 +2,9 @@
 // through the buffer, so a takeover only moves the offset from which the pipeline is fed.
 #pragma once
 
-#include "publisher/commit_locator.h"
+#include "publisher/file_follower.h"
+#include "publisher/input_coverage.h"
+#include "publisher/resume_point.h"
 #include "publisher/segment_pipeline.h"
 
 namespace braidcast {
@@ -21,26 +23,43 @@ class InputSequencer {
 
   [[nodiscard]] InputBuffer& get_buffer() { return buffer_; }
   [[nodiscard]] CommitLocator& get_locator() { return locator_; }
+  [[nodiscard]] const CommitLocator& get_locator() const { return locator_; }
 
   // `is_held` tells whether the pool has enough copies of a segment. `clock_offset` is the clock of the newest commit
   // minus the node's, if it is known.
   void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
                    std::optional<Duration> clock_offset);
   void end_epoch();
+  // Compares the input with the commits of other publishers, unless it has resumed.
+  void locate_commits();
+  void restart_input();
+  void record_input_end() { follower_.record_input_end(); }
   void withdraw_stale_segments(TimePoint now);
-  // Passes new input to the pipeline. The stream's last segment stays open unless `may_end_stream`.
+  // Passes new input to the pipeline. The end of the stream waits for `may_end_stream`.
   void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);
-  void record_commit(const Commit& commit);
+  void record_commit(TimePoint now, const Commit& commit);
+  // The rest of the input will not be published.
+  void discard_input() { coverage_.record_discard(buffer_.get_end_offset()); }
 
   // Whether it has found the point at which its epoch continues the stream.
   [[nodiscard]] bool has_resumed() const { return offset_.has_value(); }
   // Whether it has had to offer input again, and has published nothing since.
   [[nodiscard]] bool is_retrying() const { return is_retrying_; }
-  // The input bytes that became too old while it was active, and that the stream therefore lacks.
-  [[nodiscard]] std::uint64_t get_discarded_size() const { return discarded_size_; }
+  // Within an epoch: whether the pipeline has yet to get a segment, or the end of the stream.
+  [[nodiscard]] bool has_unfed_input() const;
+  // Whether a file is being read up to the end of the stream.
+  [[nodiscard]] bool is_seeking() const { return config_.can_pause_input && !has_resumed() && follower_.is_seeking(); }
+  [[nodiscard]] ReadRequest get_read_request(TimePoint now) const {
+    return config_.can_pause_input && !has_resumed() ? follower_.get_read_request(now) : ReadRequest{};
+  }
+  // The input bytes that the stream lacks.
+  [[nodiscard]] std::uint64_t get_discarded_size() const { return coverage_.get_missing_size(); }
 
  private:
-  bool resume_stream();
+  void withdraw_all_segments();
+  [[nodiscard]] Predecessor make_predecessor(TimePoint now, const Commit& commit,
+                                             std::optional<Duration> clock_offset) const;
+  bool resume_stream(TimePoint now);
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);
   void skip_segment(const InputSegment& segment);
@@ -54,6 +73,8 @@ class InputSequencer {
   NodeOutput& output_;
   InputBuffer buffer_;
   CommitLocator locator_;
+  FileFollower follower_{buffer_, locator_};
+  InputCoverage coverage_;
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
@@ -61,13 +82,13 @@ class InputSequencer {
   std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.
   std::size_t fed_size_ = 0;                // Of that segment.
   SegmentNumber timeline_ = 0;
-  Duration position_{};  // Of that segment, without its gap.
+  Duration position_offset_{};  // The signed position minus that of the input.
   bool is_contiguous_ = false;
   Duration input_lag_{};
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   bool is_retrying_ = false;
-  std::uint64_t discarded_size_ = 0;
-  std::uint64_t stale_size_ = 0;  // Discarded since the last commit. Another publisher may have published it.
+  // Of the segments that await their quorum, with the signed ingest times.
+  std::map<SegmentNumber, CommitLocator::Location> pending_locations_;
 };
 
 }  // namespace braidcast

@@ -151,6 +151,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (const auto& commit = epoch_controller_.get_newest_commit(); commit && heartbeat.newest_commit) {
     sequencer_.get_locator().add_commit(*commit);
   }
+  if (heartbeat.standby_id != 0) handover_.record_standby();
   HeartbeatReply reply = registry_.accept_heartbeat(now, source, heartbeat, is_relayed);
   if (const auto segment = pipeline_.get_segment_awaiting_quorum();
       segment && reply.is_registered && heartbeat.acknowledgements.has_segment(*segment)) {
@@ -165,7 +166,8 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
-    const bool is_idle = now - input_.last_arrival_time > kIdleDelay || handover_.needs_any_successor();
+    const bool is_idle =
+        (!input_.has_ended && now - input_.last_arrival_time > kIdleDelay) || handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
   }
   reply.standby_id = handover_.get_successor_id();
@@ -192,7 +194,7 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;
     epoch_controller_.record_commit(commit);
-    sequencer_.record_commit(commit);
+    sequencer_.record_commit(now, commit);
     feed_pipeline(now);
     // The seeders' commit jobs deliver a second copy, and each reply to a seeder that lacks it another.
     send_notice(now, {.commit = commit});
@@ -221,10 +223,10 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
 
 void Publisher::update_epoch(TimePoint now) {
   if (get_epoch() != 0 || !awaits_publication(now)) return;
-  sequencer_.get_locator().locate_commits();
+  sequencer_.locate_commits();
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
-  input_.has_same_feed = sequencer_.get_locator().has_same_feed();
+  update_input_state(now);
   const bool was_on_standby = epoch_controller_.is_on_standby();
   if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
     const auto is_held = [&](const Commit& commit) {

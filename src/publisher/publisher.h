@@ -22,7 +22,7 @@ struct PublisherConfig {
   bool is_standby = false;
   Duration live_delay = 4s;      // The longest that its viewers use.
   bool is_input_finite = false;  // A file or a pipe: it is published from its first byte, and losing any is an error.
-  bool can_pause_input = false;  // A file: the driver reads it only while is_ready, and nothing of it is discarded.
+  bool can_pause_input = false;  // A file: the driver reads it by get_read_request, and nothing of it is discarded.
   RevocationStorage* revocation_storage = nullptr;
 };
 
@@ -49,10 +49,16 @@ class Publisher : public Node {
   // this is true.
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] PublisherStatistics get_statistics() const;
+  // For a file. It may change at each finish_segment and timeout.
+  [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
+  // The next input is the first of the file.
+  void restart_input() { sequencer_.restart_input(); }
 
   // Appends to the open segment, or opens one whose first byte arrived at `ingest_time`. A segment must stay within
   // kMaxSegmentSize.
   void append_media(TimePoint now, TimePoint ingest_time, ByteView media);
+  // The same for null packets and tables, which do not show that the encoder is working.
+  void append_filler(TimePoint now, TimePoint ingest_time, ByteView packets);
   // `duration` is in media time. With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit
   // or another publisher continues the stream.
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp = 0);
@@ -72,6 +78,7 @@ class Publisher : public Node {
   void refuse_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat);
   HeartbeatReply handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
   void feed_pipeline(TimePoint now);
+  void update_input_state(TimePoint now);
   [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
   void keep_connections(TimePoint now);
@@ -110,6 +117,7 @@ class Publisher : public Node {
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
+  TimePoint lead_start_time_ = kNever;      // Since when a standby has had input, or its end, that is not published.
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.
   TimePoint next_key_warning_time_ = kDistantPast;
   TimePoint next_shortage_warning_time_ = kNever;  // kNever while there are enough seeders.

@@ -4,20 +4,38 @@
 #include "publisher/publisher.h"
 
 namespace braidcast {
+namespace {
+
+// Longer than filler follows the last frame of a feed that has stopped.
+constexpr Duration kMinContinuationDuration = 250ms;
+// An active publisher with the same input would have published it within this time.
+constexpr Duration kMaxPublicationDelay = 1s;
+
+}  // namespace
 
 void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView media) {
   if (input_.has_ended) return;
   if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
   input_.record_arrival(ingest_time);
-  sequencer_.get_buffer().append_media(ingest_time, media);
+  append_filler(now, ingest_time, media);
+}
+
+void Publisher::append_filler(TimePoint now, TimePoint ingest_time, ByteView packets) {
+  sequencer_.get_buffer().append_media(ingest_time, packets);
   feed_pipeline(now);
 }
 
 void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp) {
   if (input_.has_ended) return;
-  input_.has_ended = flags.is_end_of_stream;
-  if (input_.has_ended) handover_.record_input_end(now);
   sequencer_.get_buffer().finish_segment(now, flags, duration, end_timestamp);
+  sequencer_.locate_commits();
+  // A file that is being searched is read again.
+  input_.has_ended = flags.is_end_of_stream && !sequencer_.is_seeking();
+  if (input_.has_ended) {
+    sequencer_.record_input_end();
+    handover_.record_input_end(now);
+    exit_condition_.record_input_end(now);
+  }
   feed_pipeline(now);
   sequencer_.get_buffer().remove_old_segments();
 }
@@ -34,14 +52,46 @@ void Publisher::add_input_loss(TimePoint now) {
   feed_pipeline(now);
 }
 
+ReadRequest Publisher::get_read_request(TimePoint now) const {
+  ReadRequest request = sequencer_.get_read_request(now);
+  request.is_paused = !is_ready() || (request.is_paused && get_epoch() == 0);
+  return request;
+}
+
+void Publisher::update_input_state(TimePoint now) {
+  const CommitLocator& locator = sequencer_.get_locator();
+  const bool has_lead = input_.has_ended ? locator.has_reached_stream() : locator.has_passed_stream();
+  lead_start_time_ =
+      has_lead && !locator.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
+  // Input that waits to be published counts as arriving, so that it takes over from an idle publisher.
+  if (now - lead_start_time_ > kMaxPublicationDelay || sequencer_.get_read_request(now).is_paused)
+    input_.record_arrival(now);
+
+  input_.has_same_feed = locator.has_same_feed();
+  if (input_.has_same_feed) {
+    const InputSegment& last = sequencer_.get_buffer().get_segments().back();
+    const bool continues =
+        !last.is_finished() && last.arrivals.back().time - last.get_ingest_time() >= kMinContinuationDuration;
+    input_.has_further_media = locator.has_passed_stream() || (locator.has_reached_stream() && continues);
+  } else {
+    input_.has_further_media =
+        !input_.has_ended && !sequencer_.is_seeking() && now - input_.last_arrival_time < kMinContinuationDuration;
+  }
+}
+
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
-  if (!input_.is_flowing(now) || handover_.is_leaving()) return 0;
+  // The active publisher holds its last segment back while a standby is on offer.
+  const Duration held_duration = input_.has_ended ? sequencer_.get_buffer().get_segments().back().duration : 0s;
+  const bool has_input = sequencer_.get_locator().compute_input_lead() >= held_duration + kMinFrameDuration ||
+                         (input_.is_flowing(now) && !input_.has_ended);
+  if (!has_input || handover_.is_shutting_down()) return 0;
   const bool is_exact = sequencer_.get_locator().has_same_feed() && !input_.has_recent_loss(now);
   return handover_.get_own_id() | (is_exact ? 0 : kInexactFeedFlag);
 }
 
 void Publisher::feed_pipeline(TimePoint now) {
   if (get_epoch() != 0) {
+    lead_start_time_ = kNever;
     const bool had_successor = handover_.get_successor_id() != 0;
     handover_.update_state(now, registry_,
                            {pipeline_.has_open_segment(), static_cast<bool>(pipeline_.get_segment_awaiting_quorum())});
@@ -49,6 +99,7 @@ void Publisher::feed_pipeline(TimePoint now) {
       output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                                   "input has lost packets; passing the stream to the standby if it has them"});
     }
+    if (handover_.delays_end()) sequencer_.get_buffer().detach_end_marker();
     sequencer_.withdraw_stale_segments(now);
     if (!handover_.holds_damaged_segment()) {
       sequencer_.feed_pipeline(now, handover_.may_open_segment(), handover_.may_end_stream());
@@ -69,6 +120,10 @@ void Publisher::finish_if_done(TimePoint now) {
                            server_.get_statistics().burst_count};
   if (!exit_condition_.check_exit(now, work)) return;
   FinishedEvent event;
+  if (work.awaits_publication && !handover_.is_shutting_down())
+    event.error = "the end of the stream could not be published";
+  if (work.awaits_publication && input_.has_ended && (get_epoch() != 0 || !event.error.empty()))
+    sequencer_.discard_input();
   if (input_config_.is_input_finite && sequencer_.get_discarded_size() > 0) {
     event.error =
         fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
@@ -79,9 +134,13 @@ void Publisher::finish_if_done(TimePoint now) {
 
 bool Publisher::awaits_publication(TimePoint now) const {
   if (get_epoch() != 0) {
-    return pipeline_.has_open_segment() || pipeline_.get_segment_awaiting_quorum() || handover_.get_successor_id() != 0;
+    return pipeline_.has_open_segment() || pipeline_.get_segment_awaiting_quorum() ||
+           handover_.get_successor_id() != 0 || (input_.has_ended && sequencer_.has_unfed_input());
   }
-  if (handover_.is_shutting_down() || handover_.get_successor_id() != 0) return false;
+  if (handover_.is_shutting_down()) return false;
+  if (const CommitLocator& locator = sequencer_.get_locator(); input_.has_ended && locator.has_reached_stream())
+    return locator.has_passed_stream() || !locator.get_newest_commit()->flags.is_end_of_stream;
+  if (handover_.get_successor_id() != 0) return false;
   // A standby whose input has ended stays for as long as it may have to publish the end.
   const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
   const bool has_stream_ended =

@@ -93,6 +93,8 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   PendingSegment pending = pending_segments_.front();
   pending_segments_.pop_front();
   pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
+  // The segment before it may have been discarded.
+  if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
   pending.commit.group = compute_group_position(previous_commit_, pending.commit);
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
@@ -106,7 +108,7 @@ std::size_t SegmentPipeline::discard_segments_before(TimePoint ingest_time) {
   std::size_t media_size = 0;
   for (; !pending_segments_.empty(); pending_segments_.pop_front()) {
     const Commit& commit = pending_segments_.front().commit;
-    // The last segment waits without limit, because only its commit tells the viewers that the stream has ended.
+    // The last segment waits until the exit, because only its commit tells the viewers that the stream has ended.
     if (commit.flags.is_end_of_stream || commit.descriptor.ingest_time >= to_stream_time(ingest_time)) break;
     media_size += commit.media_size;
     discard_segment(commit.descriptor.segment);

@@ -186,7 +186,9 @@ void check_played_contents(const RunTimeline& timeline, ViolationLog& violations
       violations.add_violation(Promise::kReplication, first_time,
                                fmt::format("segment {} was played before it was published", content.segment));
     }
-    if (content.late_play_count == 0 && last_time > segment->deadline + timeline.get_tolerance()) {
+    // An empty end marker has no byte of the source that would date it.
+    if (!segment->media.is_empty() && content.late_play_count == 0 &&
+        last_time > segment->deadline + timeline.get_tolerance()) {
       violations.add_violation(Promise::kLiveEdge, last_time,
                                fmt::format("segment {} was played {} ms after the deadline of its true ingest time",
                                            content.segment, (last_time - segment->deadline).count()));

@@ -196,11 +196,10 @@ TEST_F(PublisherTest, StepsDownForAHigherEpochAndTakesOverAfterSilence) {
   EXPECT_EQ(get_epoch(), 0);  // Its input has no published segment, so a takeover would lose media.
   advance_time(200ms);
   EXPECT_GT(get_epoch(), higher_epoch);
-  // The other publisher may have published what arrived before the takeover.
-  publisher_.append_media(now_, standby_time, media_);
-  publisher_.finish_segment(now_, {}, 1s);
-  EXPECT_THAT(output_.get_events<IngestStartedEvent>(), SizeIs(1));
-  EXPECT_EQ(ingest_segment(), get_epoch());
+  // No seeder knows a commit of the other publisher, so the input from before the takeover is unpublished.
+  const SegmentDescriptor first = output_.get_events<IngestStartedEvent>().at(1).descriptor;
+  EXPECT_EQ(first.segment, get_epoch());
+  EXPECT_LT(first.ingest_time.time_since_epoch() - Duration{sample::kEpoch}, standby_time.time_since_epoch());
 }
 
 TEST_F(PublisherTest, TakesOverFromAnIdlePublisherOnlyWithInput) {

@@ -123,11 +123,11 @@ TEST_F(RestartTest, ContinuesTheTimelineIfOnlyTheWallClockDatesTheCommit) {
 }
 
 TEST_F(RestartTest, BeginsATimelineIfTheTimestampsContradictTheWallClock) {
-  EXPECT_EQ(resume_at_timestamp(1400 * 90, false), 0s);
+  EXPECT_EQ(resume_at_timestamp(20'000 * 90, false), 0s);
 }
 
 TEST_F(RestartTest, MeasuresTheGapByArrivalTimesIfTheEncoderHasRestartedToo) {
-  EXPECT_EQ(resume_at_timestamp(1400 * 90), 106'400ms);
+  EXPECT_EQ(resume_at_timestamp(-100'000 * 90), 106'400ms);
 }
 
 // Another publisher is active, on a timeline that is 100 s older than this input.
@@ -241,6 +241,26 @@ TEST_F(TakeoverTest, ContinuesWithoutAKeyframeAfterASegmentThatLacksPackets) {
   EXPECT_EQ(get_published().at(0).commit.previous_digest, seeders_[0].newest_commit.value().digest);
 }
 
+TEST_F(TakeoverTest, SegmentWithoutAFrameCausesNoGap) {
+  ingest_source_segment(0);
+  publisher_.append_media(now_, now_, Bytes(1));
+  publisher_.finish_segment(now_, {}, 0s);
+  publisher_.add_input_gap(now_, 1s);
+  ingest_source_segment(2);
+  for (const int offset : {0, 1000}) report_source_commit(offset, 1000);
+  fail_active_publisher();
+  EXPECT_EQ(publish_all(), hash_ranges({2000, 3000}));
+  EXPECT_EQ(get_published().at(0).commit.descriptor.position, 102s);
+}
+
+TEST_F(FiniteInputTest, GapBeforeTheFirstSegmentIsPartOfTheStream) {
+  start_pool(3);
+  publisher_.add_input_gap(now_, 2s);
+  ingest_source_segment(0);
+  publish_all();
+  EXPECT_EQ(get_published().at(0).commit.descriptor.position, 2s);
+}
+
 TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
   const auto is_flagged = [&] { return (send_heartbeat(0).standby_id & kInexactFeedFlag) != 0; };
   ingest_source_segment(0);
@@ -321,11 +341,13 @@ TEST_F(FiniteInputTest, EndOfInputEndsTheStreamOnlyIfNoStandbyHasInput) {
   advance_time(50ms);
   ingest_source_segment(0, 0s, true);
   advance_time(1s);
-  EXPECT_THAT(publish_all(), IsEmpty());
-  EXPECT_EQ(send_heartbeat(0).standby_id, 8);
+  EXPECT_EQ(publish_all(), hash_ranges({0, 1000}));
+  EXPECT_FALSE(get_published().back().commit.flags.is_end_of_stream);
+  EXPECT_EQ(send_heartbeat(0).standby_id, 8 | kEndOfInputFlag);
   for (Heartbeat& heartbeat : seeders_) heartbeat.standby_id = 0;
   advance_time(100ms);
-  EXPECT_EQ(publish_all(), hash_ranges({0, 1000}));
+  EXPECT_EQ(publish_all(), hash_ranges({0, 1000, 1000}));
+  EXPECT_TRUE(get_published().back().commit.flags.is_end_of_stream);
 }
 
 }  // namespace

@@ -1,0 +1,24 @@
+# A successor repeated a later feed, or dropped a repeated clip
+
+Found by an independent test of the standby: `new_publisher_on_later_feed_repeats_media.py`,
+`repeated_clip_is_never_published.py`, `takeover_without_matching_segment_misstates_gap.py` and
+`takeover_after_own_outage_reports_false_skip.py`.
+
+**Symptom.** A new publisher on a feed that was 3 s later repeated 2 s. A clip that was sent again after a restart was never
+published. Skips of 290 ms and 1 ms were reported between consecutive bytes.
+
+**Cause.** "No match yet" counted as "another encoder", and any match as "a copy", at any lag. Timestamps counted only within
+1 s of the arrival times and only without overlap. The 1 ms was the minimum duration of a segment without a frame.
+
+**Fix.** `find_resume_point` classifies the input as a copy, on the same clock, undecided or different. Different requires a
+commit whose timestamps the input covers with other bytes, or a lag above `kMaxCopyLag`. That is 12 s, because SRT may add
+10 s. Related cuts within 10 ms are the same cut. A match at the expected position precedes any other, for looped feeds.
+
+**Cost.** The input buffer holds 16 s instead of 8 s, and a standby with another encoder hashes twice as much. After a restart
+of the encoder within a stream's first 12 s, the first segment waits up to 2 s for the comparison. A clip that is sent again
+within 12 s of its first byte to a new publisher counts as a copy. A new publisher takes another encoder whose timestamps
+lie up to 12 s from the expected ones, and after the stream's end, for the same clock: the two cases have no different evidence.
+
+**Tests.** `SuccessionTest.NewPublisherOnALaterFeedRepeatsNothing`, `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished`,
+`GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps`, `RandomPublishersOfOneSourcePlayOrReportEachFrameOnce`, and
+`TakeoverTest.SegmentWithoutAFrameCausesNoGap`.

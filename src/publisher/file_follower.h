@@ -1,0 +1,56 @@
+// A file has no live edge, so the published segments decide how far it is read. The follower searches it for the
+// newest commit, and from then on keeps the input at the end of the stream.
+#pragma once
+
+#include "publisher/commit_locator.h"
+
+namespace braidcast {
+
+// How the driver reads a file.
+struct ReadRequest {
+  bool is_paused = false;
+  bool needs_restart = false;   // From its first byte, after a call of Publisher::restart_input.
+  Duration unpaced_duration{};  // Segments of at least this total duration are needed at once.
+};
+
+class FileFollower {
+ public:
+  // The references must outlive the follower.
+  FileFollower(const InputBuffer& buffer, CommitLocator& locator) : buffer_(buffer), locator_(locator) {}
+
+  // Call it after each segment and each commit, while the file is not being published.
+  void update_search();
+  // This publisher has published a segment of the file.
+  void record_own_timeline(SegmentNumber timeline, Duration position_offset);
+  void record_restart() { needs_restart_ = false; }
+  // The publisher has accepted the end of the file, which is not read again.
+  void record_input_end() { has_input_ended_ = true; }
+
+  // Whether the input has yet to reach the point from which it may be published.
+  [[nodiscard]] bool is_seeking() const;
+  [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
+
+ private:
+  enum class State : std::uint8_t {
+    kUnrelated,             // The file lacks the stream, and plays like a live feed.
+    kSearchingByPosition,   // The timeline may have begun with the file's first byte.
+    kSearchingByTimestamp,  // It may have begun within the file, or before it.
+    kFollowing,
+  };
+
+  void begin_search();
+  void end_failed_search(const Commit& commit);
+  // The position in the file at which the stream ends, as far as it is known.
+  [[nodiscard]] Duration get_target_position() const;
+
+  const InputBuffer& buffer_;
+  CommitLocator& locator_;
+  State state_ = State::kUnrelated;
+  std::optional<SegmentNumber> timeline_;
+  std::optional<Duration> position_offset_;  // The signed position minus that of the file. Absent in kUnrelated.
+  Duration search_start_position_{};         // An unrelated file returns there.
+  bool needs_restart_ = false;
+  bool has_input_ended_ = false;
+};
+
+}  // namespace braidcast

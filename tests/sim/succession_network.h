@@ -1,0 +1,63 @@
+// Publishers with any kind of input, four seeders and a viewer, on lossless links in virtual time. Each frame of the
+// source states its own index, so tests judge by the bytes.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "media/input_event.h"
+#include "publisher/publisher.h"
+
+namespace braidcast {
+
+inline constexpr Duration kFrameDuration = 40ms;
+inline constexpr Duration kFirstTimestamp = 1400ms;
+inline constexpr Duration kNoTime = Duration::max();
+
+// Times count from the first frame of a feed without lag.
+struct PublisherPlan {
+  InputKind kind = InputKind::kNetwork;
+  Duration start_time = -4s;
+  Duration lag{};  // Of a live feed.
+  Duration kill_time = kNoTime;
+  Duration shutdown_time = kNoTime;
+  Duration input_duration = 12s;
+  std::uint32_t encoder = 0;    // All encoders have the same timestamps.
+  Duration loop_duration = 1h;  // The bytes and timestamps repeat after it.
+  bool is_standby = false;
+};
+
+struct SuccessionPlan {
+  std::vector<PublisherPlan> publishers;
+  Duration duration = 20s;
+  Duration keyframe_interval = 1s;
+  Duration outage_start_time = kNoTime;  // All seeders are killed then, and restart at the next time.
+  Duration outage_end_time = kNoTime;
+};
+
+struct SourceFrame {
+  std::uint32_t encoder = 0;
+  std::int32_t index = 0;
+};
+
+struct SuccessionResult {
+  struct PlayedFrame {
+    SourceFrame frame;
+    Duration skipped_duration{};  // Reported since the previous frame.
+  };
+  struct Exit {
+    Duration time{};
+    std::string error;
+  };
+
+  std::vector<PlayedFrame> played_frames;
+  Duration skipped_duration{};
+  bool has_viewer_finished = false;
+  std::vector<Commit> commits;
+  std::map<std::size_t, Exit> exits;  // By the index of the publisher.
+  std::string log;
+};
+
+SuccessionResult simulate_succession(const SuccessionPlan& plan);
+
+}  // namespace braidcast

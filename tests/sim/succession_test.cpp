@@ -1,0 +1,257 @@
+// Takeovers, restarts and ends of a stream, for every kind of input and start time.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "common/random.h"
+#include "sim/simulation_fixture.h"
+#include "sim/succession_network.h"
+
+namespace braidcast {
+namespace {
+
+using enum InputKind;
+using testing::HasSubstr;
+
+// The position in the source at which the stream begins.
+Duration get_stream_origin(const SuccessionResult& result) {
+  const Commit& commit = result.commits.at(0);
+  return 1ms * (commit.end_timestamp / 90) - kFirstTimestamp - commit.get_end_position();
+}
+
+// The position from which the viewer accounts for the source. It need not report what precedes the first keyframe.
+Duration get_start_position(const SuccessionResult& result) {
+  const auto commit =
+      std::ranges::find_if(result.commits, [](const Commit& each) { return each.flags.starts_with_keyframe; });
+  const bool is_reported =
+      result.played_frames.at(0).skipped_duration > 0s || result.commits[0].descriptor.position > 0s;
+  return get_stream_origin(result) + (is_reported ? 0s : commit->descriptor.position);
+}
+
+// For one encoder: each frame is played at most once, and the reports before it match the missing frames.
+void expect_exact_reports(const SuccessionResult& result) {
+  std::int64_t next_index = get_start_position(result) / kFrameDuration;
+  for (const auto& [frame, skipped_duration] : result.played_frames) {
+    const Duration missing_duration = kFrameDuration * (frame.index - std::exchange(next_index, frame.index + 1));
+    ASSERT_GE(missing_duration, 0s) << "frame " << frame.index << '\n' << result.log;
+    ASSERT_EQ(skipped_duration, missing_duration) << "frame " << frame.index << '\n' << result.log;
+  }
+}
+
+void expect_whole_source(const SuccessionResult& result, Duration duration = 12s) {
+  expect_exact_reports(result);
+  EXPECT_EQ(std::ssize(result.played_frames), duration / kFrameDuration) << result.log;
+  EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+}
+
+void expect_clean_end(const SuccessionResult& result, std::size_t exit_count) {
+  EXPECT_TRUE(result.has_viewer_finished) << result.log;
+  EXPECT_EQ(result.exits.size(), exit_count) << result.log;
+  for (const auto& [index, exit] : result.exits) EXPECT_EQ(exit.error, "") << result.log;
+}
+
+Duration sum_played_duration(const SuccessionResult& result, std::uint32_t encoder) {
+  return kFrameDuration *
+         std::ranges::count(result.played_frames, encoder, [](const auto& each) { return each.frame.encoder; });
+}
+
+TEST(SuccessionTest, LateStandbyOnTheSameFileRepeatsNothing) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 50s},
+                            {.kind = kFile, .start_time = 42s, .input_duration = 50s, .is_standby = true}},
+                           56s});
+  expect_whole_source(result, 50s);
+  expect_clean_end(result, 2);
+}
+
+TEST(SuccessionTest, RestartContinuesTheSameFileAndPlaysAnotherFromItsStart) {
+  SuccessionPlan plan{{{.kind = kFile, .start_time = 0s, .kill_time = 6500ms}, {.kind = kFile, .start_time = 7s}}, 25s};
+  expect_whole_source(simulate_succession(plan));
+  plan.publishers[1].encoder = 1;
+  for (const Duration duration : {3s, 12s}) {
+    plan.publishers[1].input_duration = duration;
+    EXPECT_EQ(sum_played_duration(simulate_succession(plan), 1), duration);
+  }
+}
+
+TEST(SuccessionTest, FileIsPublishedAgainAfterItsStreamHasEnded) {
+  for (const bool is_standby : {false, true}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 3s},
+                              {.kind = kFile, .start_time = 4s, .input_duration = 3s, .is_standby = is_standby}},
+                             12s});
+    EXPECT_EQ(result.commits.size(), 6);
+    expect_clean_end(result, 2);
+  }
+}
+
+TEST(SuccessionTest, FileOfAStandbyWaitsThroughAnOutageOfThePool) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kFile, .start_time = 0s, .kill_time = 32s, .input_duration = 40s},
+                      {.kind = kFile, .start_time = 200ms, .input_duration = 40s, .is_standby = true}},
+       .duration = 40s,
+       .outage_start_time = 6s,
+       .outage_end_time = 26s});
+  expect_exact_reports(result);
+  EXPECT_THAT(result.log, testing::ContainsRegex("publisher 1: .* at the next byte"));
+}
+
+TEST(SuccessionTest, NewPublisherOnALaterFeedRepeatsNothing) {
+  for (const Duration lag : {1200ms, 3000ms, 9000ms}) {
+    expect_whole_source(
+        simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
+  }
+}
+
+TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
+  for (const Duration lag : {0s, 6s}) {
+    const SuccessionResult result =
+        simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s + lag, .lag = lag}}, 23s});
+    expect_exact_reports(result);
+    EXPECT_EQ(result.skipped_duration, 4s);
+  }
+}
+
+TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {
+  for (const Duration time : {1400ms, 5400ms}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kill_time = time}, {.start_time = time, .lag = time + 1s, .encoder = 1}}, 23s});
+    EXPECT_EQ(sum_played_duration(result, 1), 12s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished) {
+  const SuccessionResult result = simulate_succession(
+      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 13s, .input_duration = 8s}}, 26s});
+  EXPECT_EQ(sum_played_duration(result, 0), 16s) << result.log;
+}
+
+TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kind, .start_time = -500ms, .kill_time = 9500ms, .loop_duration = 2s},
+                              {.kind = kind,
+                               .start_time = kind == kFile ? 7s : 0s,
+                               .lag = 300ms,
+                               .loop_duration = 2s,
+                               .is_standby = true}}});
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+    EXPECT_EQ(result.skipped_duration, 0s);
+  }
+}
+
+TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {
+  for (const PublisherPlan& first : {PublisherPlan{.input_duration = 0s}, PublisherPlan{.kill_time = 500ms}}) {
+    expect_whole_source(simulate_succession({.publishers = {first, {.is_standby = true}}, .keyframe_interval = 4s}));
+  }
+}
+
+TEST(SuccessionTest, SeedersThatNameDifferentStandbysDoNotEndTheStream) {
+  const PublisherPlan standby{.encoder = 1, .is_standby = true};
+  const SuccessionResult result = simulate_succession({{{.kind = kPipe, .input_duration = 5480ms}, standby, standby}});
+  EXPECT_FALSE(result.has_viewer_finished);
+  EXPECT_EQ(sum_played_duration(result, 1), 6s) << result.log;
+}
+
+TEST(SuccessionTest, PipeThatEndsDuringAnOutageDoesNotEndTheStream) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.kind = kPipe, .input_duration = 5s}, {.encoder = 1, .is_standby = true}},
+                           .outage_start_time = 3500ms,
+                           .outage_end_time = 6s});
+  EXPECT_FALSE(result.has_viewer_finished);
+  EXPECT_GE(sum_played_duration(result, 1), 6s) << result.log;
+}
+
+TEST(SuccessionTest, StreamEndsWholeBesideAnyCopyThatStopsAtTheSameByte) {
+  for (const auto& [kind, standby_kind] : {std::pair{kPipe, kPipe}, {kPipe, kNetwork}, {kNetwork, kPipe}}) {
+    for (const Duration lag : {0ms, 300ms, 6000ms}) {
+      SCOPED_TRACE(fmt::format("kind={} standby_kind={} lag={}", static_cast<int>(kind), static_cast<int>(standby_kind),
+                               lag / 1ms));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kind}, {.kind = standby_kind, .lag = lag, .is_standby = true}}, 26s});
+      expect_whole_source(result);
+      expect_clean_end(result, kind == standby_kind ? 2 : 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe, .shutdown_time = 10s, .input_duration = 20s}}, .outage_start_time = 2s});
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks"));
+}
+
+TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe, .input_duration = 4s}}, .duration = 35s, .outage_start_time = 2500ms});
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks 400 bytes"));
+  EXPECT_NEAR(to_seconds(result.exits.at(0).time), 34, 0.1);
+}
+
+// Two or three publishers of one source. All but the last may fail, and the others start at any time.
+SuccessionPlan draw_plan(Random& random, std::string& description) {
+  constexpr Duration kSourceDuration = 24s;
+  SuccessionPlan plan{.duration = 48s, .keyframe_interval = random.draw_bernoulli(0.5) ? 1s : 2s};
+  plan.publishers.resize(2 + random.draw_index(2));
+  for (PublisherPlan& publisher : plan.publishers) {
+    const bool is_first = &publisher == &plan.publishers.front();
+    publisher.kind = std::array{kFile, kPipe, kNetwork}.at(random.draw_index(3));
+    publisher.input_duration = kSourceDuration;
+    publisher.lag = random.draw_between(0s, random.draw_bernoulli(0.5) ? 300ms : 6000ms);
+    const Duration first_lag = plan.publishers.front().lag;
+    if (!is_first) publisher.start_time = first_lag + random.draw_between(-2s, 10s);
+    if (is_first && publisher.kind == kFile) publisher.start_time = first_lag;
+    publisher.is_standby = !is_first && random.draw_bernoulli(0.5);
+    const Duration failure_time = std::max(publisher.start_time, first_lag) + random.draw_between(2500ms, 9s);
+    if (&publisher != &plan.publishers.back() && random.draw_bernoulli(0.8))
+      (random.draw_bernoulli(0.6) ? publisher.kill_time : publisher.shutdown_time) = failure_time;
+    description += fmt::format("kind={} start_time={} lag={} kill_time={} shutdown_time={} is_standby={}\n",
+                               static_cast<int>(publisher.kind), publisher.start_time / 1ms, publisher.lag / 1ms,
+                               publisher.kill_time / 1ms, publisher.shutdown_time / 1ms, publisher.is_standby);
+  }
+  return plan;
+}
+
+TEST(SuccessionTest, RandomPublishersOfOneSourcePlayOrReportEachFrameOnce) {
+  for (int seed = 1; seed <= get_seed_count(30); ++seed) {
+    Random random(seed);
+    std::string description = fmt::format("seed={}\n", seed);
+    const SuccessionPlan plan = draw_plan(random, description);
+    const SuccessionResult result = simulate_succession(plan);
+    SCOPED_TRACE(description + result.log);
+    expect_exact_reports(result);
+    const Duration origin = get_stream_origin(result);
+    EXPECT_EQ(get_start_position(result) + sum_played_duration(result, 0) + result.skipped_duration,
+              plan.publishers[0].input_duration);
+
+    std::set<Duration> published_positions;
+    for (const Commit& commit : result.commits) {
+      for (Duration position = commit.descriptor.position; position < commit.get_end_position();
+           position += kFrameDuration)
+        published_positions.insert(origin + position);
+    }
+    bool has_input_ended = false;
+    for (std::size_t index = 0; index < plan.publishers.size(); ++index) {
+      const PublisherPlan& publisher = plan.publishers[index];
+      if (publisher.kind == kNetwork || std::min(publisher.kill_time, publisher.shutdown_time) != kNoTime) continue;
+      has_input_ended = true;
+      ASSERT_TRUE(result.exits.contains(index));
+      if (!result.exits.at(index).error.empty()) continue;
+      // Its input counts from the first keyframe that the stream has.
+      Duration position{};
+      while (publisher.kind == kPipe && position < publisher.start_time - publisher.lag)
+        position += plan.keyframe_interval;
+      if (publisher.kind == kFile) position = std::max<Duration>(publisher.start_time, 0s) / 1s * 1s;
+      position = *published_positions.lower_bound(position);
+      for (; position < publisher.input_duration; position += kFrameDuration)
+        ASSERT_TRUE(published_positions.contains(position)) << "publisher " << index << ", " << position / 1ms << " ms";
+    }
+    EXPECT_EQ(result.has_viewer_finished, has_input_ended);
+    for (const auto& [index, exit] : result.exits)
+      EXPECT_TRUE(exit.error.empty() || result.skipped_duration > 0s) << exit.error;
+  }
+}
+
+}  // namespace
+}  // namespace braidcast
