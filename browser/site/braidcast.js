@@ -10,8 +10,11 @@ import { parseRecord } from './segment_record.js';
 const STATUS_INTERVAL_MS = 200;
 // A network that blocks UDP, or whose MTU is too small for media packets, gives no error. A lossy one starts sooner.
 const FALLBACK_TIMEOUT_MS = 8000;
-// 'starting' does not count, since it lasts until a keyframe, and turns into another state if none arrives.
+// 'starting' counts only until media arrives, since it then lasts until a keyframe.
 const FALLBACK_STATES = ['connecting', 'no_seeder', 'skipping', 'delay_too_short'];
+const MODULE_RETRY_DELAY_MS = 2000;
+// The worker releases a segment 200 ms before its deadline, and the element's buffer lasts 300 ms beyond that.
+const MAX_EVENT_DELAY_MS = 500;
 
 // Streaming compilation would depend on the web server's media type for this file.
 async function compileModule() {
@@ -39,8 +42,10 @@ export class BraidcastPlayer extends EventTarget {
   #livePlayer = null;
   #fallback = null;
   #status = { state: 'connecting', senders: [] };
-  #finalDescription = null;
+  #finalDescription = null; // Replaces that of the viewer, which is not running.
   #lastSegment = 0;
+  #hasReceivedMedia = false;
+  #isSkipping = false; // Since a segment that waited too long for this thread.
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
   #statusTimer;
 
@@ -56,10 +61,7 @@ export class BraidcastPlayer extends EventTarget {
       this.#worker = new Worker(new URL('worker.js', import.meta.url), { type: 'module' });
       this.#worker.onmessage = ({ data }) => this.#handleEvent(data);
       this.#worker.onerror = ({ message }) => this.#handleEvent({ type: 'error', message: message ?? 'worker.js did not load' });
-      compileModule().then((module) => {
-        this.#options.module = module;
-        this.#worker?.postMessage(this.#options);
-      }).catch((error) => this.#worker?.onerror(error));
+      this.#startViewer();
     } else if (config.hls_url) {
       this.#startFallback();
     } else {
@@ -76,9 +78,24 @@ export class BraidcastPlayer extends EventTarget {
     this.#fallback?.destroy();
   }
 
-  #handleEvent({ type, record, ...detail }) {
+  async #startViewer() {
+    while (this.#worker) {
+      try {
+        this.#options.module = await compileModule();
+        if (this.#worker) this.#finalDescription = null;
+        return this.#worker?.postMessage(this.#options);
+      } catch (error) {
+        if (error instanceof WebAssembly.CompileError) return this.#worker?.onerror(error);
+        this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${error.message}. Retrying.` };
+        await new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
+      }
+    }
+  }
+
+  #handleEvent({ type, record, postTime, ...detail }) {
     if (type === 'status') {
       this.#status = detail;
+      this.#hasReceivedMedia ||= detail.senders.some((sender) => sender.receive_rate_kbps > 0);
       return;
     }
     if (type === 'preview') {
@@ -86,8 +103,16 @@ export class BraidcastPlayer extends EventTarget {
       return;
     }
     if (type === 'played') {
+      const segment = parseRecord(record);
+      const isLate = Date.now() - postTime > MAX_EVENT_DELAY_MS;
+      segment.is_break ||= this.#isSkipping;
+      this.#isSkipping = isLate || (this.#isSkipping && !segment.starts_with_keyframe);
+      if (this.#isSkipping) {
+        const reason = isLate ? 'late' : 'no_keyframe';
+        return this.#handleEvent({ type: 'skipped', segment: detail.segment, reason, duration_ms: segment.duration_ms });
+      }
       this.#lastSegment = detail.segment;
-      this.#livePlayer.appendSegment(parseRecord(record));
+      this.#livePlayer.appendSegment(segment);
     } else if (type === 'error') {
       const description = describeError(detail.message);
       if (this.#options.hls_url && description.label !== 'No access') {
@@ -102,12 +127,13 @@ export class BraidcastPlayer extends EventTarget {
   }
 
   #reportStatus() {
-    if (this.#lastSegment > 0 || !FALLBACK_STATES.includes(this.#status.state)) {
+    const { state } = this.#status;
+    if (this.#lastSegment > 0 || (state === 'starting' ? this.#hasReceivedMedia : !FALLBACK_STATES.includes(state))) {
       this.#fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
     }
     if (this.#options.hls_url && performance.now() >= this.#fallbackTime) this.#startFallback();
     const description =
-      this.#finalDescription ?? this.#fallback?.describePlayback() ?? describePlayback(this.#status, this.#livePlayer);
+      this.#fallback?.describePlayback() ?? this.#finalDescription ?? describePlayback(this.#status, this.#livePlayer);
     this.dispatchEvent(new CustomEvent('status', { detail: { ...this.#status, notice: '', ...description } }));
   }
 

@@ -28,7 +28,7 @@ addEventListener('message', ({ data: options }) => {
   });
   core = new ViewerCore(options.module, {
     sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
-    handleEvent: (event) => postMessage(event, [event.record.buffer]),
+    handleEvent: (event) => postMessage({ ...event, postTime: Date.now() }, [event.record.buffer]),
   });
   core.startViewer(options);
 });

@@ -39,6 +39,7 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
       {"starts_with_keyframe", segment.flags.starts_with_keyframe},
       {"is_break", is_break},
       {"age_ms", age / 1ms},
+      {"duration_ms", segment.duration / 1ms},
       {"has_frames", selector_.is_in_last_segment(main_track.pid)},
       {"entry_size", entry_media.size()},
       {"video_codec", selection_.video.codec_name},

@@ -1,0 +1,114 @@
+"""Each state of the two pages is true, and ends when its cause does."""
+from players import start_http_viewer
+from processes import allocate_address, wait_until
+from streams import FFMPEG
+
+EMBED_SCRIPT = """
+    const [token, done] = arguments;
+    const { BraidcastPlayer } = await import('./braidcast.js');
+    const video = document.body.appendChild(Object.assign(document.createElement('video'), { muted: true }));
+    window.lastFrame = document.createElement('canvas');
+    const config = await (await fetch('braidcast.json')).json();
+    window.player = new BraidcastPlayer(video, { token, config, lastFrame });
+    window.events = [];
+    for (const type of ['played', 'skipped']) {
+      player.addEventListener(type, ({ detail }) => events.push({ type, ...detail }));
+    }
+    video.addEventListener('playing', () => done());"""
+
+
+def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video(
+        deployment, site, publisher, browser):
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(site.url + "page.css")
+    browser.set_script_timeout(90)
+    browser.execute_async_script(EMBED_SCRIPT, deployment.token_path.read_text().strip())
+    browser.execute_script("events.length = 0; for (const end = Date.now() + 4000; Date.now() < end;);")
+    wait_until(lambda: browser.execute_script("return events.some(({ type }) => type === 'played')"), "a played event")
+    events = browser.execute_script("return events")
+    assert [(event.get("reason"), event.get("duration_ms")) for event in events[:3]] == 3 * [("late", 1000)]
+    assert [event["segment"] - events[0]["segment"] for event in events] == list(range(len(events)))
+    wait_until(lambda: browser.read_video_property("readyState") >= 2, "a picture")
+    assert browser.execute_script("player.destroy(); return lastFrame.hidden")
+
+
+def test_fan_page_retries_its_files_and_names_the_end_truly(deployment, site, sample_path, browser):
+    seeders = deployment.start_seeders(4)
+    module_path = site.directory / "viewer.wasm"
+    hidden_path = module_path.rename(site.directory / "hidden")
+    browser.get(f"{site.url}#{deployment.token_path.read_text().strip()}")
+    wait_until(lambda: "braidcast.json" in browser.read_texts("#message")[0], "the missing file's name")
+    site.write_config(deployment.get_seeder_addresses())
+    wait_until(lambda: "viewer.wasm" in browser.read_texts("#message")[0], "the missing file's name")
+    hidden_path.rename(module_path)
+    browser.wait_for_state("Waiting")
+    browser.execute_cdp_cmd("Runtime.evaluate", {"expression": "document.querySelector('video').requestFullscreen()",
+                                                 "userGesture": True, "awaitPromise": True})
+    wait_until(lambda: "not started" in browser.read_video_property("textTracks[0]?.cues[0]?.text ?? ''"), "a caption")
+    deployment.start_publisher(sample_path)
+    browser.wait_for_state("Ended")
+    wait_until(lambda: browser.execute_script("return !document.fullscreenElement"), "the end of full screen")
+    browser.execute_script("const video = document.querySelector('video'); video.focus(); video.src = '';")
+    browser.execute_async_script("setTimeout(arguments[0], 500)")  # Two status events.
+    assert browser.execute_script("return document.activeElement.tagName") == "VIDEO"
+    browser.refresh()
+    browser.wait_for_state("Ended")
+    for seeder in seeders:
+        seeder.kill()
+    browser.wait_for_state("No connection")
+
+
+def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(deployment, site, long_sample_path, browser):
+    def start_stream(first_number):
+        return deployment.start_process("encoder", [
+            *FFMPEG, "-re", "-i", long_sample_path, "-c", "copy", "-hls_time", 1, "-hls_flags", "temp_file",
+            "-start_number", first_number, site.directory / "stream.m3u8"])
+
+    site.write_config(allocate_address(), "--hls-url", site.url + "stream.m3u8")
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": "delete window.WebTransport"})
+    encoder = start_stream(0)
+    browser.get(site.url)
+    browser.wait_for_state("Live")
+    browser.execute_script("document.querySelector('video').pause()")
+    lag = "buffered.end(0) - document.querySelector('video').currentTime"
+    wait_until(lambda: browser.read_video_property(lag) > 9, "a long buffer")
+    browser.execute_async_script("document.querySelector('video').play().finally(arguments[0])")
+    browser.wait_for_state("Live")
+    assert browser.read_video_property(lag) < 7
+    encoder.terminate()
+    browser.wait_for_state("Ended")
+    encoder = start_stream(1000)
+    browser.wait_for_state("Live")
+    encoder.kill()
+    browser.wait_for_state("No signal")
+    assert "broadcaster" not in browser.read_texts("#message")[0]
+
+
+def test_player_page_says_busy_in_a_sixth_tab_and_forgets_an_old_skip(deployment, publisher, browser):
+    viewer = start_http_viewer(deployment)
+    for index in range(6):
+        if index > 0:
+            browser.switch_to.new_window("tab")
+        browser.get(viewer.url)
+    browser.wait_for_state("Busy")
+    first_tab, *_, last_tab = browser.window_handles
+    browser.switch_to.window(first_tab)
+    browser.close()
+    browser.switch_to.window(last_tab)
+    browser.wait_for_state("Live")
+    assert browser.execute_async_script("""
+        const { renderStatistics } = await import('./dashboard.js');
+        const segment = { segment: 1, state: 'skipped', skip_reason: 'late', received_packet_counts: {} };
+        arguments[0]([{ skipped_count: 1, segments: [segment] }, { skipped_count: 0 }].map((statistics) => {
+          renderStatistics(statistics, {});
+          return document.querySelector('#skip-reason').textContent;
+        }));""") == ["last: late", "segments"]
+
+
+def test_page_falls_back_while_it_is_starting_without_any_media(site, browser):
+    site.write_config(allocate_address(), "--hls-url", site.url + "stream.m3u8")
+    (site.directory / "worker.js").unlink()
+    (site.directory / "worker.js").write_text(
+        "postMessage({ type: 'status', state: 'starting', senders: [{ receive_rate_kbps: 0 }] });")
+    browser.get(site.url)
+    wait_until(lambda: "stream.m3u8" in "".join(site.request_log), "a request for the playlist")
