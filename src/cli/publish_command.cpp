@@ -4,6 +4,7 @@
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
+#include "runtime/epoch_file.h"
 #include "runtime/live_delay.h"
 #include "runtime/revocation_file.h"
 
@@ -23,8 +24,13 @@ int run_publish_command(const PublishOptions& options) {
                          .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                          .is_standby = options.is_standby,
                          .live_delay = options.live_delay_ms * 1ms};
-  RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
-                                 derive_signer(config.key).get_public_key());
+  const std::filesystem::path state_directory =
+      select_state_directory(options.state_directory, options.server.key_path);
+  const PublicKey public_key = derive_signer(config.key).get_public_key();
+  EpochFile epoch_file(state_directory, public_key);
+  config.saved_epoch = epoch_file.load_epoch();
+  config.save_epoch = std::bind_front(&EpochFile::save_epoch, &epoch_file);
+  RevocationFile revocation_file(state_directory, public_key);
   config.revocation_storage = &revocation_file;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);
   return session.run_until_finished() ? kExitSuccess : kExitFailure;

@@ -6,7 +6,9 @@
 namespace braidcast {
 
 inline void add_state_directory_option(CLI::App& parser, std::string& directory) {
-  parser.add_option("--state-directory", directory, "Where revocations are saved; default: the directory of --key")
+  parser
+      .add_option("--state-directory", directory,
+                  "Where revocations and a publisher's epoch are saved; default: the directory of --key")
       ->envname("STATE_DIRECTORY")  // systemd sets it.
       ->type_name("DIR");
 }

@@ -117,7 +117,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   bool has_version = false;
   bool has_origin = false;
   reader.read_flags(heartbeat.is_draining, heartbeat.is_leaving, has_version, heartbeat.is_pool_large, has_origin,
-                    has_age, heartbeat.is_relay);
+                    has_age, heartbeat.is_relay, heartbeat.is_epoch_stopped);
   heartbeat.advertised_endpoint = reader.read_endpoint();
   heartbeat.upload_cap = reader.read_rate();
   heartbeat.rtt = Duration{reader.read_u32()};
@@ -150,6 +150,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reply.standby_id = reader.read_u32();
   reply.first_pending_segment = reader.read_u64();
   reply.next_segment = reader.read_u64();
+  reply.process_id = reader.read_u64();
   read_evidence(reader, reply.epoch_record, reply.newest_commit);
   if (has_update) {
     reply.directory_interval = Duration{reader.read_u32()};
@@ -273,7 +274,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   writer.write_u8(kVersionBit | heartbeat.version);
   writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value(),
                              heartbeat.is_pool_large, heartbeat.origin.has_value(),
-                             heartbeat.newest_commit_age.has_value(), heartbeat.is_relay));
+                             heartbeat.newest_commit_age.has_value(), heartbeat.is_relay, heartbeat.is_epoch_stopped));
   writer.write_endpoint(heartbeat.advertised_endpoint);
   writer.write_rate(heartbeat.upload_cap);
   write_interval(writer, heartbeat.rtt);
@@ -307,6 +308,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
   writer.write_u32(reply.standby_id);
   writer.write_u64(reply.first_pending_segment);
   writer.write_u64(reply.next_segment);
+  writer.write_u64(reply.process_id);
   write_evidence(writer, reply.epoch_record, reply.newest_commit);
   if (reply.directory_update) {
     write_interval(writer, reply.directory_interval);

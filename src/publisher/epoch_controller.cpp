@@ -17,6 +17,8 @@ constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 constexpr Duration kSufficientInputDuration = 2s;
 // A takeover loads the successor and the pool, whose delays must not cause the next one.
 constexpr Duration kMinEarlyTakeoverInterval = 5s;
+constexpr Duration kMinTakeoverRetryDelay = 30s;
+constexpr Duration kMaxTakeoverRetryDelay = 240s;
 // Separates the epochs of publishers that start in the same microsecond. With kEpochStride it stays below
 // kLearningDelay, so that epochs do not run ahead of the clock.
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
@@ -35,23 +37,24 @@ EpochController::EpochController(const EpochConfig& config, const Signer& signer
 bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbeat) {
   if (const auto& record = heartbeat.epoch_record;
       record && record->epoch > highest_epoch_ && verify_record(*record, verifier_)) {
-    highest_epoch_ = record->epoch;
+    raise_epoch(record->epoch);
     named_segment_ = std::max(named_segment_, record->previous_epoch_last_segment);
   }
   if (const auto& record = heartbeat.ingest_record;
       record && record->descriptor.epoch > highest_epoch_ && verify_record(*record, verifier_)) {
-    highest_epoch_ = record->descriptor.epoch;
+    raise_epoch(record->descriptor.epoch);
     named_segment_ = std::max(named_segment_, record->descriptor.previous_epoch_last_segment);
   }
   if (const auto& commit = heartbeat.newest_commit;
       commit && (!newest_commit_ || commit->descriptor.segment > newest_commit_->descriptor.segment) &&
       verify_record(*commit, verifier_)) {
-    highest_epoch_ = std::max(highest_epoch_, commit->descriptor.epoch);
+    raise_epoch(commit->descriptor.epoch);
     newest_commit_ = commit;
   }
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
   step_down_time_ = now;
+  is_rival_stopped_ = heartbeat.is_epoch_stopped;
   is_on_standby_ = true;
   return true;
 }
@@ -74,6 +77,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
 }
 
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
+  if (is_rival_stopped_ && now == step_down_time_) return true;
   const Duration contact_duration = now - contact_start_time_;
   if (contact_duration < kLearningDelay) return false;
   const auto is_named = [&](StandbyId flags) {
@@ -92,7 +96,9 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
     return sole_input_start_time_ != kNever &&
            (input.has_ended ? now : input.last_arrival_time) - start_time >= kFastHeartbeatInterval + kMaxFeedOffset;
   }
-  if (config_.is_standby && !input.is_flowing(now) && !input.has_ended) return false;
+  const bool is_other_stalled = is_reported(PublisherActivity::kStalled);
+  if (is_other_stalled && now - step_down_time_ < retry_delay_) return false;
+  if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
@@ -102,6 +108,11 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   const int informed_count = registry_.count_voters_live_since(now - kLearningDelay);
   return 2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) >
          registry_.get_voter_count();
+}
+
+void EpochController::record_outcome(bool is_stalled, bool has_kept_up) {
+  retry_delay_ =
+      is_stalled && !has_kept_up ? std::clamp(2 * retry_delay_, kMinTakeoverRetryDelay, kMaxTakeoverRetryDelay) : 0s;
 }
 
 SegmentNumber EpochController::get_newest_commit_segment() const {
@@ -140,11 +151,25 @@ bool EpochController::is_reported(PublisherActivity activity) const {
   return 2 * registry_.count_activity_reports(activity) >= registry_.get_voter_count();
 }
 
+void EpochController::raise_epoch(SegmentNumber epoch) {
+  highest_epoch_ = std::max(highest_epoch_, epoch);
+  save_number(epoch);
+}
+
+void EpochController::record_commit(const Commit& commit) {
+  newest_commit_ = commit;
+  if (commit.descriptor.segment > saved_number_ + kEpochStride / 2) save_number(commit.descriptor.segment);
+}
+
+void EpochController::save_number(SegmentNumber number) {
+  if (number > saved_number_ && config_.save_epoch) config_.save_epoch(saved_number_ = number);
+}
+
 void EpochController::begin_epoch(StreamTime stream_time) {
   const auto unix_time_us =
       static_cast<SegmentNumber>(std::max<std::int64_t>(stream_time.time_since_epoch().count(), 0));
-  highest_epoch_ = std::max(unix_time_us, std::max(highest_epoch_, get_newest_commit_segment()) + kEpochStride) +
-                   random_.draw_index(kMaxEpochJitter);
+  const SegmentNumber known_number = std::max({highest_epoch_, saved_number_, get_newest_commit_segment()});
+  raise_epoch(std::max(unix_time_us, known_number + kEpochStride) + random_.draw_index(kMaxEpochJitter));
   EpochRecord record{highest_epoch_, get_newest_commit_segment()};
   sign_record(record, signer_);
   epoch_record_ = record;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <utility>
 
 #include "common/random.h"
@@ -11,6 +12,8 @@ struct EpochConfig {
   bool is_standby = false;
   StandbyId standby_id = 0;
   std::uint64_t random_seed = 0;
+  SegmentNumber saved_epoch = 0;
+  std::function<void(SegmentNumber)> save_epoch;
 };
 
 struct InputState {
@@ -43,7 +46,10 @@ class EpochController {
   bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input);
-  void record_commit(const Commit& commit) { newest_commit_ = commit; }
+  void record_commit(const Commit& commit);
+  // For an own epoch that has just ended. One that only stalled delays the next takeover from a stalled publisher,
+  // because the cause is then not that publisher's alone.
+  void record_outcome(bool is_stalled, bool has_kept_up);
 
   // The newest that it has published, or that a heartbeat has carried.
   [[nodiscard]] const std::optional<Commit>& get_newest_commit() const { return newest_commit_; }
@@ -60,6 +66,8 @@ class EpochController {
 
  private:
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
+  void save_number(SegmentNumber number);
+  void raise_epoch(SegmentNumber epoch);
   void begin_epoch(StreamTime stream_time);
   // Whether half of the voters report at least `activity`.
   [[nodiscard]] bool is_reported(PublisherActivity activity) const;
@@ -70,6 +78,7 @@ class EpochController {
   Verifier verifier_;
   Random random_;
   std::optional<EpochRecord> epoch_record_;
+  SegmentNumber saved_number_ = config_.saved_epoch;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
   SegmentNumber named_segment_ = 0;             // The newest predecessor in an epoch record.
@@ -77,7 +86,9 @@ class EpochController {
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
   TimePoint step_down_time_ = kDistantPast;
+  Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;
+  bool is_rival_stopped_ = false;  // Only viewers have the epoch that ended its own.
   bool is_on_standby_ = false;
 };
 

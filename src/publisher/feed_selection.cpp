@@ -1,6 +1,7 @@
 #include "publisher/feed_selection.h"
 
 #include <algorithm>
+#include <climits>
 #include <vector>
 
 namespace braidcast {
@@ -23,6 +24,10 @@ constexpr double kReplacementScoreRatio = 2;
 constexpr Duration kRttScale = 20ms;
 // A part of 64 packets needs a second round trip at a few percent of loss.
 constexpr double kLossWeight = 20;
+// The steps of a FeedThrottle. The first is short, because one stall may have had another cause.
+constexpr Duration kMinStepDuration = 2s;
+constexpr Duration kMaxStepDuration = 64s;
+constexpr int kStepCount = 16;
 
 double compute_score(const Registration* registration) {
   const Heartbeat& heartbeat = registration->heartbeat;
@@ -34,19 +39,41 @@ double compute_score(const Registration* registration) {
 int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap, bool has_backlog) {
   const double copy_count = std::min(upload_cap / stream_rate, 1e6);
   const int max_count = std::max(1, static_cast<int>(copy_count * kMaxShare));
-  if (mean_seeder_cap < stream_rate * kSmallCapRatio) return max_count;
+  if (!can_copy_stream(mean_seeder_cap, stream_rate)) return max_count;
   return std::min(max_count, std::max(kQuorumFeedCount,
                                       static_cast<int>(copy_count * (has_backlog ? kBacklogShare : kTargetShare))));
 }
 
+bool can_copy_stream(DataRate upload_cap, DataRate stream_rate) { return upload_cap >= stream_rate * kSmallCapRatio; }
+
+void FeedThrottle::set_limit(TimePoint now, int limit) {
+  if (const int previous_limit = get_limit(now); previous_limit > limit_) {
+    step_duration_ = previous_limit == INT_MAX ? kMinStepDuration : std::min(2 * step_duration_, kMaxStepDuration);
+  }
+  limit_ = limit;
+  start_time_ = now;
+}
+
+int FeedThrottle::get_limit(TimePoint now) const {
+  if (now >= start_time_ + kStepCount * step_duration_) return INT_MAX;
+  return limit_ + (1 << (now - start_time_) / step_duration_) / 2;
+}
+
 bool can_be_fed(const Registration& registration) { return registration.is_live && !registration.is_relayed; }
 
+bool is_feed_candidate(const Registration& registration) {
+  return can_be_fed(registration) && registration.feed_resume_time == kDistantPast;
+}
+
 int select_fed_seeders(Registrations& registrations, int feed_limit) {
+  if (std::ranges::none_of(registrations, is_feed_candidate, &Registrations::value_type::second)) {
+    for (auto& [source, registration] : registrations) registration.feed_resume_time = kDistantPast;
+  }
   std::vector<Registration*> fed;
   std::vector<Registration*> candidates;
   for (auto& [source, registration] : registrations) {
-    registration.is_fed &= can_be_fed(registration);
-    if (can_be_fed(registration)) (registration.is_fed ? fed : candidates).push_back(&registration);
+    registration.is_fed &= is_feed_candidate(registration);
+    if (is_feed_candidate(registration)) (registration.is_fed ? fed : candidates).push_back(&registration);
   }
 
   // The limit follows a measured rate, so a slight excess is tolerated.

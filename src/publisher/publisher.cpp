@@ -43,7 +43,8 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
                    std::bind_front(&Server::send_message, &server_)),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
-      epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter")},
+      epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
+                         config.saved_epoch, config.save_epoch},
                         signer_, registry_),
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
@@ -60,7 +61,8 @@ PublisherStatistics Publisher::get_statistics() const {
   return {.epoch = get_epoch(),
           .is_on_standby = epoch_controller_.is_on_standby(),
           .has_input = input_.is_flowing(next_update_time_),
-          .live_seeder_count = registry_.get_live_count(),
+          .is_stalled = progress_.is_stalled(),
+          .live_seeder_count = registry_.get_live_count() - registry_.get_lagging_count(),
           .fed_seeder_count = registry_.get_fed_count(),
           .quorum = registry_.get_quorum(),
           .newest_holder_count = newest_commit == nullptr ? 0 : count_holders(newest_commit->descriptor.segment),
@@ -89,6 +91,7 @@ void Publisher::process_timeouts(TimePoint now) {
     update_epoch(now);
     update_mirror(now);
     pipeline_.evict_segments(now);
+    check_progress(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
     report_seeder_shortage(now);
     revocations_.send_due_messages(now, {}, {});
@@ -141,7 +144,10 @@ void Publisher::refuse_heartbeat(TimePoint now, const Endpoint& source, const He
 
 HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat,
                                            bool is_relayed) {
-  if (epoch_controller_.observe_heartbeat(now, heartbeat)) {
+  const bool has_stepped_down = epoch_controller_.observe_heartbeat(now, heartbeat);
+  if (has_stepped_down) {
+    epoch_controller_.record_outcome(progress_.is_stalled(), progress_.has_kept_up());
+    progress_.set_epoch(now, 0);
     sequencer_.end_epoch();
     handover_.end_epoch();
     update_content(now);
@@ -153,11 +159,13 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   }
   if (heartbeat.standby_id != 0) handover_.record_standby();
   HeartbeatReply reply = registry_.accept_heartbeat(now, source, heartbeat, is_relayed);
+  if (has_stepped_down && heartbeat.is_epoch_stopped) update_epoch(now);
   if (const auto segment = pipeline_.get_segment_awaiting_quorum();
       segment && reply.is_registered && heartbeat.acknowledgements.has_segment(*segment)) {
     commit_acknowledged_segments(now);
   }
 
+  reply.process_id = server_.get_process_id();
   reply.clock = read_clock(now);
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
@@ -169,6 +177,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
     const bool is_idle =
         (!input_.has_ended && now - input_.last_arrival_time > kIdleDelay) || handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
+    if (progress_.is_stalled()) reply.activity = PublisherActivity::kStalled;
   }
   reply.standby_id = handover_.get_successor_id();
   reply.first_pending_segment = pipeline_.get_first_pending_segment();
@@ -193,12 +202,19 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
     if (holder_count < registry_.get_quorum()) return;
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;
+    progress_.record_commit(now, commit);
     epoch_controller_.record_commit(commit);
     sequencer_.record_commit(now, commit);
     feed_pipeline(now);
     // The seeders' commit jobs deliver a second copy, and each reply to a seeder that lacks it another.
     send_notice(now, {.commit = commit});
   }
+}
+
+void Publisher::check_progress(TimePoint now) {
+  const std::optional<SegmentNumber> segment = pipeline_.get_segment_awaiting_quorum();
+  if (segment) progress_.check_pending_segment(now, *segment, pipeline_.get_finish_time());
+  progress_.check_published_segments(now, segment || pipeline_.has_open_segment());
 }
 
 // While it is cut off or lacks seeders, it keeps the fed seeders' connections. Each heartbeat then causes a Status to
@@ -232,6 +248,7 @@ void Publisher::update_epoch(TimePoint now) {
     const auto is_held = [&](const Commit& commit) {
       return epoch_controller_.is_segment_held(now, commit.descriptor);
     };
+    progress_.set_epoch(now, record->epoch);
     sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset());
     update_content(now);
     send_notice(now, {.epoch_record = record});
@@ -287,12 +304,6 @@ void Publisher::report_seeder_shortage(TimePoint now) {
                                             "published until more seeders register",
                                             live_count, kMinHolderCount)});
   }
-}
-
-int Publisher::count_holders(SegmentNumber segment) const {
-  return registry_.count_live_seeders([&](const Heartbeat& heartbeat) {
-    return heartbeat.epoch == get_epoch() && heartbeat.acknowledgements.has_segment(segment);
-  });
 }
 
 SegmentNumber Publisher::get_newest_held_segment() const {

@@ -6,6 +6,7 @@
 #include "publisher/exit_condition.h"
 #include "publisher/handover.h"
 #include "publisher/input_sequencer.h"
+#include "publisher/progress_monitor.h"
 #include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
 #include "serve/revocation_exchange.h"
@@ -24,13 +25,17 @@ struct PublisherConfig {
   bool is_input_finite = false;  // A file or a pipe: it is published from its first byte, and losing any is an error.
   bool can_pause_input = false;  // A file: the driver reads it by get_read_request, and nothing of it is discarded.
   RevocationStorage* revocation_storage = nullptr;
+  // The epoch that an earlier process has saved. Its own epochs are higher, whatever the wall clock says.
+  SegmentNumber saved_epoch = 0;
+  std::function<void(SegmentNumber)> save_epoch;  // Optional. Called when it learns of a higher epoch or begins one.
 };
 
 struct PublisherStatistics {
   SegmentNumber epoch = 0;  // 0 unless active.
   bool is_on_standby = false;
-  bool has_input = false;  // Media arrived within the last second.
-  int live_seeder_count = 0;
+  bool has_input = false;     // Media arrived within the last second.
+  bool is_stalled = false;    // Its segments do not reach three seeders in time.
+  int live_seeder_count = 0;  // Without those that do not keep up.
   int fed_seeder_count = 0;
   int quorum = 0;
   int newest_holder_count = 0;  // Live seeders that have acknowledged the newest published segment.
@@ -81,6 +86,7 @@ class Publisher : public Node {
   void update_input_state(TimePoint now);
   [[nodiscard]] StandbyId get_offered_standby_id(TimePoint now);
   void commit_acknowledged_segments(TimePoint now);
+  void check_progress(TimePoint now);
   void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
@@ -88,7 +94,7 @@ class Publisher : public Node {
   void update_content(TimePoint now);
   void report_seeder_shortage(TimePoint now);
   void finish_if_done(TimePoint now);
-  [[nodiscard]] int count_holders(SegmentNumber segment) const;
+  [[nodiscard]] int count_holders(SegmentNumber segment) const { return registry_.count_holders(get_epoch(), segment); }
   // The newest published segment of any epoch that it can serve, or 0.
   [[nodiscard]] SegmentNumber get_newest_held_segment() const;
   [[nodiscard]] ClockReading read_clock(TimePoint now) const;
@@ -104,6 +110,8 @@ class Publisher : public Node {
   RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.
   SeederRegistry registry_;
   VerdictTable verdict_table_{registry_.get_registrations(), output_};
+  // A standby then has time to publish the stalled segment.
+  ProgressMonitor progress_{input_config_.max_segment_age / 4, registry_, output_};
   Handover handover_;
   ExitCondition exit_condition_{registry_};
   EpochController epoch_controller_;

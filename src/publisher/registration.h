@@ -15,6 +15,16 @@ inline constexpr StandbyId kInexactFeedFlag = 2;
 // In the ID of a successor: the input has ended, so that standby takes over only if it has more of the stream.
 inline constexpr StandbyId kEndOfInputFlag = 4;
 
+// A segment that three seeders have acknowledged.
+struct ReplicatedSegment {
+  SegmentNumber epoch = 0;
+  SegmentNumber segment = 0;
+  TimePoint time{};  // Since when.
+};
+
+// How long after that a seeder must have acknowledged it too. It then delays a commit no longer than a failed one.
+constexpr Duration compute_lag_timeout(Duration heartbeat_interval) { return heartbeat_interval + 500ms; }
+
 // The latest accepted heartbeat of one of a seeder's sessions. A seeder has one for each address of the publisher, and
 // one through relays.
 struct SessionState {
@@ -40,7 +50,14 @@ struct Registration {
   ProcessId process_id = 0;
   TimePoint route_time{};  // Of the latest heartbeat on its route: from its source address, and relayed if it is.
   std::vector<SessionState> sessions;
+  int required_timely_count = 0;       // The consecutive segments that it must acknowledge in time to stop lagging.
+  TimePoint late_start_time = kNever;  // Since when it has been fed, and late with every segment.
+  TimePoint feed_resume_time = kDistantPast;  // Unless kDistantPast, it fetches from peers, whose paths may be better.
 
+  [[nodiscard]] bool is_lagging() const { return is_live && required_timely_count > 0; }
+  [[nodiscard]] bool holds_segment(SegmentNumber epoch, SegmentNumber segment) const {
+    return is_live && heartbeat.epoch == epoch && heartbeat.acknowledgements.has_segment(segment);
+  }
   [[nodiscard]] bool is_route_silent(TimePoint now) const {
     return now - route_time >= heartbeat_interval + kFastHeartbeatInterval;
   }

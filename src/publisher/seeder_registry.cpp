@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "publisher/feed_selection.h"
-
 namespace braidcast {
 namespace {
 
@@ -77,7 +75,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   update_record(now, registration);
   const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
   const bool can_start_feed = fed_count_ < feed_limit_ && (was_preferred || !is_regaining_contact());
-  const bool is_fed = can_be_fed(registration) && (registration.is_fed || can_start_feed);
+  const bool is_fed = is_feed_candidate(registration) && (registration.is_fed || can_start_feed);
   fed_count_ += static_cast<int>(is_fed) - static_cast<int>(registration.is_fed);
   registration.is_fed = is_fed;
   count_vote(registration, -1);
@@ -130,6 +128,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     const bool is_replaceable = has_backlog && registration.is_voter() && live_count_ > kMinVoterCount;
     const Duration timeout = is_replaceable ? kStandbyVoterTimeout : kLivenessTimeout;
     if (now - registration.heartbeat_time > registration.heartbeat_interval + timeout) set_live(registration, false);
+    if (now >= registration.feed_resume_time) registration.feed_resume_time = kDistantPast;
     if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
   }
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {
@@ -140,7 +139,10 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     const bool is_expired = !registration.record && silence > kCookieLifetime;
     entry = is_expired ? remove_registration(entry) : std::next(entry);
   }
-  feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, total_cap / std::max(1, live_count_), has_backlog);
+  const DataRate mean_cap = total_cap / std::max(1, live_count_);
+  can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
+  feed_limit_ = std::min(compute_feed_limit(config_.upload_cap, stream_rate, mean_cap, has_backlog),
+                         feed_throttle_.get_limit(now));
   // The seeders that were fed before a silence keep their slots until they have had time to return.
   const int limit = is_regaining_contact() ? std::clamp(fed_count_, 1, feed_limit_) : feed_limit_;
   fed_count_ = select_fed_seeders(registrations_, limit);
@@ -153,7 +155,7 @@ bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {
 
 int SeederRegistry::get_quorum() const {
   if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
-  return std::clamp(std::max(live_count_, count_before_contact_) - 1, kMinHolderCount, kMaxQuorum);
+  return std::clamp(std::max(live_count_, count_before_contact_) - lagging_count_ - 1, kMinHolderCount, kMaxQuorum);
 }
 
 int SeederRegistry::get_voter_count() const { return std::max(voter_count_, std::min(live_count_, kMinVoterCount)); }
@@ -259,8 +261,7 @@ Registrations::iterator SeederRegistry::update_route(TimePoint now, const Endpoi
   std::erase_if(sessions, is_obsolete);
   sessions.push_back({heartbeat.session_id, heartbeat.sequence, source, now});
 
-  // By this order, all publishers list a seeder under the same address: IPv4 precedes global IPv6.
-  const bool is_preferred = std::tie(is_relayed, source) < std::tie(registration.is_relayed, entry->first);
+  const bool is_preferred = registration.is_relayed && !is_relayed;
   if (!is_on_route && !is_preferred && !registration.is_route_silent(now)) return entry;
   registration.is_relayed = is_relayed;
   registration.route_time = now;
@@ -286,6 +287,7 @@ void SeederRegistry::set_live(Registration& registration, bool is_live) {
   const int step = is_live ? 1 : -1;
   const Heartbeat& heartbeat = registration.heartbeat;
   live_count_ += step;
+  if (registration.required_timely_count > 0) lagging_count_ += step;
   standby_counts_[heartbeat.standby_id] += step;
   if (standby_counts_[heartbeat.standby_id] == 0) standby_counts_.erase(heartbeat.standby_id);
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "publisher/feed_selection.h"
 #include "publisher/member_directory.h"
 #include "publisher/registration.h"
 
@@ -30,9 +31,22 @@ class SeederRegistry {
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate, bool has_backlog = false);
 
+  // For the ProgressMonitor; these are in seeder_progress.cpp.
+  // Marks the seeders that are late with a segment that still awaits its quorum.
+  void mark_lagging_seeders(TimePoint now, const ReplicatedSegment& segment);
+  // Call it once for each published segment, when its acknowledgements are due.
+  void assess_seeders(TimePoint now, const ReplicatedSegment& segment);
+  // For a `segment` that does not reach three seeders.
+  void reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit);
+  void reset_progress();
+  [[nodiscard]] int count_holders(SegmentNumber epoch, SegmentNumber segment) const;
+  // False while failures or restarts of seeders explain that a segment has under three holders.
+  [[nodiscard]] bool has_responsive_seeders(TimePoint now) const;
+
   // Whether it hears no seeder or has too few, and had enough within the last kRetentionDuration.
   [[nodiscard]] bool is_awaiting_seeders(TimePoint now) const;
   [[nodiscard]] int get_live_count() const { return live_count_; }
+  [[nodiscard]] int get_lagging_count() const { return lagging_count_; }
   [[nodiscard]] int get_fed_count() const { return fed_count_; }
   // The acknowledgements that publish a segment.
   [[nodiscard]] int get_quorum() const;
@@ -66,6 +80,7 @@ class SeederRegistry {
                                        bool is_relayed);
   Registrations::iterator remove_registration(Registrations::iterator entry);
   void set_live(Registration& registration, bool is_live);
+  void set_required_timely_count(Registration& registration, int count);
   void count_vote(const Registration& registration, int step);
   void update_record(TimePoint now, Registration& registration);
   void remove_record(Registration& registration);
@@ -78,12 +93,15 @@ class SeederRegistry {
   Registrations registrations_;
   absl::flat_hash_map<ProcessId, Endpoint> process_sources_;  // The key of each registration.
   int live_count_ = 0;
+  int lagging_count_ = 0;
   int voter_count_ = 0;
   absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // Of the voters.
   absl::flat_hash_map<StandbyId, int> standby_counts_;           // Of the live seeders.
   TimePoint next_scan_time_ = kDistantPast;
   int fed_count_ = 0;
   int feed_limit_ = 0;
+  bool can_pool_copy_ = false;
+  FeedThrottle feed_throttle_;
   TimePoint last_heartbeat_time_ = kDistantPast;
   TimePoint sufficiency_time_ = kDistantPast;  // Of the last heartbeat that found kMinHolderCount seeders live.
   TimePoint contact_start_time_{};             // The end of the last silence from every seeder.

@@ -30,6 +30,8 @@ class SegmentPipeline {
 
   // The oldest finished segment that is not yet published.
   [[nodiscard]] std::optional<SegmentNumber> get_segment_awaiting_quorum() const;
+  // Of that segment, which must exist.
+  [[nodiscard]] TimePoint get_finish_time() const { return pending_segments_.front().finish_time; }
   // Publishes that segment.
   Commit commit_segment(TimePoint now, int holder_count);
   // Discards the finished, unpublished segments that began before `ingest_time`, and returns their media size.

@@ -28,13 +28,13 @@ void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Wel
 
 TimePoint EpochReminder::compute_due_time(const std::optional<Commit>& other) const {
   const std::span<const Commit> commits = fetcher_.get_recent_commits();
+  // Commits of the lower epoch postpone get_commit_due_time, although the viewer does not fetch their segments.
+  if (commits.empty() || commits.back().descriptor.epoch < fetcher_.get_state().newest_epoch)
+    return fetcher_.get_epoch_time() + kConfirmationDelay;
   // The other side has published the very media that the viewer is waiting for.
-  const bool is_overtaken = other && !commits.empty() &&
-                            commits.back().descriptor.epoch == fetcher_.get_state().newest_epoch &&
-                            other->descriptor.timeline == commits.back().descriptor.timeline &&
+  const bool is_overtaken = other && other->descriptor.timeline == commits.back().descriptor.timeline &&
                             other->descriptor.position >= commits.back().get_end_position();
-  if (is_overtaken) return fetcher_.get_commit_due_time();
-  return std::max(fetcher_.get_commit_due_time(), fetcher_.get_epoch_time()) + kConfirmationDelay;
+  return fetcher_.get_commit_due_time() + (is_overtaken ? 0s : kConfirmationDelay / 2);
 }
 
 void EpochReminder::send_reminder(const Endpoint& seeder, ProcessId process_id) const {

@@ -55,7 +55,7 @@ TEST_F(SeederRegistryTest, SeederOnLoopbackDoesNotAlsoRegisterThroughARelay) {
 
 TEST_F(SeederRegistryTest, ProcessWithSeveralSessionsAndSourcesCountsOnce) {
   for (int round = 0; round < 3; ++round, now_ += 250ms) {
-    for (const auto& [session_id, address] : {std::pair(5U, 2U), {6, 1}, {7, 1}}) {
+    for (const auto& [session_id, address] : {std::pair(6U, 1U), {5, 2}, {7, 1}}) {
       EXPECT_TRUE(register_seeder(Endpoint::from_ipv4(address, 1), {.session_id = session_id, .process_token = 9}));
       EXPECT_EQ(registry_.get_live_count(), 1);
       EXPECT_EQ(registry_.get_voter_count(), 1);

@@ -1,0 +1,97 @@
+// The part of SeederRegistry that follows which seeders keep up with the stream.
+#include "publisher/seeder_registry.h"
+
+namespace braidcast {
+namespace {
+
+// A slow seeder that skips segments is in time for some.
+constexpr int kRequiredTimelyCount = 3;
+constexpr Duration kConnectionDelay = 1s;  // A distant seeder that has returned first opens its connections.
+// Longer than a seeder takes to catch up after a restart or an outage.
+constexpr Duration kMaxLateFeedDuration = 3s;
+constexpr Duration kFeedSuspensionDuration = 30s;
+constexpr int kFeedReductionFactor = 4;
+
+}  // namespace
+
+void SeederRegistry::mark_lagging_seeders(TimePoint now, const ReplicatedSegment& segment) {
+  for (auto& [source, registration] : registrations_) {
+    const TimePoint return_time = std::max(registration.live_start_time, contact_start_time_);
+    if (registration.is_live && !registration.holds_segment(segment.epoch, segment.segment) &&
+        now - std::max(segment.time, return_time + kConnectionDelay) >=
+            compute_lag_timeout(registration.heartbeat_interval)) {
+      set_required_timely_count(registration, kRequiredTimelyCount);
+    }
+  }
+}
+
+void SeederRegistry::assess_seeders(TimePoint now, const ReplicatedSegment& segment) {
+  for (auto& [source, registration] : registrations_) {
+    const bool is_timely = registration.holds_segment(segment.epoch, segment.segment);
+    // One that has failed starts anew when it returns.
+    if (registration.required_timely_count > 0) {
+      set_required_timely_count(registration, is_timely || !registration.is_live
+                                                  ? registration.required_timely_count - 1
+                                                  : kRequiredTimelyCount);
+    }
+    registration.late_start_time =
+        is_timely || !registration.is_fed ? kNever : std::min(registration.late_start_time, now);
+    if (can_pool_copy_ && now - registration.late_start_time >= kMaxLateFeedDuration)
+      registration.feed_resume_time = now + kFeedSuspensionDuration;
+  }
+}
+
+void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit) {
+  std::vector<Registration*> late_seeders;
+  int holder_count = 0;
+  for (auto& [source, registration] : registrations_) {
+    registration.feed_resume_time = kDistantPast;
+    const bool is_holder = registration.holds_segment(epoch, segment);
+    if (registration.is_fed && !is_holder) late_seeders.push_back(&registration);
+    holder_count += registration.is_fed && is_holder;
+  }
+  // Without any holder, the publisher's own link is the likely cause. The last fed seeder is replaced if it gets
+  // nothing.
+  if (holder_count == 0 && late_seeders.size() > 1) {
+    feed_throttle_.set_limit(now,
+                             (static_cast<int>(late_seeders.size()) + kFeedReductionFactor - 1) / kFeedReductionFactor);
+  } else if (can_pool_copy_ && (holder_count > 0 || !has_recent_commit)) {
+    for (Registration* registration : late_seeders) registration->feed_resume_time = now + kFeedSuspensionDuration;
+  }
+}
+
+void SeederRegistry::reset_progress() {
+  feed_throttle_ = {};
+  for (auto& [source, registration] : registrations_) {
+    set_required_timely_count(registration, 0);
+    registration.late_start_time = kNever;
+    registration.feed_resume_time = kDistantPast;
+  }
+}
+
+int SeederRegistry::count_holders(SegmentNumber epoch, SegmentNumber segment) const {
+  return static_cast<int>(std::ranges::count_if(
+      registrations_, [&](const auto& entry) { return entry.second.holds_segment(epoch, segment); }));
+}
+
+bool SeederRegistry::has_responsive_seeders(TimePoint now) const {
+  if (now - contact_start_time_ < kFastHeartbeatInterval) return false;
+  int seeder_count = 0;
+  int fed_count = 0;
+  for (const auto& [source, registration] : registrations_) {
+    if (!registration.is_live || registration.is_route_silent(now) ||
+        now - registration.live_start_time < kFastHeartbeatInterval)
+      continue;
+    fed_count += registration.is_fed;
+    if (++seeder_count >= kMinHolderCount && fed_count >= std::min(fed_count_, kMinHolderCount)) return true;
+  }
+  return false;
+}
+
+void SeederRegistry::set_required_timely_count(Registration& registration, int count) {
+  lagging_count_ -= registration.is_lagging();
+  registration.required_timely_count = count;
+  lagging_count_ += registration.is_lagging();
+}
+
+}  // namespace braidcast

@@ -1,0 +1,97 @@
+// Servers that exchange heartbeats, but cannot carry the stream.
+#include "protocol/control_messages.h"
+#include "sim/pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr TrueTime kFaultTime = 7400ms;
+
+// From kFaultTime on, no media packet from the first `source_count` nodes reaches it, as behind a small MTU.
+class MediaFilter : public WrappedNode {
+ public:
+  MediaFilter(const NodeContext& context, NodeOutput& output, NodeIndex source_count)
+      : WrappedNode(context, output), source_count_(source_count) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    const bool is_media = datagram.payload[0] == static_cast<std::uint8_t>(MessageType::kMedia);
+    if (!is_media || get_true_time() < kFaultTime || find_simulated_node(datagram.source) >= source_count_)
+      WrappedNode::receive_datagram(now, datagram);
+  }
+
+ private:
+  NodeIndex source_count_;
+};
+
+SimulationResult simulate_pool(bool has_standby, int slow_count, std::string_view faults, NodeWrapper wrap_node = {}) {
+  return simulate_scenario(fmt::format(R"(duration_s = 28
+      stream = {{bitrate_kbps = 2000}}
+      publisher = {{standby = {}}}
+      seeders = [{{name = "slow", count = {}, upload_cap_mbps = 50, rtt_ms = 20}},
+                 {{name = "intact", count = {}, upload_cap_mbps = 50, rtt_ms = 20}}]
+      viewers = [{{name = "home", count = 4, loss_percent = 2, rtt_ms = 40}}]
+      faults = [{}])",
+                                       has_standby, slow_count, 6 - slow_count, faults),
+                           {.wrap_node = std::move(wrap_node)});
+}
+
+std::string format_slow_uplink(std::string_view target, double uplink_mbps) {
+  return fmt::format(R"({{action = "set_link", target = "{}", at_s = 7.4, uplink_mbps = {}}},)", target, uplink_mbps);
+}
+
+int count_takeovers(const SimulationResult& result) {
+  return static_cast<int>(std::ranges::count_if(result.events, [](const NodeEvent& event) {
+    const auto* log = std::get_if<LogEvent>(&event.event);
+    return log != nullptr && log->message.starts_with("taking over");
+  }));
+}
+
+TEST(SlowNodeTest, SeedersThatStoreNothingLeaveTheQuorum) {
+  for (const int slow_count : {2, 3}) {
+    const SimulationResult result = simulate_pool(true, slow_count, "", wrap_group<MediaFilter>("slow", 8));
+    EXPECT_EQ(result.report.total.skipped_segments, 0);
+    EXPECT_EQ(count_takeovers(result), 0);
+    EXPECT_THAT(collect_log(result, 0), HasSubstr(fmt::format("{} of 6 seeders do not keep up", slow_count)));
+    int delayed_count = 0;
+    for (const auto& [time, event] : result.find_events<PublishedEvent>(0)) {
+      EXPECT_GE(event.holder_count, kMinHolderCount);
+      delayed_count += event.commit.commit_delay > 500ms && !event.commit.flags.is_end_of_stream;
+    }
+    EXPECT_EQ(delayed_count, 1);
+  }
+}
+
+TEST(SlowNodeTest, SeedersWithABadPathFromThePublisherFetchFromPeers) {
+  const SimulationResult result = simulate_pool(false, 4, "", wrap_group<MediaFilter>("slow", 1));
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+  EXPECT_GE(result.find_events<PublishedEvent>(0).back().second.holder_count, 5);
+}
+
+TEST(SlowNodeTest, StandbyReplacesAPublisherWithASlowUplink) {
+  for (const double uplink_mbps : {1.0, 4.0, 8.0, 11.0}) {
+    SCOPED_TRACE(fmt::format("uplink_mbps={}", uplink_mbps));
+    const SimulationResult result = simulate_pool(true, 3, format_slow_uplink("publisher", uplink_mbps));
+    EXPECT_EQ(result.report.total.skipped_segments, 0);
+    EXPECT_EQ(count_takeovers(result), 1);
+  }
+}
+
+TEST(SlowNodeTest, OnlyPublisherFeedsFewerSeedersOverASlowUplink) {
+  for (const double uplink_mbps : {4.0, 8.0}) {
+    SCOPED_TRACE(fmt::format("uplink_mbps={}", uplink_mbps));
+    const SimulationResult result = simulate_pool(false, 3, format_slow_uplink("publisher", uplink_mbps));
+    expect_continued_playback(result, 2);
+    EXPECT_THAT(collect_log(result, 0), HasSubstr("publication is stalled"));
+  }
+}
+
+TEST(SlowNodeTest, PublishersDoNotAlternateWhenNeitherCanPublish) {
+  const SimulationResult result = simulate_pool(true, 4, "", wrap_group<MediaFilter>("slow", 8));
+  EXPECT_EQ(count_takeovers(result), 2);
+  EXPECT_THAT(result.find_events<PublishedEvent>(1), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace braidcast
