@@ -36,6 +36,7 @@ DataRate compute_usable_rate(const SurveyedSeeder& seeder, DataRate viewer_rate)
 const char* format_state(const SurveyedSeeder& seeder, bool has_capacity) {
   if (!seeder.is_live) return "silent";
   if (seeder.load.is_draining) return "draining";
+  if (seeder.is_lagging) return "lagging";
   return has_capacity ? "accepting" : "refusing";
 }
 

@@ -184,7 +184,14 @@ bool HolderMonitor::assess_holders(TimePoint now) {
   }
   if (!has_deficit) under_replicated_segments.clear();
   under_replicated_segments_ = {};
-  for (const SegmentNumber segment : under_replicated_segments) under_replicated_segments_.append_segment(segment);
+  const bool is_truncated = !std::ranges::all_of(under_replicated_segments, [&](SegmentNumber segment) {
+    return under_replicated_segments_.append_segment(segment);
+  });
+  if (!std::exchange(is_invitation_truncated_, is_truncated) && is_truncated) {
+    output_.emit_event(
+        LogEvent{LogEvent::Level::kWarning,
+                 "the window has too many epochs for one inventory; its oldest segments may lack holders"});
+  }
 
   std::vector<MemberRecord> group;
   for (const Contact& contact : contacts_) {

@@ -50,6 +50,7 @@ class HolderMonitor {
 
   // The current invitations to segments that this seeder lacks, those with the most segments first.
   [[nodiscard]] std::vector<const Invitation*> find_invitations(TimePoint now) const;
+  [[nodiscard]] bool has_contacts() const { return !contacts_.empty(); }
   // Whether some peers answer, and none of them holds `segment`.
   [[nodiscard]] bool is_missing_from_peers(TimePoint now, SegmentNumber segment) const;
 
@@ -92,6 +93,7 @@ class HolderMonitor {
   Random random_;
   std::optional<Endpoint> own_endpoint_;
   bool is_registered_ = false;
+  bool is_invitation_truncated_ = false;
   std::vector<Contact> contacts_;  // Oldest first.
   SegmentSet under_replicated_segments_;
   std::vector<MemberRecord> group_;

@@ -10,6 +10,7 @@ constexpr Duration kHelloInterval = 200ms;
 // At most 5,000 Hellos per second, whose Welcomes are 45 Mbit/s.
 constexpr Duration kBatchInterval = 10ms;
 constexpr int kMaxBatchSize = 50;
+constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
 
 }  // namespace
 
@@ -27,6 +28,11 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   std::vector<SurveyedSeeder> seeders;
   for (const auto& [endpoint, entry] : entries_) {
     if (entry.is_member || !has_live_member) seeders.push_back(entry.seeder);
+  }
+  if (commits_.empty() || commits_.rbegin()->second.flags.is_end_of_stream) return seeders;
+  for (SurveyedSeeder& seeder : seeders) {
+    seeder.is_lagging = seeder.newest_segment + kMaxLagCount < commits_.rbegin()->first;
+    if (seeder.is_lagging) seeder.available_rate = {};
   }
   return seeders;
 }

@@ -20,6 +20,7 @@ struct SurveyedSeeder {
   DataRate available_rate;  // The lowest of all its Welcomes.
   ServerLoad load;
   SegmentNumber newest_segment = 0;
+  bool is_lagging = false;  // It is several segments behind another seeder. `available_rate` is then 0.
 };
 
 // Finds the seeders by following the member samples of their Welcomes, until its shutdown. It opens no connection.

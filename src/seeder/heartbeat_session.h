@@ -14,6 +14,11 @@ class HeartbeatSession {
   void stamp_heartbeat(TimePoint now, Heartbeat& heartbeat);
   // Returns false for a reply to another session, and for a repeated, overtaken or stale one.
   bool accept_reply(TimePoint now, const HeartbeatReply& reply, bool keeps_fast_interval = false);
+  // Forgets the publisher's state, for a session that will send nothing for some time.
+  void suspend_session() {
+    reply_ = {};
+    first_unanswered_time_ = kNever;
+  }
 
   [[nodiscard]] std::uint64_t get_session_id() const { return session_id_; }
   [[nodiscard]] TimePoint get_next_send_time() const { return next_send_time_; }

@@ -72,6 +72,12 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   if (!route->session.accept_reply(now, reply, is_voter_elsewhere(now, *route))) return false;
   route->reply_source = source;
   route->refusal_cause = {};
+  route->process_id = reply.process_id;
+  if (is_redundant(now, *route)) {
+    route->session.suspend_session();
+    update_next_timeout(now);
+    return false;
+  }
   if (reply.is_registered) {
     const bool was_reported_silent = std::exchange(route->next_warning_time, kDistantPast) != kDistantPast;
     if (route->publisher && (was_reported_silent || registration_time_ == kDistantPast)) {
@@ -87,6 +93,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
     members_.expire_provisional_members(now);
   }
   if (is_owner(*route)) {
+    stopped_epoch_ = 0;
     // A relay could alter the reading.
     if (route->publisher) {
       clock_.add_reading(now, reply.send_time, reply.clock);
@@ -169,6 +176,7 @@ bool PublisherClient::process_timeouts(TimePoint now) {
     update_activity(now, PublisherActivity::kNone);
   }
   for (Route& route : routes_) {
+    if (is_redundant(now, route)) route.session.suspend_session();
     if (now < route.session.get_next_send_time() || !is_in_use(now, route)) continue;
     has_probed_owner |= route.publisher && is_owner(route) && !route.session.is_responsive(now);
     send_heartbeat(now, route);
@@ -180,7 +188,7 @@ bool PublisherClient::process_timeouts(TimePoint now) {
 
 void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) {
   if (segment < position_.epoch) return;
-  state_.acknowledgements.add_segment(segment);
+  deferred_acknowledgements_.push_back(segment);
   if (segment <= position_.get_newest_commit_segment()) return;
   for (Route& route : routes_) {
     // In a large pool, the quorum forms among the fed seeders, and the others report at their next heartbeat.
@@ -194,6 +202,7 @@ void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) 
 
 void PublisherClient::handle_new_epoch(TimePoint now) {
   state_.acknowledgements = {};
+  deferred_acknowledgements_.clear();
   contact_time_ = failover_time_ = now;
   // The new owner counts as active until it has had time to answer, so that its predecessor does not take over again.
   state_.activity = std::max(state_.activity, PublisherActivity::kIdle);
@@ -265,6 +274,7 @@ const HeartbeatReply* PublisherClient::get_owner_reply(TimePoint now) const {
 
 void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   start_activity_timeout(now, route);
+  update_acknowledgements(now);
   Heartbeat heartbeat = state_;
   route.session.stamp_heartbeat(now, heartbeat);
   if (!route.publisher) heartbeat.process_token = compute_process_id(state_.process_token);
@@ -278,6 +288,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
     position_.add_evidence(heartbeat);
+    heartbeat.is_epoch_stopped = stopped_epoch_ != 0 && stopped_epoch_ == position_.epoch;
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
     heartbeat.is_relay = now - relayed_reply_time_ < kRelayReportDuration;
     if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);
@@ -289,6 +300,18 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   } else {
     send_through_peers(message, route.session.get_reply().sequence == 0 || route.session.get_silence(now) > 0s);
   }
+}
+
+// Segments are published in order, so the newest of a long backlog must not displace the oldest from the mask.
+void PublisherClient::update_acknowledgements(TimePoint now) {
+  const HeartbeatReply* reply = get_owner_reply(now);
+  std::erase_if(deferred_acknowledgements_, [&](SegmentNumber segment) {
+    if (reply != nullptr &&
+        segment >= std::max(reply->first_pending_segment, position_.epoch) + Acknowledgements::kSegmentCount)
+      return false;
+    state_.acknowledgements.add_segment(segment);
+    return true;
+  });
 }
 
 // It counts from a heartbeat and not from the last reply, so that a stall of the pool is no silence of the owner.
@@ -349,7 +372,7 @@ void PublisherClient::update_activity(TimePoint now, PublisherActivity activity)
 
 void PublisherClient::report_to_standbys(TimePoint now) {
   for (Route& route : routes_) {
-    if (route.publisher && !is_owner(route)) send_heartbeat(now, route);
+    if (route.publisher && !is_owner(route) && is_in_use(now, route)) send_heartbeat(now, route);
   }
 }
 
@@ -396,10 +419,19 @@ bool PublisherClient::is_pool_large() const {
   return std::ranges::any_of(routes_, [](const Route& route) { return route.session.is_slow(); });
 }
 
+// A publisher sends from the address at which it last heard this seeder, so a second route would break the connection.
+bool PublisherClient::is_redundant(TimePoint now, const Route& route) const {
+  return route.publisher && route.process_id != 0 && std::ranges::any_of(routes_, [&](const Route& other) {
+           return &other < &route && other.process_id == route.process_id && other.session.is_responsive(now);
+         });
+}
+
 bool PublisherClient::is_in_use(TimePoint now, const Route& route) const {
-  if (route.publisher) return true;
+  if (route.publisher) return !is_redundant(now, route);
   // After a restart or a takeover, no seeder has an owner for a moment, and a large pool must not relay all at once.
-  const auto is_silent = [&](const Route& each) { return each.publisher && !each.session.is_responsive(now); };
+  const auto is_silent = [&](const Route& each) {
+    return each.publisher && !each.session.is_responsive(now) && !is_redundant(now, each);
+  };
   if (is_pool_large() && std::ranges::none_of(routes_, is_silent)) return false;
   const Route* owner = find_responsive_owner(now);
   return position_.epoch != 0 && (owner == nullptr || owner == &route) && !members_.get_members()->empty();

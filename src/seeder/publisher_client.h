@@ -42,6 +42,8 @@ class PublisherClient {
   // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
   void acknowledge_segment(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
+  // For an epoch that a Reminder has raised, before handle_new_epoch.
+  void mark_epoch_stopped() { stopped_epoch_ = position_.epoch; }
   // Asks the standbys for the record of a higher epoch, which a peer has named without a signature.
   void request_epoch_record(TimePoint now);
   void forward_corruption_report(TimePoint now, const ForwardedReport& report);
@@ -75,10 +77,12 @@ class PublisherClient {
     std::string_view refusal_cause;  // Empty unless the publisher refuses this seeder.
     bool needs_hello = false;
     TimePoint next_warning_time = kDistantPast;
+    ProcessId process_id = 0;  // Of the publisher that answered last.
   };
 
   void record_refusal(TimePoint now, Route& route, std::string_view cause);
   void start_activity_timeout(TimePoint now, const Route& route);
+  void update_acknowledgements(TimePoint now);
   void date_newest_commit(TimePoint now);
   [[nodiscard]] StandbyId find_standby_id(TimePoint now, const Route& route) const;
   void send_heartbeat(TimePoint now, Route& route);
@@ -93,6 +97,8 @@ class PublisherClient {
   // Whether another publisher has assigned the fast interval. It relies on this seeder's reports about `route`.
   [[nodiscard]] bool is_voter_elsewhere(TimePoint now, const Route& route) const;
   [[nodiscard]] bool is_pool_large() const;
+  // Whether another direct route reaches the same publisher.
+  [[nodiscard]] bool is_redundant(TimePoint now, const Route& route) const;
   [[nodiscard]] bool is_in_use(TimePoint now, const Route& route) const;
   // Prefers a direct route.
   [[nodiscard]] const Route* find_responsive_owner(TimePoint now) const;
@@ -106,8 +112,10 @@ class PublisherClient {
   std::vector<Route> routes_;  // The route through peers is last.
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
+  SegmentNumber stopped_epoch_ = 0;
   SegmentNumber dated_segment_ = 0;  // The newest commit for which it had the clock.
   TimePoint dated_ingest_time_{};    // Of that segment, on the node's clock.
+  std::vector<SegmentNumber> deferred_acknowledgements_;
   ReportBuffer corruption_reports_;
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;

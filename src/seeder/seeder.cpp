@@ -54,6 +54,7 @@ SeederStatistics Seeder::get_statistics() const {
       .is_registered = now_ > kDistantPast && now_ - publisher_client_.get_registration_time() < kRegistrationTimeout,
       .is_fed = publisher_client_.is_origin_responsive(now_),
       .is_accepting = is_accepting_,
+      .is_cut_off = is_cut_off(now_),
       .is_draining = drain_end_time_ != kNever,
       .epoch = position_.epoch,
       .stored_segment_count = store_.get_stored_count(),
@@ -145,6 +146,7 @@ void Seeder::handle_part(TimePoint now, const PartPointer& part) {
     completed_segments_.push_back(descriptor.segment);
     if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
   }
+  contact_time_ = now;
   replicator_.record_part(now, descriptor.segment);
   has_changes_ = true;
 }
@@ -191,8 +193,11 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   } else if (const auto reminder = decode_control_message<Reminder>(datagram.payload)) {
-    has_changes_ |= position_.needs_reminder(now, *reminder) && server_.verify_reminder(now, datagram, *reminder) &&
-                    position_.accept_reminder(now, *reminder, verifier_);
+    if (position_.needs_reminder(now, *reminder) && server_.verify_reminder(now, datagram, *reminder) &&
+        position_.accept_reminder(now, *reminder, verifier_)) {
+      publisher_client_.mark_epoch_stopped();
+      has_changes_ = true;
+    }
   } else if (const auto report = authenticate_control_message<ViewerReport>(datagram.payload, control_key_)) {
     viewer_counter_.receive_report(now, datagram.source, *report);
   } else {
@@ -268,8 +273,16 @@ void Seeder::update_currency(TimePoint now) {
   // commit.
   if (has_asked_peers && newest_segment < position_.epoch && publisher_client_.is_origin_responsive(now))
     current_time_ = now;
-  is_accepting_ = now - current_time_ < kStaleTimeout && revocations_.is_current();
+  // Between streams no publisher is needed, and any server would tell of the next one.
+  const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
+  const bool has_peer = monitor_.has_contacts() || now - publisher_client_.get_registration_time() < kStaleTimeout;
+  if (publisher_client_.get_owner_reply(now) != nullptr || (!is_stream_running && has_peer)) contact_time_ = now;
+  // What it holds stays available when the only publisher fails.
+  const bool is_exhausted = is_cut_off(now) && is_stream_running && store_.get_stored_count() == 0;
+  is_accepting_ = now - current_time_ < kStaleTimeout && revocations_.is_current() && !is_exhausted;
 }
+
+bool Seeder::is_cut_off(TimePoint now) const { return now - contact_time_ > kRegistrationTimeout; }
 
 void Seeder::update_content(TimePoint now) {
   const bool is_draining = drain_end_time_ != kNever;

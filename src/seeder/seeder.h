@@ -28,6 +28,7 @@ struct SeederStatistics {
   bool is_registered = false;  // A publisher accepted a heartbeat within the last few seconds.
   bool is_fed = false;         // It fetches from the publisher.
   bool is_accepting = false;   // It has caught up.
+  bool is_cut_off = false;     // It hears no active publisher, and gets no new media from its peers.
   bool is_draining = false;
   SegmentNumber epoch = 0;
   int stored_segment_count = 0;
@@ -87,6 +88,7 @@ class Seeder : public Node, private FetchObserver {
   void apply_changes(TimePoint now);
   void update_denials(TimePoint now);
   void update_currency(TimePoint now);
+  [[nodiscard]] bool is_cut_off(TimePoint now) const;
   void update_content(TimePoint now);
   [[nodiscard]] Endpoint get_own_endpoint() const;
   void finish_drain(TimePoint now);
@@ -119,6 +121,7 @@ class Seeder : public Node, private FetchObserver {
   TimePoint clock_expiry_time_ = kDistantPast;  // Of the offset in `content_`.
   TimePoint resume_time_{};                     // When the process started, or last continued after a pause.
   TimePoint current_time_ = kDistantPast;       // When it last held the newest published segments.
+  TimePoint contact_time_ = kDistantPast;       // When it would last have learned of a new segment.
   TimePoint drain_end_time_ = kNever;
   SegmentNumber applied_epoch_ = 0;
   std::vector<SegmentNumber> completed_segments_;  // Not yet acknowledged.

@@ -72,5 +72,42 @@ TEST_F(UnfedClientTest, RelaysAfterThreeUnansweredHeartbeatsButNotBecauseThePubl
   EXPECT_TRUE(wait_for_relay(20ms));
 }
 
+TEST_F(UnfedClientTest, AcknowledgesTheOldestSegmentOfALongBacklog) {
+  for (SegmentNumber offset = 0; offset < 200; offset += 2) client_.acknowledge_segment(now_, sample::kEpoch + offset);
+  client_.report_state(now_);
+  EXPECT_TRUE(output_.take_messages<Heartbeat>().back().second.acknowledgements.has_segment(sample::kEpoch));
+}
+
+TEST_F(UnfedClientTest, UsesOneAddressOfAPublisherAtATime) {
+  constexpr Endpoint kAlias = Endpoint::from_ipv4(3, 7000);
+  client_.set_publishers(now_, {kPublisher, kAlias});
+  // Returns the addresses that got heartbeats in the second of two seconds.
+  const auto exchange_heartbeats = [&](const Endpoint& failed_address) {
+    std::set<Endpoint> addresses;
+    for (const TimePoint end_time = now_ + 2s; now_ < end_time; now_ += 1ms) {
+      client_.process_timeouts(now_);
+      for (const auto& [address, heartbeat] : output_.take_messages<Heartbeat>()) {
+        if (now_ > end_time - 1s) addresses.insert(address);
+        if (address == failed_address) continue;
+        client_.receive_reply(now_, address,
+                              {.session_id = heartbeat.session_id,
+                               .sequence = heartbeat.sequence,
+                               .send_time = heartbeat.send_time,
+                               .is_registered = true,
+                               .is_fed = true,
+                               .heartbeat_interval = kFastHeartbeatInterval,
+                               .clock = {sample::kEpoch},
+                               .process_id = 7});
+      }
+    }
+    return addresses;
+  };
+  EXPECT_THAT(exchange_heartbeats({}), testing::ElementsAre(kPublisher));
+  exchange_heartbeats(kPublisher);
+  EXPECT_EQ(client_.get_origin(now_), kAlias);
+  EXPECT_THAT(exchange_heartbeats({}), testing::ElementsAre(kPublisher));
+  EXPECT_EQ(client_.get_origin(now_), kPublisher);
+}
+
 }  // namespace
 }  // namespace braidcast

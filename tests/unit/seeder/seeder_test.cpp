@@ -57,6 +57,12 @@ class SeederTest : public testing::Test {
     seeder_.receive_datagram(now_, {server, encode_message(summary, key, buffer)});
   }
 
+  static IngestRecord make_ingest_record(const PublisherKey& key = sample::kPublisherKey) {
+    IngestRecord record{sample::kDescriptor};
+    sign_record(record, derive_signer(key));
+    return record;
+  }
+
   const SeederKey key_ = derive_seeder_key(sample::kPublisherKey);
   const MacKey control_key_ = derive_control_key(key_);
   TimePoint now_{};
@@ -137,6 +143,34 @@ TEST_F(SeederTest, DrainsBeforeItLeaves) {
   advance_time(2s);
   EXPECT_THAT(output_.get_events<FinishedEvent>(), SizeIs(1));
   EXPECT_TRUE(wait_for_heartbeat().is_leaving);
+}
+
+TEST_F(SeederTest, ForwardsTheIngestRecordOfAnAuthenticReminderOnly) {
+  const MacKey key = derive_handshake_key(derive_credential(key_, {}).secret);
+  const ProcessId own_id = seeder_.get_server().get_process_id();
+  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record()}, MacKey{1});
+  deliver_message(Reminder{.recipient = own_id + 1, .ingest_record = make_ingest_record()}, key);
+  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record({{9}})}, key);
+  EXPECT_EQ(wait_for_heartbeat().epoch, 0);
+
+  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record()}, key);
+  const Heartbeat heartbeat = wait_for_heartbeat();
+  EXPECT_TRUE(heartbeat.ingest_record == make_ingest_record());
+  EXPECT_TRUE(heartbeat.is_epoch_stopped);
+}
+
+TEST_F(SeederTest, TakesNoViewersWithoutAPublisherAndWithoutSegments) {
+  EpochRecord record{sample::kEpoch};
+  sign_record(record, derive_signer(sample::kPublisherKey));
+  deliver_message(Notice{record}, control_key_);
+  answer_heartbeat(record.epoch);
+  EXPECT_FALSE(seeder_.get_statistics().is_cut_off);
+  advance_time(5s);
+  EXPECT_TRUE(seeder_.get_statistics().is_cut_off);
+  EXPECT_FALSE(seeder_.get_statistics().is_accepting);
+  answer_heartbeat(record.epoch);
+  EXPECT_FALSE(seeder_.get_statistics().is_cut_off);
+  EXPECT_TRUE(seeder_.get_statistics().is_accepting);
 }
 
 }  // namespace
