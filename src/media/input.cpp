@@ -17,6 +17,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kMaxWait = 100ms;  // Bounds the reaction to set_reading and to destruction.
+constexpr Duration kHoldReportInterval = 20ms;
 constexpr Duration kStallWarningDelay = 3s;
 constexpr const char* kFillerCause = "the encoder sends only null packets and tables";
 
@@ -76,11 +77,12 @@ class Input::Reader {
     const Duration timeout = std::clamp<Duration>(segmenter_.get_next_timeout() - context_.read_clock(), 1ms, kMaxWait);
     SourceData data = source_->read_data(timeout);
     report_discarded_bytes(data);
-    if (kind_ != InputKind::kFile) {
+    if (kind_ == InputKind::kNetwork) {
       for (PacketRun& run : data.runs) loss_detector_.add_run(std::move(run));
       data.runs = loss_detector_.take_runs(data.is_end ? kNever : data.horizon);
     }
     for (PacketRun& run : data.runs) forward_run(std::move(run));
+    report_held_media();
     input_time_ = std::max(input_time_, std::min(data.horizon, loss_detector_.get_hold_time()));
     if (data.is_end) {
       segmenter_.append_packets(input_time_, gate_.flush_queue({}).packets);
@@ -105,10 +107,24 @@ class Input::Reader {
     segmenter_.append_packets(input_time_, passed->packets, passed->continuity);
   }
 
+  // Within a gap the input counts as idle, so that a standby takes over.
+  void report_held_media() {
+    const TimePoint time = loss_detector_.get_last_media_time();
+    if (segmenter_.is_in_gap() || time < std::max(last_media_time_, hold_report_time_) + kHoldReportInterval) return;
+    hold_report_time_ = time;
+    context_.handle_event(InputHold{time});
+  }
+
   void forward_event(InputEvent event) {
-    if (const auto* end = std::get_if<SegmentEnd>(&event)) total_duration_ += end->duration;
-    if (const auto* gap = std::get_if<InputGap>(&event)) {
-      context_.log_warning(fmt::format("input has a gap: {:.2f} s of media are missing", to_seconds(gap->duration)));
+    if (const auto* gap = std::get_if<InputGap>(&event)) gap_duration_ += gap->duration;
+    if (const auto* end = std::get_if<SegmentEnd>(&event)) {
+      total_duration_ += end->duration;
+      // For viewers, a gap lasts until the next keyframe.
+      if (gap_duration_ > 0s && end->flags.starts_with_keyframe) {
+        context_.log_warning(fmt::format("input has a gap: {:.2f} s of media are missing",
+                                         to_seconds(std::exchange(gap_duration_, {}))));
+      }
+      if (gap_duration_ > 0s) gap_duration_ += end->duration;
     }
     context_.handle_event(std::move(event));
   }
@@ -150,8 +166,10 @@ class Input::Reader {
   Segmenter segmenter_;
   TimePoint input_time_ = kDistantPast;  // All input up to this time has been processed.
   TimePoint last_media_time_{};
+  TimePoint hold_report_time_ = kDistantPast;
   std::string stall_cause_;         // Empty while media arrives.
   std::size_t discarded_size_ = 0;  // Not yet reported.
+  Duration gap_duration_{};         // The same.
   WarningLimiter discard_warning_limiter_;
   TimePoint problem_update_time_ = kDistantPast;
   mutable std::mutex problem_mutex_;

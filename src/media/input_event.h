@@ -29,11 +29,17 @@ struct InputGap {
   Duration duration{};  // By the stream's timestamps if they continue, otherwise by arrival times.
 };
 
-// Packets are missing in the open segment, or else at the start of the next. If much is missing, an InputGap follows.
+// Packets are missing after the last MediaChunk. An InputGap follows, unless the transport has delivered all that the
+// sender sent.
 struct InputLoss {};
 
+// Media has arrived, and waits until later packets confirm that nothing is missing before it.
+struct InputHold {
+  TimePoint arrival_time{};
+};
+
 // A FinishedEvent reports only an error. Nothing follows it, or a SegmentEnd with is_end_of_stream.
-using InputEvent = std::variant<MediaChunk, SegmentEnd, InputGap, InputLoss, LogEvent, FinishedEvent>;
+using InputEvent = std::variant<MediaChunk, SegmentEnd, InputGap, InputLoss, InputHold, LogEvent, FinishedEvent>;
 using InputEventHandler = std::function<void(InputEvent)>;
 
 }  // namespace braidcast

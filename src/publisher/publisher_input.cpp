@@ -41,7 +41,6 @@ void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration durat
 }
 
 void Publisher::add_input_gap(TimePoint now, Duration duration) {
-  input_.last_loss_time = now;
   if (sequencer_.has_resumed()) handover_.record_input_gap(now);
   sequencer_.get_buffer().add_gap(duration);
 }

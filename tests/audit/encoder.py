@@ -11,7 +11,7 @@ from record import FEED_DATAGRAM_SIZE, FILLER_PACKET, SOURCE_BIT_RATE, SOURCE_SI
 
 FRAME_RATE = 25
 FEED_PORT = 5000
-MEDIA_PIDS = (0x100, 0x101)
+NULL_PID = 0x1FFF
 RTP_VERSION_AND_TYPE = 0x8021  # Version 2, with MPEG-TS.
 SRT_LATENCY_S = 0.12
 # All show the same pictures. The last has other bytes, timestamps and keyframe times.
@@ -39,10 +39,9 @@ def list_frame_hashes(stream):
     return [line.split()[-1] for line in output.splitlines() if not line.startswith(b"#")]
 
 
-def has_media(payload):
-    """Returns whether a packet has an audio or video payload."""
-    headers = [struct.unpack_from("!xHB", payload, offset) for offset in range(0, len(payload), TS_PACKET_SIZE)]
-    return any(pid_field & 0x1FFF in MEDIA_PIDS and control & 0x10 for pid_field, control in headers)
+def has_only_null_packets(payload):
+    return all(int.from_bytes(payload[offset + 1:offset + 3], "big") & NULL_PID == NULL_PID
+               for offset in range(0, len(payload), TS_PACKET_SIZE))
 
 
 class Feed:
@@ -52,7 +51,6 @@ class Feed:
         self.transport, self.lag_s, self.encoder_index = transport, lag_s, encoder_index
         self.destination = (address, FEED_PORT)
         self.state = "media"
-        self.is_losing, self.has_lost_media = False, False
         self.datagram_count, self.duplicate_period = 0, None  # One datagram of each period is sent twice.
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -70,10 +68,7 @@ class Feed:
 
     def send_payload(self, payload):
         self.datagram_count += 1
-        # A publisher ignores a loss of null packets alone, so each loss lasts until it has taken media.
-        self.is_losing = self.state == "lost" or (self.is_losing and not self.has_lost_media)
-        self.has_lost_media = self.is_losing and (self.has_lost_media or has_media(payload))
-        if self.is_losing:
+        if self.state == "lost":
             return
         if self.state == "filler":
             payload = FILLER_PACKET * (len(payload) // TS_PACKET_SIZE)
@@ -82,7 +77,9 @@ class Feed:
             payload = struct.pack("!HHII", RTP_VERSION_AND_TYPE, self.datagram_count % 2**16, timestamp, 1) + payload
         if self.transport != "pipe":
             self.socket.sendto(payload, self.destination)
-            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0:
+            # Without sequence numbers, the position of additional null packets can be ambiguous.
+            is_ambiguous = self.transport == "udp" and has_only_null_packets(payload)
+            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0 and not is_ambiguous:
                 self.socket.sendto(payload, self.destination)
             return
         # An encoder queues what its pipe does not accept.

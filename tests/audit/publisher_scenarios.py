@@ -76,9 +76,10 @@ def run_packet_loss(deployment, injector):
             time.sleep(duration_s)
 
 
-def run_duplicated_datagrams(deployment, injector):
-    """Each RTP feed has its own duplicated datagrams, through three takeovers. No loss is permitted."""
-    start_stream(deployment, has_standby=True, transport="rtp", feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
+def run_duplicated_datagrams(deployment, injector, transport="udp"):
+    """Each feed has its own duplicated datagrams, through three takeovers. No loss is permitted."""
+    start_stream(deployment, has_standby=True, transport=transport,
+                 feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
     injector.sleep_for(2)
     for feed in deployment.feeds.values():
         feed.duplicate_period = injector.generator.randrange(20, 200)
@@ -86,6 +87,10 @@ def run_duplicated_datagrams(deployment, injector):
         injector.sleep_for(WARM_UP_S)
         with injector.fail_active_publisher(injector.kill_nodes):
             injector.sleep_for(FAILURE_DURATION_S)
+
+
+def run_duplicated_rtp_packets(deployment, injector):
+    run_duplicated_datagrams(deployment, injector, "rtp")
 
 
 def run_independent_encoders(deployment, injector):
@@ -294,4 +299,5 @@ PUBLISHER_SCENARIOS = {
         run_independent_encoders, run_publisher_faults, run_standby_takeover, run_split_network, run_split_audience,
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
         run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression, run_packet_loss,
-        run_split_without_standby, run_distant_takeovers, run_common_failures, run_duplicated_datagrams]}}
+        run_split_without_standby, run_distant_takeovers, run_common_failures, run_duplicated_datagrams,
+        run_duplicated_rtp_packets]}}

@@ -8,8 +8,9 @@
 
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/stream_hub.h"
+#include "media/ts/duplicate_filter.h"
 #include "media/ts/format_check.h"
-#include "media/ts/length_checker.h"
+#include "media/ts/input_loss_detector.h"
 #include "media/ts/packet_framer.h"
 #include "media/ts/segmenter.h"
 
@@ -122,11 +123,17 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     }
   });
 
+  InputLossDetector loss_detector;
+  DuplicateFilter duplicate_filter;
   const auto append_packets = [&](const PacketFramer::Result& result) {
     framed.insert(framed.end(), result.packets.begin(), result.packets.end());
     const auto continuity =
         static_cast<Continuity>(kind == InputKind::kNetwork ? input.ConsumeIntegralInRange(0, 3) : 0);
     segmenter.append_packets(now, result.packets, continuity);
+    if (result.packets.empty()) return;
+    const bool is_repeated = duplicate_filter.read_datagram(now, result.packets, 0) != DuplicateFilter::Verdict::kNew;
+    loss_detector.add_run({now, result.packets, continuity, true, result.discarded_size > 0, is_repeated});
+    loss_detector.take_runs(now);
   };
   PacketGenerator generator(input);
   PacketFramer framer;
@@ -139,8 +146,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   append_packets(framer.finish_stream());
   segmenter.finish_stream(now);
   assert_invariant(kind == InputKind::kNetwork || segmented == framed, "segmenting changes no byte of a file or pipe");
-  LengthChecker length_checker;
-  visit_packets(framed, [&](TsPacket packet) { length_checker.read_packet(packet); });
   std::set<std::size_t> packet_hashes;
   visit_packets(framed, [&](TsPacket packet) { packet_hashes.insert(hash_bytes(packet.get_bytes())); });
   visit_packets(segmented, [&](TsPacket packet) {

@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxSenderCount = 8;
 // A sender of plain MPEG-TS can change to RTP only after a pause this long.
 constexpr Duration kMinRestartDuration = 300ms;
+constexpr Duration kMaxCopyLag = 1s;
 
 }  // namespace
 
@@ -37,9 +38,9 @@ bool Feed::claim_message(const SenderMessage& message, const std::optional<RtpPa
   return has_received(*rtp_packet) || (senders_.contains(sender) && rtp_->is_in_sequence(*rtp_packet));
 }
 
-void Feed::merge_feed(TimePoint now, const Feed& copy) {
+void Feed::merge_feed(const Feed& copy) {
   senders_.insert(copy.senders_.begin(), copy.senders_.end());
-  if (rtp_) rtp_->expect_copies(now);
+  if (rtp_) rtp_->expect_copies();
 }
 
 void Feed::receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) {
@@ -51,7 +52,10 @@ void Feed::receive_message(const SenderMessage& message, const std::optional<Rtp
     process_timeouts(message.arrival_time);
   } else {
     const bool has_overflowed = std::exchange(overflow_time_, kDistantPast) != kDistantPast;
-    append_data(message.arrival_time, message.bytes, has_overflowed ? Continuity::kBroken : message.continuity);
+    const Continuity continuity = has_overflowed ? Continuity::kBroken : message.continuity;
+    if (!message.is_numbered) return append_datagram(message.arrival_time, message.bytes, continuity);
+    append_data(message.bytes, {.ingest_time = message.arrival_time,
+                                .continuity = has_packets() ? message.continuity : Continuity::kContinuous});
   }
 }
 
@@ -59,21 +63,45 @@ void Feed::process_timeouts(TimePoint now) {
   while (const std::optional<PacketRun> run = rtp_ ? rtp_->take_payload(now) : std::nullopt) {
     const bool has_overflowed =
         run->continuity == Continuity::kAfterLoss && run->ingest_time - overflow_time_ < RtpReceiver::kMergeTimeout;
-    append_data(run->ingest_time, run->packets, has_overflowed ? Continuity::kBroken : run->continuity);
+    append_data(run->packets, {.ingest_time = run->ingest_time,
+                               .continuity = has_overflowed ? Continuity::kBroken : run->continuity});
   }
 }
 
-TimePoint Feed::get_next_timeout() const { return std::min(get_horizon() + get_max_wait(get_horizon()), kNever); }
+TimePoint Feed::get_next_timeout() const { return rtp_ ? rtp_->get_next_timeout() : kNever; }
+
+TimePoint Feed::get_alignment_time() const {
+  return index_.can_align() ? kDistantPast : first_media_time_ + kMaxCopyLag;
+}
 
 void Feed::continue_from(const Feed& previous) {
-  const auto displacement = has_overlap(previous) ? previous.index_.find_displacement(index_) : std::nullopt;
+  // An encoder that restarts with the same file sends the same bytes again.
+  const bool is_replay = !has_overlap(previous) && index_.has_same_start(previous.index_) &&
+                         first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
+  const auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_);
   // Filler that went on after the media is not part of the shared stream.
   const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;
   const std::int64_t end_offset = has_stopped ? previous.index_.get_size() : previous.media_end_offset_;
-  start_offset_ = displacement ? end_offset + *displacement : 0;
-  if (!displacement) discard_runs_before(previous.last_media_time_);
-  const bool may_continue = displacement ? start_offset_ >= queue_offset_ : !has_overlap(previous);
-  start_continuity_ = may_continue ? Continuity::kNewSender : Continuity::kBroken;
+  if (displacement) {
+    // A copy that lags may not have reached the byte at which it took over.
+    start_offset_ = std::max(end_offset, previous.start_offset_) + *displacement;
+    start_continuity_ = start_offset_ >= queue_offset_ ? Continuity::kContinuous : Continuity::kBroken;
+    return;
+  }
+  discard_runs_before(previous.last_media_time_);
+  start_continuity_ = has_overlap(previous) ? Continuity::kBroken : Continuity::kNewSender;
+  // The sender's address may have changed within a packet.
+  const ByteView last_fragment = previous.framer_.get_fragment();
+  if (queue_offset_ == 0 && !runs_.empty() && !last_fragment.empty() &&
+      last_fragment.size() + first_fragment_.size() == kTsPacketSize) {
+    PacketRun& run = runs_.front();
+    run.packets.insert(run.packets.begin(), first_fragment_.begin(), first_fragment_.end());
+    run.packets.insert(run.packets.begin(), last_fragment.begin(), last_fragment.end());
+    run.starts_within_packet = true;
+    discarded_size_ -= first_fragment_.size();
+    queue_offset_ -= std::int64_t{kTsPacketSize};
+  }
+  start_offset_ = queue_offset_;
 }
 
 void Feed::take_runs(std::vector<PacketRun>& runs) {
@@ -84,7 +112,11 @@ void Feed::take_runs(std::vector<PacketRun>& runs) {
     queue_offset_ += std::ssize(run.packets);
     run.packets.erase(run.packets.begin(), run.packets.begin() + dropped_size);
     if (run.packets.empty()) continue;
-    run.continuity = std::max(run.continuity, std::exchange(start_continuity_, Continuity::kContinuous));
+    if (dropped_size > 0) run = {run.ingest_time, std::move(run.packets)};
+    if (const std::optional<Continuity> continuity = std::exchange(start_continuity_, std::nullopt)) {
+      run.continuity = std::max(run.continuity, *continuity);
+      run.is_unverified = true;
+    }
     runs.push_back(std::move(run));
   }
 }
@@ -106,10 +138,24 @@ std::optional<std::string> Feed::identify_unsupported_format() const {
   return std::string(identify_format(first.first(kFormatProbeSize)));
 }
 
-void Feed::append_data(TimePoint arrival_time, ByteView data, Continuity continuity) {
+void Feed::append_datagram(TimePoint arrival_time, ByteView datagram, Continuity continuity) {
+  using Verdict = DuplicateFilter::Verdict;
+  const Verdict verdict = duplicate_filter_.read_datagram(arrival_time, datagram, framer_.get_packet_offset());
+  if (verdict == Verdict::kDuplicate) datagram = {};
+  if (has_packets() && !framer_.keeps_alignment(datagram)) continuity = std::max(continuity, Continuity::kAfterLoss);
+  append_data(datagram, {.ingest_time = arrival_time,
+                         .continuity = continuity,
+                         .is_unverified = true,
+                         .starts_within_packet = has_packets() && framer_.get_packet_offset() > 0 &&
+                                                 std::max(continuity, continuity_) == Continuity::kContinuous,
+                         .is_repeated = verdict == Verdict::kRepeated});
+}
+
+void Feed::append_data(ByteView data, PacketRun run) {
+  const TimePoint arrival_time = run.ingest_time;
   // The halves of two different packets must not be joined.
-  if (continuity != Continuity::kContinuous) framer_ = {};
-  continuity_ = std::max(continuity_, continuity);
+  if (run.continuity != Continuity::kContinuous) discarded_size_ += std::exchange(framer_, {}).get_fragment().size();
+  continuity_ = std::max(continuity_, run.continuity);
   PacketFramer::Result result = rtp_ ? PacketFramer::Result{{data.begin(), data.end()}} : framer_.append_data(data);
   discarded_size_ += result.discarded_size;
   if (result.packets.empty()) {
@@ -117,15 +163,22 @@ void Feed::append_data(TimePoint arrival_time, ByteView data, Continuity continu
     last_datagram_offset_ = unframed_prefix_.size();
     return append_bytes(unframed_prefix_, data);
   }
+  if (!has_packets() && discarded_size_ < kTsPacketSize) {
+    first_fragment_ = unframed_prefix_;
+    append_bytes(first_fragment_, data);
+    first_fragment_.resize(discarded_size_);
+  }
   unframed_prefix_.clear();
   last_packet_time_ = arrival_time;
-  index_.append_packets(result.packets);
+  index_.append_packets(arrival_time, result.packets);
   if (media_detector_.read_packets(result.packets)) {
     media_end_offset_ = index_.get_size();
     first_media_time_ = std::min(first_media_time_, arrival_time);
     last_media_time_ = std::max(last_media_time_, arrival_time);
   }
-  runs_.push_back({arrival_time, std::move(result.packets), std::exchange(continuity_, Continuity::kContinuous)});
+  run.packets = std::move(result.packets);
+  run.continuity = std::exchange(continuity_, Continuity::kContinuous);
+  runs_.push_back(std::move(run));
 }
 
 }  // namespace braidcast

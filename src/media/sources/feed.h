@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "media/sources/rtp_receiver.h"
+#include "media/ts/duplicate_filter.h"
 #include "media/ts/filler_gate.h"
 #include "media/ts/packet_framer.h"
 #include "media/ts/splice_index.h"
@@ -16,6 +17,7 @@ struct SenderMessage {
   Bytes bytes;
   TimePoint arrival_time{};
   Continuity continuity = Continuity::kContinuous;  // kBroken means that the socket overflowed, for all its senders.
+  bool is_numbered = false;  // The transport puts messages in order, and marks every loss in `continuity`.
 };
 
 // One stream that reaches a network input: the datagrams of one sender, or the copies of one RTP stream. Turns them
@@ -29,13 +31,15 @@ class Feed {
   bool claim_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
   [[nodiscard]] bool has_received(const RtpPacket& packet) const { return rtp_ && rtp_->has_received(packet); }
   // Takes over the senders of `copy`, which carries the same RTP stream.
-  void merge_feed(TimePoint now, const Feed& copy);
+  void merge_feed(const Feed& copy);
 
   void receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
   void record_overflow(TimePoint now) { overflow_time_ = now; }
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
+  // From when continue_from can tell whether this feed is a copy.
+  [[nodiscard]] TimePoint get_alignment_time() const;
   // Makes the queue begin where the media of `previous` ended: at the next byte if both carry one stream.
   void continue_from(const Feed& previous);
   // Appends the queue to `runs`.
@@ -56,13 +60,17 @@ class Feed {
   [[nodiscard]] std::optional<std::string> identify_unsupported_format() const;
 
  private:
-  void append_data(TimePoint arrival_time, ByteView data, Continuity continuity);
+  void append_datagram(TimePoint arrival_time, ByteView datagram, Continuity continuity);
+  // `run` describes `data`, and gets its whole packets.
+  void append_data(ByteView data, PacketRun run);
 
   std::string name_;
   std::set<std::pair<std::string, std::uint32_t>>
       senders_;  // Addresses and SSRCs. Copies may differ in both (RFC 7198).
   std::optional<RtpReceiver> rtp_;
+  DuplicateFilter duplicate_filter_;
   PacketFramer framer_;
+  Bytes first_fragment_;  // The bytes before the first whole packet.
   MediaDetector media_detector_;
   SpliceIndex index_;
   std::deque<PacketRun> runs_;
@@ -70,7 +78,7 @@ class Feed {
   std::int64_t queue_offset_ = 0;
   std::int64_t start_offset_ = 0;  // take_runs drops the bytes before it.
   std::int64_t media_end_offset_ = 0;
-  Continuity start_continuity_ = Continuity::kContinuous;
+  std::optional<Continuity> start_continuity_;
   Continuity continuity_ = Continuity::kContinuous;  // For the next run.
   std::size_t discarded_size_ = 0;
   Bytes unframed_prefix_;                 // The first bytes since the last whole packet.

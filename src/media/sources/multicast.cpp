@@ -10,7 +10,6 @@
 #include "common/file_descriptor.h"
 
 namespace braidcast {
-namespace {
 
 bool is_multicast_address(const ResolvedAddress& address) {
   if (address.storage.ss_family == AF_INET) {
@@ -18,6 +17,8 @@ bool is_multicast_address(const ResolvedAddress& address) {
   }
   return IN6_IS_ADDR_MULTICAST(&reinterpret_cast<const sockaddr_in6&>(address.storage).sin6_addr);
 }
+
+namespace {
 
 // libsrt calls the option source, and ffmpeg sources.
 std::vector<ResolvedAddress> resolve_sources(const InputUrl& url, const ResolvedAddress& group) {

@@ -36,7 +36,10 @@ SourceData NetworkSource::read_data(Duration timeout) {
     take_runs();
   }
   trim_standby_feeds();
-  if (!feeds_.empty()) data.horizon = std::min(now_, feeds_.front().get_horizon());
+  // The first packets of a restarted RTP sender keep their arrival times too.
+  for (const Feed& feed : feeds_) {
+    if (&feed == &feeds_.front() || !feed.has_packets()) data.horizon = std::min(data.horizon, feed.get_horizon());
+  }
   return data;
 }
 
@@ -70,7 +73,7 @@ void NetworkSource::route_message(const SenderMessage& message) {
   const auto copy = std::find_if(std::next(feed), feeds_.end(),
                                  [&](const Feed& entry) { return rtp_packet && entry.has_received(*rtp_packet); });
   if (copy != feeds_.end()) {
-    feed->merge_feed(now_, *copy);
+    feed->merge_feed(*copy);
     feeds_.erase(copy);
   }
   feed->receive_message(message, rtp_packet);
@@ -107,8 +110,10 @@ TimePoint NetworkSource::get_last_media_time() const {
 }
 
 TimePoint NetworkSource::get_switch_time() {
-  if (find_successor() == feeds_.end()) return kNever;
-  return get_last_media_time() + kSenderTimeout + feeds_.front().get_max_wait(get_last_media_time());
+  const auto successor = find_successor();
+  if (successor == feeds_.end()) return kNever;
+  const TimePoint time = get_last_media_time() + kSenderTimeout + feeds_.front().get_max_wait(get_last_media_time());
+  return has_current_feed_ ? std::max(time, successor->get_alignment_time()) : time;
 }
 
 // When two encoders stop together, the one that stops a moment later is no successor.

@@ -17,7 +17,6 @@ constexpr std::uint8_t kFirstRtcpType = 192;
 constexpr std::uint8_t kLastRtcpType = 223;
 constexpr std::size_t kMaxBufferedCount = 16'384;  // kMergeTimeout at 40 Mbit/s, with one transport packet in each.
 constexpr Duration kDigestLifetime = 1s;
-constexpr Duration kCopyLifetime = 10s;  // A second path counts as present for this long after its last packet.
 constexpr std::size_t kWordSize = 4;
 
 }  // namespace
@@ -59,12 +58,14 @@ bool RtpReceiver::has_received(const RtpPacket& packet) const {
   return entry != digests_.end() && entry->second == packet.digest;
 }
 
-void RtpReceiver::expect_copies(TimePoint now) { merge_end_time_ = now + kCopyLifetime; }
-
 void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
   const std::int64_t number = extend_sequence_number(packet);
   if (is_on_probation_) next_sequence_number_ = std::min(next_sequence_number_, number);
-  if (number < next_sequence_number_ || payloads_.contains(number)) return expect_copies(now);
+  if (number < next_sequence_number_ || payloads_.contains(number)) return expect_copies();
+  if (number == next_sequence_number_) progress_time_ = now;
+  if (auto stray = std::exchange(stray_payload_, {}); stray && stray.key() + 1 == number) {
+    payloads_.insert(std::move(stray));
+  }
   payloads_.emplace(number, PacketRun{now, {packet.payload.begin(), packet.payload.end()}});
   digests_[packet.sequence_number] = packet.digest;
   digest_expiry_times_.emplace_back(now + kDigestLifetime, packet.sequence_number);
@@ -78,13 +79,22 @@ std::optional<PacketRun> RtpReceiver::take_payload(TimePoint now) {
     const std::int64_t number = payloads_.begin()->first;
     const std::int64_t missing_count = number - next_sequence_number_;
     // A new source and a large jump each need two packets in sequence, so that a stray packet changes nothing.
-    const bool is_valid = (!is_on_probation_ && missing_count <= kMaxMisorder) || payloads_.contains(number + 1);
+    const auto next = std::next(payloads_.begin());
+    const bool has_successor =
+        next != payloads_.end() &&
+        (next->first == number + 1 || (next->first - number <= kMaxMisorder && payloads_.contains(next->first + 1)));
+    const bool is_valid = (!is_on_probation_ && missing_count <= kMaxMisorder) || has_successor;
     const TimePoint arrival_time = get_next_arrival_time();
-    const bool can_wait = now < arrival_time + get_max_wait(arrival_time) && payloads_.size() <= kMaxBufferedCount;
-    if (can_wait && (missing_count > 0 || !is_valid)) break;
+    const bool can_wait = now < get_next_timeout() && payloads_.size() <= kMaxBufferedCount;
+    // The first packet to arrive need not be the first that was sent.
+    if (can_wait && (missing_count > 0 || is_on_probation_)) break;
 
-    PacketRun run = std::move(payloads_.extract(payloads_.begin()).mapped());
-    if (!is_valid) continue;
+    auto payload = payloads_.extract(payloads_.begin());
+    if (!is_valid) {
+      stray_payload_ = std::move(payload);
+      continue;
+    }
+    PacketRun run = std::move(payload.mapped());
     // A packet that filled a hole does not make the packets behind it younger.
     run.ingest_time = std::min(arrival_time, get_next_arrival_time());
     if (!std::exchange(is_on_probation_, false) && missing_count > 0) run.continuity = Continuity::kAfterLoss;
@@ -96,6 +106,13 @@ std::optional<PacketRun> RtpReceiver::take_payload(TimePoint now) {
 
 TimePoint RtpReceiver::get_next_arrival_time() const {
   return payloads_.empty() ? kNever : payloads_.begin()->second.ingest_time;
+}
+
+// While a slower path fills the hole from its start, the wait continues.
+TimePoint RtpReceiver::get_next_timeout() const {
+  if (payloads_.empty()) return kNever;
+  const TimePoint arrival_time = get_next_arrival_time();
+  return arrival_time + (progress_time_ > arrival_time ? kMergeTimeout : get_max_wait(arrival_time));
 }
 
 std::int64_t RtpReceiver::extend_sequence_number(const RtpPacket& packet) const {

@@ -41,8 +41,8 @@ class RtpReceiver {
   [[nodiscard]] bool has_conflict(const RtpPacket& packet) const {
     return digests_.contains(packet.sequence_number) && !has_received(packet);
   }
-  // Records that a second copy of the stream arrives.
-  void expect_copies(TimePoint now);
+  // Records that a second copy of the stream arrives. Its path may return after an outage of any length.
+  void expect_copies() { merge_end_time_ = kNever; }
 
   void receive_packet(TimePoint now, const RtpPacket& packet);
   // Returns the next payload, if it is in sequence or has waited until `now` in vain.
@@ -50,6 +50,8 @@ class RtpReceiver {
 
   // When the next payload arrived, or kNever.
   [[nodiscard]] TimePoint get_next_arrival_time() const;
+  // Until when it waits for missing packets.
+  [[nodiscard]] TimePoint get_next_timeout() const;
   [[nodiscard]] Duration get_max_wait(TimePoint arrival_time) const {
     return arrival_time < merge_end_time_ ? kMergeTimeout : kReorderTimeout;
   }
@@ -59,9 +61,11 @@ class RtpReceiver {
 
   std::int64_t next_sequence_number_;  // Extended beyond 16 bits.
   TimePoint merge_end_time_;
+  TimePoint progress_time_ = kDistantPast;  // When the latest packet arrived that was next in sequence.
   bool is_on_probation_ = true;
   std::map<std::int64_t, PacketRun> payloads_;
-  std::unordered_map<std::uint16_t, std::size_t> digests_;  // By sequence number.
+  std::map<std::int64_t, PacketRun>::node_type stray_payload_;  // The latest, which its successor can still confirm.
+  std::unordered_map<std::uint16_t, std::size_t> digests_;      // By sequence number.
   std::deque<std::pair<TimePoint, std::uint16_t>> digest_expiry_times_;
 };
 

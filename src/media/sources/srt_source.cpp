@@ -18,7 +18,7 @@ namespace {
 
 // The active encoder, a standby, and crashed ones that have not yet timed out.
 constexpr int kMaxConnectionCount = 8;
-constexpr int kPeerIdleTimeoutMs = 3000;  // Three keep-alive intervals.
+constexpr int kPeerIdleTimeoutMs = 3000;  // Three keep-alive intervals, in addition to the latency.
 // Holds the longest latency and 2 s of backlog at 100 Mbit/s, whatever latency_ms is, because the encoder can raise the
 // latency. libsrt allocates a packet's memory only when it is needed.
 constexpr int kReceiveBufferPacketCount = (kMaxSrtLatencyMs + 2000) * 10;
@@ -30,6 +30,7 @@ constexpr Duration kMinBacklogAge = 500ms;
 constexpr Duration kAddressScanInterval = 1s;
 constexpr Duration kReconnectInterval = 250ms;
 constexpr Duration kHandshakeTimeout = 1s;
+constexpr Duration kDrainMargin = 500ms;
 
 // libsrt 1.5.1 answers from whichever address the routing table prefers, and a caller ignores an answer from another
 // address than it called. A wildcard therefore stands for one listener on each address.
@@ -45,6 +46,14 @@ std::set<std::string> list_listener_hosts(const InputUrl& url, std::vector<Inter
     }
   }
   return hosts;
+}
+
+// Returns 0 for a socket that libsrt has removed.
+int read_option(SRTSOCKET socket, SRT_SOCKOPT option) {
+  int value = 0;
+  int size = sizeof(value);
+  srt_getsockflag(socket, option, &value, &size);
+  return value;
 }
 
 // Keeps libsrt running, and owns an epoll set with its sockets.
@@ -69,8 +78,9 @@ class SrtPoller {
     srt_epoll_add_usock(id_, socket, &events);
     peers_[socket] = std::move(peer);
   }
+  void ignore_events(SRTSOCKET socket) const { srt_epoll_remove_usock(id_, socket); }
   void close_socket(SRTSOCKET socket) {
-    srt_epoll_remove_usock(id_, socket);
+    ignore_events(socket);
     srt_close(socket);
     peers_.erase(socket);
   }
@@ -107,6 +117,13 @@ class SrtSource : public NetworkSource {
   }
 
  private:
+  struct Connection {
+    std::optional<std::uint32_t> next_sequence_number;
+    bool has_delivery_times = true;
+    TimePoint activity_time{};          // Of its start or its latest message.
+    TimePoint drain_end_time = kNever;  // Set once it is broken.
+  };
+
   // Runs on a thread of libsrt, before it checks the passphrase.
   static int authorize_caller(void* opaque, SRTSOCKET, int, const sockaddr*, const char* stream_id) {
     auto& source = *static_cast<SrtSource*>(opaque);
@@ -131,7 +148,11 @@ class SrtSource : public NetworkSource {
     };
     set_number(SRTO_RCVSYN, 0);
     set_number(SRTO_RCVLATENCY, settings_.latency_ms);
-    set_number(SRTO_PEERIDLETIMEO, kPeerIdleTimeoutMs);
+    // A connection must outlast any outage that its latency can repair, and the encoder can raise that. A caller cannot
+    // assume the maximum, because it calls again only after this timeout.
+    const int latency_ms =
+        settings_.is_listener ? kMaxSrtLatencyMs : std::max(settings_.latency_ms, negotiated_latency_ms_);
+    set_number(SRTO_PEERIDLETIMEO, kPeerIdleTimeoutMs + latency_ms);
     set_number(SRTO_FC, kReceiveBufferPacketCount);  // First, because it limits SRTO_RCVBUF.
     set_number(SRTO_RCVBUF, kReceiveBufferPacketCount * kReceiveBufferPacketSize);
     set_text(SRTO_PASSPHRASE, settings_.passphrase);
@@ -178,7 +199,7 @@ class SrtSource : public NetworkSource {
             start_detached_task([url = url_] { return list_listener_hosts(url, list_interface_addresses); });
       }
       if (should_connect) address_ = url_.resolve_address();
-    } catch (const UserError& error) {
+    } catch (const std::exception& error) {  // Also that of a thread that cannot be created.
       report_problem(Problem::kSocket, error.what());
     }
     if (should_connect) start_connection();
@@ -200,7 +221,7 @@ class SrtSource : public NetworkSource {
                                                    srt_rejectreason_str(reason)));
     }
     poller_.close_socket(socket);
-    sequence_numbers_.erase(socket);
+    connections_.erase(socket);
     update_time_ = now + kReconnectInterval;
   }
 
@@ -212,7 +233,30 @@ class SrtSource : public NetworkSource {
     has_new_caller_ = false;
     refusal_time_ = kNever;
     poller_.add_socket(socket, peer.format_address());
-    if (poller_.get_peers().size() > kMaxConnectionCount + listener_hosts_.size()) end_connection(socket);
+    const TimePoint now = connections_[socket].activity_time = get_context().read_clock();
+    if (connections_.size() <= kMaxConnectionCount) return;
+    const auto oldest =
+        std::ranges::min_element(connections_, {}, [](const auto& entry) { return entry.second.activity_time; });
+    end_connection(now - oldest->second.activity_time > kPeerIdleTimeoutMs * 1ms ? oldest->first : socket);
+  }
+
+  // libsrt keeps the messages of a broken connection readable as they become due, but signals only the error.
+  void begin_drain(SRTSOCKET socket) {
+    const int latency_ms = read_option(socket, SRTO_RCVLATENCY);
+    negotiated_latency_ms_ = std::max(negotiated_latency_ms_, std::min(latency_ms, kMaxSrtLatencyMs));
+    if (read_option(socket, SRTO_RCVDATA) == 0) return end_connection(socket);
+    poller_.ignore_events(socket);
+    connections_[socket].drain_end_time = get_context().read_clock() + latency_ms * 1ms + kDrainMargin;
+  }
+
+  std::optional<SenderMessage> drain_connections(TimePoint now) {
+    for (auto next = connections_.begin(); next != connections_.end();) {
+      const auto& [socket, connection] = *next++;
+      if (connection.drain_end_time == kNever) continue;
+      if (std::optional<SenderMessage> message = read_message(socket)) return message;
+      if (now >= connection.drain_end_time || read_option(socket, SRTO_RCVDATA) == 0) end_connection(socket);
+    }
+    return std::nullopt;
   }
 
   // libsrt does not tell a listener about the callers that it refuses.
@@ -232,6 +276,7 @@ class SrtSource : public NetworkSource {
     const TimePoint now = get_context().read_clock();
     report_refused_caller(now);
     update_sockets(now);
+    if (std::optional<SenderMessage> message = drain_connections(now)) return message;
     // The bound keeps a flood of connections from blocking the caller.
     for (int count = 0; count < 2 * kMaxConnectionCount; ++count) {
       const std::optional<SRT_EPOLL_EVENT> event = poller_.wait_for_event(std::max(timeout, kMinWait));
@@ -241,7 +286,7 @@ class SrtSource : public NetworkSource {
       } else if (std::optional<SenderMessage> message = read_message(event->fd)) {
         return message;
       } else if ((event->events & SRT_EPOLL_ERR) != 0) {
-        end_connection(event->fd);
+        begin_drain(event->fd);
       }
     }
     return std::nullopt;
@@ -254,12 +299,22 @@ class SrtSource : public NetworkSource {
         srt_recvmsg2(socket, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()), &control);
     if (size <= 0) return std::nullopt;
     bytes.resize(size);
-    // srctime is when the packet was due for delivery: its undisturbed arrival plus the latency.
-    const Duration age{std::max<std::int64_t>(srt_time_now() - control.srctime, 0)};
-    SenderMessage message{poller_.get_peers().at(socket), std::move(bytes), get_context().read_clock() - age};
+    Connection& connection = connections_[socket];
+    connection.activity_time = get_context().read_clock();
+    // srctime is when the packet was due for delivery: its undisturbed arrival plus the latency. It is 0 once the
+    // connection is broken, and counts from 0 if the sender has switched timed delivery off.
+    connection.has_delivery_times &= control.srctime > std::max<std::int64_t>(srt_connection_time(socket), 0);
+    // No connection survives a pause of an hour, so that age stems from a wrap of its 32-bit timestamps.
+    connection.has_delivery_times &= Duration{srt_time_now() - control.srctime} < 1h;
+    const Duration age{connection.has_delivery_times ? std::max<std::int64_t>(srt_time_now() - control.srctime, 0) : 0};
+    SenderMessage message{.sender = poller_.get_peers().at(socket),
+                          .bytes = std::move(bytes),
+                          .arrival_time = connection.activity_time - age,
+                          .is_numbered = true};
+    // A caller reconnects to the same address, and the numbers of two connections are unrelated.
+    if (!connection.next_sequence_number) message.continuity = Continuity::kNewSender;
     const auto number = static_cast<std::uint32_t>(control.pktseq);
-    std::uint32_t& expected_number = sequence_numbers_.try_emplace(socket, number).first->second;
-    if (std::exchange(expected_number, (number + 1) & kSequenceNumberMask) != number) {
+    if (std::exchange(connection.next_sequence_number, (number + 1) & kSequenceNumberMask).value_or(number) != number) {
       message.continuity = last_message_age_ >= kMinBacklogAge ? Continuity::kBroken : Continuity::kAfterLoss;
     }
     last_message_age_ = age;
@@ -271,7 +326,8 @@ class SrtSource : public NetworkSource {
   ResolvedAddress address_;  // A caller keeps the last one while the name does not resolve.
   std::map<SRTSOCKET, std::string> listener_hosts_;
   std::future<std::set<std::string>> scanned_hosts_;
-  std::map<SRTSOCKET, std::uint32_t> sequence_numbers_;  // The next one expected on each connection.
+  std::map<SRTSOCKET, Connection> connections_;
+  int negotiated_latency_ms_ = 0;  // The highest so far.
   Duration last_message_age_{};
   TimePoint update_time_ = kDistantPast;
   TimePoint refusal_time_ = kNever;

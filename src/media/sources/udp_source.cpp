@@ -11,6 +11,7 @@ namespace {
 
 // Encoders send a keyframe as one burst. The kernel limits this to net.core.rmem_max.
 constexpr int kReceiveBufferSize = 8 << 20;
+constexpr Duration kRenewalInterval = 1s;
 
 template <typename Value>
 Value read_control_value(const cmsghdr& entry) {
@@ -25,25 +26,52 @@ Duration compute_age(timeval timestamp) {
   return std::max<Duration>(now - timestamp.tv_sec * 1s - timestamp.tv_usec * 1us, 0s);
 }
 
-}  // namespace
-
-UdpSource::UdpSource(const InputUrl& url, SourceContext context) : NetworkSource(std::move(context)) {
+FileDescriptor open_socket(const InputUrl& url, const ResolvedAddress& address) {
   // pkt_size concerns only the sender; it is accepted so that one URL serves both ends.
   url.check_option_names({"interface", "source", "sources", "pkt_size"});
-  const ResolvedAddress address = url.resolve_address();
-  socket_ = FileDescriptor(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (socket_.is_open()) configure_multicast(socket_.get(), url, address);
+  FileDescriptor descriptor(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (descriptor.is_open()) configure_multicast(descriptor.get(), url, address);
   const int is_enabled = 1;
-  if (!socket_.is_open() || setsockopt(socket_.get(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof(is_enabled)) != 0 ||
-      setsockopt(socket_.get(), SOL_SOCKET, SO_RXQ_OVFL, &is_enabled, sizeof(is_enabled)) != 0 ||
-      setsockopt(socket_.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(kReceiveBufferSize)) != 0 ||
-      bind(socket_.get(), address.get_pointer(), address.size) != 0) {
+  if (!descriptor.is_open() ||
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_TIMESTAMP, &is_enabled, sizeof(is_enabled)) != 0 ||
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_RXQ_OVFL, &is_enabled, sizeof(is_enabled)) != 0 ||
+      setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferSize, sizeof(kReceiveBufferSize)) != 0 ||
+      bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
     throw UserError("cannot listen on input {}: {}", url.display_name, format_errno());
+  }
+  return descriptor;
+}
+
+}  // namespace
+
+UdpSource::UdpSource(const InputUrl& url, SourceContext context)
+    : NetworkSource(std::move(context)),
+      url_(url),
+      address_(url.resolve_address()),
+      socket_(open_socket(url_, address_)),
+      activity_time_(get_context().read_clock()) {}
+
+// A membership ends with its interface, and the socket is not told. The new socket joins before the old one leaves, so
+// routers see no change if the membership was intact.
+void UdpSource::renew_membership() {
+  const TimePoint now = get_context().read_clock();
+  if (!is_multicast_address(address_) || now - activity_time_ < kRenewalInterval) return;
+  activity_time_ = now;
+  try {
+    FileDescriptor descriptor = open_socket(url_, address_);
+    if (wait_for_descriptor(socket_.get(), POLLIN, 0s)) return;
+    socket_ = std::move(descriptor);
+    drop_count_ = 0;
+  } catch (const UserError& error) {
+    report_problem(Problem::kSocket, error.what());
   }
 }
 
 std::optional<SenderMessage> UdpSource::receive_message(Duration timeout) {
-  if (!wait_for_descriptor(socket_.get(), POLLIN, timeout)) return std::nullopt;
+  if (!wait_for_descriptor(socket_.get(), POLLIN, timeout)) {
+    renew_membership();
+    return std::nullopt;
+  }
   ResolvedAddress sender;
   iovec vector{buffer_.data(), buffer_.size()};
   alignas(cmsghdr) ByteArray<CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(drop_count_))> control{};
@@ -62,6 +90,7 @@ std::optional<SenderMessage> UdpSource::receive_message(Duration timeout) {
   }
 
   SenderMessage message{last_sender_name_, {buffer_.begin(), buffer_.begin() + size}, get_context().read_clock()};
+  activity_time_ = message.arrival_time;
   for (cmsghdr* entry = CMSG_FIRSTHDR(&header); entry != nullptr; entry = CMSG_NXTHDR(&header, entry)) {
     if (entry->cmsg_type == SCM_TIMESTAMP) {
       message.arrival_time -= compute_age(read_control_value<timeval>(*entry));

@@ -13,8 +13,12 @@ class UdpSource : public NetworkSource {
 
  private:
   std::optional<SenderMessage> receive_message(Duration timeout) override;
+  void renew_membership();
 
+  InputUrl url_;
+  ResolvedAddress address_;
   FileDescriptor socket_;
+  TimePoint activity_time_;  // Of the latest datagram or renewal.
   Bytes buffer_ = Bytes(UINT16_MAX);
   std::uint32_t drop_count_ = 0;
   ResolvedAddress last_sender_;

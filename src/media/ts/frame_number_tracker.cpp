@@ -11,6 +11,17 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kMaxSliceStartSize = 16;  // Up to the end of frame_num.
+constexpr std::size_t kMaxRemainderSize = 4 << 20;
+
+// Whether a slice in `data` has first_mb_in_slice 0.
+bool has_picture_start(ByteView data) {
+  while (!data.empty()) {
+    const ByteView unit = take_unit(data);
+    const std::uint8_t type = unit.size() < 2 ? 0 : h264nalst_get_type(unit[0]);
+    if ((type == H264NAL_TYPE_IDR || type == H264NAL_TYPE_NONIDR) && (unit[1] & 0x80) != 0) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -23,11 +34,21 @@ PictureLoss FrameNumberTracker::read_frame(ByteView prefix, std::int64_t max_mis
       sequence_ = read_h264_sequence(bits);
       if (!bits.is_valid() || sequence_->allows_frame_number_gaps) sequence_.reset();
     }
-    if (sequence_ && (type == H264NAL_TYPE_IDR || type == H264NAL_TYPE_NONIDR))
-      return read_slice(unit, *sequence_, max_missing_count);
+    if (sequence_ && (type == H264NAL_TYPE_IDR || type == H264NAL_TYPE_NONIDR)) {
+      const PictureLoss loss = read_slice(unit, *sequence_, max_missing_count);
+      // A PES packet may have several pictures.
+      const bool is_explained = loss == PictureLoss::kCertain && has_picture_start(remainder_);
+      remainder_.assign(unit.begin(), unit.end());
+      append_data(prefix);
+      return is_explained ? PictureLoss::kUnknown : loss;
+    }
   }
   frame_number_.reset();
   return PictureLoss::kUnknown;
+}
+
+void FrameNumberTracker::append_data(ByteView data) {
+  if (frame_number_ && remainder_.size() < kMaxRemainderSize) append_bytes(remainder_, data);
 }
 
 PictureLoss FrameNumberTracker::read_slice(ByteView unit, const H264Sequence& sequence,

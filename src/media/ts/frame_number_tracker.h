@@ -16,6 +16,9 @@ class FrameNumberTracker {
   // `prefix` is the start of the next access unit, up to its first slice header. The timestamps leave time for
   // `max_missing_count` frames before it.
   PictureLoss read_frame(ByteView prefix, std::int64_t max_missing_count);
+  // Adds data that follows that prefix in its PES packet.
+  void append_data(ByteView data);
+  void record_loss() { frame_number_.reset(); }
 
  private:
   PictureLoss read_slice(ByteView unit, const H264Sequence& sequence, std::int64_t max_missing_count);
@@ -23,6 +26,7 @@ class FrameNumberTracker {
   std::optional<H264Sequence> sequence_;
   std::optional<std::uint32_t> frame_number_;  // Of the previous picture.
   bool is_reference_ = false;                  // The same.
+  Bytes remainder_;                            // What append_data has added since.
   bool has_non_reference_pictures_ = false;
 };
 

@@ -1,42 +1,108 @@
-// One outage in 16 leaves the video's 4-bit continuity counter plausible, and then looks like frames that the encoder
-// dropped. The counters of the other PIDs tell the two apart, above all that of the PAT, but they arrive later.
+// Decides from the stream itself whether anything is missing where no sequence number tells: between plain UDP
+// datagrams, and at a change of sender.
+//
+// Evidence comes after the loss: a counter jumps only in the next packet of its PID. A run is therefore held until each
+// PID that was due before it has shown its next packet, so that the mark precedes every byte from behind the loss.
 #pragma once
 
 #include <array>
 #include <deque>
 #include <vector>
 
+#include "media/ts/filler_gate.h"
 #include "media/ts/length_checker.h"
 #include "media/ts/packet_run.h"
+#include "media/ts/stream_parser.h"
 
 namespace braidcast {
 
-// Holds the runs after a silence until the next PAT, and marks the first with kAfterLoss if any counter has jumped.
-// Without a silence, it marks the run in which a LengthChecker finds a loss.
 class InputLossDetector {
  public:
-  static constexpr Duration kMaxHoldDuration = 250ms;
+  // Above the 350 ms that ffmpeg leaves between audio PES packets.
+  static constexpr Duration kMaxHoldDuration = 420ms;
 
   void add_run(PacketRun run);
-  // Returns the runs that need not be held at `now`.
+  // Returns the runs that need not be held at `now`, with kAfterLoss on each that may follow a detected loss.
   std::vector<PacketRun> take_runs(TimePoint now);
   // The ingest time of the first run that take_runs has left, or kNever.
   [[nodiscard]] TimePoint get_hold_time() const { return entries_.empty() ? kNever : entries_.front().run.ingest_time; }
+  // The ingest time of the latest run with media.
+  [[nodiscard]] TimePoint get_last_media_time() const { return last_media_time_; }
 
  private:
-  struct Entry {
-    PacketRun run;
-    bool is_suspected = false;  // It follows a silence that may have been an outage.
+  static constexpr std::int64_t kNoIndex = INT64_MAX;
+
+  // The kinds of frame that show that nothing is missing before a run.
+  struct FrameCondition {
+    bool accepts_keyframe = true;
+    bool accepts_same_clock = true;
   };
 
-  void resolve_suspicions(Continuity continuity);
-  // Returns whether the counter of the packet's PID has jumped.
-  bool advance_counter(TsPacket packet);
+  struct Entry {
+    PacketRun run;
+    std::int64_t index = 0;
+    TimePoint previous_time{};  // Of the previous run.
+    bool equals_previous = false;
+    bool may_fit_by_chance = false;           // Only the next run shows whether it is in sequence.
+    std::optional<FrameCondition> condition;  // For the next frame.
+  };
 
-  std::array<std::optional<std::uint8_t>, kPidCount> counters_;
+  // The entries that one check, such as that of a PID's counter, has yet to confirm.
+  struct Window {
+    std::int64_t confirmed_index = 0;
+    std::int64_t loss_index = kNoIndex;  // Of the first known loss after it, which explains a failure of the check.
+    TimePoint start_time = kDistantPast;
+    Duration min_delay{};     // From `start_time` to the earliest time at which the next packet is expected.
+    bool is_awaited = false;  // The next packet is expected within kMaxHoldDuration.
+    bool is_complete = true;  // No PES packet is open.
+
+    [[nodiscard]] bool contains_entry(const Entry& entry) const {
+      return entry.index > confirmed_index && entry.index < loss_index &&
+             entry.run.ingest_time >= start_time + min_delay;
+    }
+  };
+
+  struct PidState {
+    ContinuityCounter counter;
+    // How reliable the counter has been, within units and at their starts.
+    std::array<int, 2> scores{};
+    bool may_restart = false;
+    std::deque<Duration> pauses;  // The latest ones between its units.
+    Window window;
+    Window pcr_window;
+  };
+
+  void append_entry(PacketRun run);
+  void read_packet(TsPacket packet);
+  void check_counter(PidState& state, TsPacket packet, ContinuityCounter::Step step, bool is_media);
+  void check_frame(const Frame& frame);
+  void advance_window(PidState& state, TsPacket packet, bool is_media);
+  [[nodiscard]] Window open_window() const;
+  // Calls `visit` with each held entry that may follow the loss that a failure of the check of `window` shows.
+  template <typename Visitor>
+  void visit_suspects(Window window, Visitor visit);
+  void mark_window(const Window& window);
+  // Also marks its predecessor, if that may have fitted by chance.
+  void mark_entry(Entry& entry);
+  void record_loss(Entry& entry);
+  // Returns whether repeated datagrams in `window` account for `packet_count` packets in only one way.
+  bool remove_duplicates(const Window& window, std::int64_t packet_count);
+  [[nodiscard]] bool awaits_evidence(const Entry& entry) const;
+
+  StreamParser parser_;
+  MediaDetector media_detector_;
   LengthChecker length_checker_;
+  std::map<std::uint16_t, PidState> pids_;
+  Window frame_window_;
+  std::uint64_t frame_timestamp_ = 0;
   std::deque<Entry> entries_;
-  TimePoint last_ingest_time_ = kNever;
+  std::int64_t last_index_ = 0;
+  std::int64_t last_loss_index_ = 0;
+  TimePoint last_loss_time_ = kDistantPast;
+  TimePoint last_media_time_ = kDistantPast;
+  TimePoint last_ingest_time_ = kDistantPast;
+  Bytes last_packets_;
+  std::int64_t min_packet_count_ = 16;  // Of a run, or a counter's period if that is less.
 };
 
 }  // namespace braidcast

@@ -2,6 +2,7 @@
 
 #include <bitstream/mpeg/pes.h>
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -11,23 +12,35 @@ namespace braidcast {
 namespace {
 
 constexpr int kMinMatchCount = 8;
-// A counter shows any smaller loss, except one of null packets, which does no harm.
-constexpr double kMinMissingPacketCount = 15.5;
+// A counter shows any smaller loss of media. Only exact PCRs show a smaller one of null packets.
+constexpr int kMinInexactErrorCount = 16;
+constexpr double kMaxRoundingTickCount = 3;
 // A longer outage also takes a PAT, so a larger step without other evidence is a splice.
 constexpr Ticks kMaxPcrStep = 500ms;
 
 }  // namespace
 
-bool LengthChecker::read_packet(TsPacket packet) {
+LengthChecker::Result LengthChecker::read_packet(TsPacket packet) {
   ++packet_count_;
   const std::uint16_t pid = packet.get_pid();
   if (pid == kNullPid) {
     ++null_packet_count_;
-    return false;
+    return {};
   }
-  const std::optional<std::uint64_t> pcr = packet.get_pcr();
-  const bool is_pcr_early = pcr && check_pcr_distance(pcr_states_[pid], *pcr);
-  return (check_pes_length(packet) || is_pcr_early) && !packet.has_discontinuity_indicator();
+  if (packet.has_discontinuity_indicator()) record_discontinuity();
+  Result result{.has_wrong_pes_length = check_pes_length(packet)};
+  if (const std::optional<std::uint64_t> pcr = packet.get_pcr()) {
+    PcrState& state = pcr_states_[pid];
+    result.excess_packet_count = count_excess_packets(state, *pcr);
+    result.has_constant_rate = has_constant_rate(state);
+  }
+  return result;
+}
+
+std::optional<bool> LengthChecker::is_pes_complete(std::uint16_t pid) const {
+  const auto entry = pes_states_.find(pid);
+  const std::int64_t remaining_size = entry == pes_states_.end() ? -1 : entry->second.remaining_size.value_or(-1);
+  return remaining_size < 0 ? std::nullopt : std::optional(remaining_size == 0);
 }
 
 void LengthChecker::record_discontinuity() {
@@ -59,20 +72,38 @@ bool LengthChecker::check_pes_length(TsPacket packet) {
   return is_damaged;
 }
 
-// ITU-T H.222.0, Section 2.4.2.2. Without null packets, a steady rate may be that of a still picture.
-bool LengthChecker::check_pcr_distance(PcrState& state, std::uint64_t pcr) const {
+// Without null packets, a steady rate may be that of a still picture.
+bool LengthChecker::has_constant_rate(const PcrState& state) const {
+  return state.match_count >= kMinMatchCount && null_packet_count_ - state.null_packet_count >= kMinMatchCount;
+}
+
+// ITU-T H.222.0, Section 2.4.2.2.
+std::int64_t LengthChecker::count_excess_packets(PcrState& state, std::uint64_t pcr) const {
   const std::optional<std::uint64_t> previous_pcr = std::exchange(state.pcr, pcr);
-  const auto packet_count = static_cast<double>(packet_count_ - std::exchange(state.packet_index, packet_count_));
-  const bool has_null_packets = std::exchange(state.null_packet_count, null_packet_count_) < null_packet_count_;
-  if (!previous_pcr) return false;
+  const std::int64_t packet_count = packet_count_ - std::exchange(state.packet_index, packet_count_);
+  if (!previous_pcr) return 0;
   const Ticks step = subtract_timestamps(pcr, *previous_pcr);
-  if (step <= 0s || step > kMaxPcrStep) return false;
-  const auto tick_count = static_cast<double>(step.count());
-  const double missing_count =
-      tick_count * std::exchange(state.packets_per_tick, packet_count / tick_count) - packet_count;
-  const int match_count = std::min(state.match_count + (has_null_packets ? 1 : 0), kMinMatchCount);
-  return std::exchange(state.match_count, std::abs(missing_count) < 0.5 ? match_count : 0) >= kMinMatchCount &&
-         missing_count > kMinMissingPacketCount;
+  if (step <= 0s || step > kMaxPcrStep) return 0;
+  const double packets_per_tick = static_cast<double>(state.total_packet_count) /
+                                  static_cast<double>(std::max<std::int64_t>(state.total_tick_count, 1));
+  const double excess = static_cast<double>(packet_count) - static_cast<double>(step.count()) * packets_per_tick;
+  const std::int64_t excess_count = std::llround(excess);
+  const bool is_exact = std::abs(std::remainder(excess, 1)) <= kMaxRoundingTickCount * packets_per_tick;
+  state.has_jitter |= !is_exact && excess_count == 0 && state.match_count > 1;
+  const int min_error_count = is_exact && !state.has_jitter ? 1 : kMinInexactErrorCount;
+  const bool is_error = std::abs(excess_count) >= min_error_count && has_constant_rate(state) &&
+                        std::abs(excess) > kMaxRoundingTickCount * packets_per_tick;
+  // The rate outlasts the two errors of a delayed datagram. After more, it may have changed.
+  state.error_count = is_error ? state.error_count + 1 : 0;
+  if (is_error && state.error_count <= 2) return excess_count;
+  if (excess_count != 0) {
+    state.total_packet_count = state.total_tick_count = state.match_count = 0;
+    state.null_packet_count = null_packet_count_;
+  }
+  state.total_packet_count += packet_count;
+  state.total_tick_count += step.count();
+  state.match_count += excess_count == 0 ? 1 : 0;
+  return is_error ? excess_count : 0;
 }
 
 }  // namespace braidcast

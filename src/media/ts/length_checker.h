@@ -10,8 +10,16 @@ namespace braidcast {
 // in a constant-rate multiplex the distance between two PCRs. It relies on either only after it has held many times.
 class LengthChecker {
  public:
-  // Returns whether packets are missing before `packet`.
-  bool read_packet(TsPacket packet);
+  struct Result {
+    bool has_wrong_pes_length = false;  // In the PES packet before the one that this packet starts.
+    // These are set at a PCR.
+    std::int64_t excess_packet_count = 0;  // Since the previous one. Negative if packets are missing.
+    bool has_constant_rate = false;        // The next one will be checked.
+  };
+
+  Result read_packet(TsPacket packet);
+  // Whether the latest PES packet on `pid` has ended, if its length tells.
+  [[nodiscard]] std::optional<bool> is_pes_complete(std::uint16_t pid) const;
   // Forgets the open PES packets and PCR intervals, so that a known loss or splice is not reported again.
   void record_discontinuity();
 
@@ -24,13 +32,18 @@ class LengthChecker {
   struct PcrState {
     std::optional<std::uint64_t> pcr;
     std::int64_t packet_index = 0;
-    std::int64_t null_packet_count = 0;
-    double packets_per_tick = 0;
-    int match_count = 0;  // Of intervals with null packets.
+    std::int64_t null_packet_count = 0;  // Before the matching intervals.
+    // Of the latest intervals that had one rate.
+    std::int64_t total_packet_count = 0;
+    std::int64_t total_tick_count = 0;
+    std::int64_t match_count = 0;
+    bool has_jitter = false;  // A PCR of that rate was off by a fraction of a packet.
+    int error_count = 0;      // In succession.
   };
 
   bool check_pes_length(TsPacket packet);
-  bool check_pcr_distance(PcrState& state, std::uint64_t pcr) const;
+  [[nodiscard]] bool has_constant_rate(const PcrState& state) const;
+  std::int64_t count_excess_packets(PcrState& state, std::uint64_t pcr) const;
 
   std::map<std::uint16_t, PesState> pes_states_;
   std::map<std::uint16_t, PcrState> pcr_states_;

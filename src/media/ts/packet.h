@@ -1,6 +1,7 @@
 // Bounds-checked access to the fields of a transport packet (ITU-T H.222.0, Section 2.4.3).
 #pragma once
 
+#include <bitstream/mpeg/pes.h>
 #include <bitstream/mpeg/ts.h>
 
 #include <optional>
@@ -49,6 +50,12 @@ class TsPacket {
   [[nodiscard]] ByteView get_payload() const {
     if (!ts_has_payload(data_) || get_header_size() >= kTsPacketSize) return {};
     return get_bytes().subspan(get_header_size());
+  }
+
+  // Whether it starts a PES packet with a PTS.
+  [[nodiscard]] bool has_presentation_timestamp() const {
+    const ByteView payload = starts_unit() ? get_payload() : ByteView{};
+    return payload.size() >= PES_HEADER_SIZE_PTS && pes_validate(payload.data()) && pes_has_pts(payload.data());
   }
 
  private:

@@ -25,6 +25,16 @@ class PacketFramer {
   // Returns what remains at the end of a stream, and prepares for a new one.
   Result finish_stream();
 
+  // The bytes that wait for the rest of their packet, or for more sync bytes.
+  [[nodiscard]] ByteView get_fragment() const { return buffer_; }
+  // Where a packet starts in the next data, if that continues the previous data.
+  [[nodiscard]] std::size_t get_packet_offset() const {
+    return (kTsPacketSize - buffer_.size() % kTsPacketSize) % kTsPacketSize;
+  }
+  [[nodiscard]] bool keeps_alignment(ByteView data) const {
+    return get_packet_offset() >= data.size() || has_sync_bytes(data.subspan(get_packet_offset()));
+  }
+
  private:
   Result extract_packets(bool is_final);
 

@@ -5,19 +5,27 @@
 
 namespace braidcast {
 
-// What the transport knows about the point before a run of packets, in ascending order of severity.
+// What is known about the point before a run of packets, in ascending order of severity.
 enum class Continuity : std::uint8_t {
   kContinuous,
-  kAfterLoss,  // Sequence numbers are missing.
-  kNewSender,  // The same stream from a new address, or a restarted encoder: the packets tell which.
+  kAfterLoss,  // Packets are missing, repeated or out of order.
+  kNewSender,  // The same stream from a new address, or a restarted encoder.
   kBroken,     // A receive buffer overflowed, or another encoder took over.
 };
+
+constexpr bool is_loss(Continuity continuity) {
+  return continuity == Continuity::kAfterLoss || continuity == Continuity::kBroken;
+}
 
 // Whole transport packets that reached the machine together.
 struct PacketRun {
   TimePoint ingest_time{};
   Bytes packets;
   Continuity continuity = Continuity::kContinuous;
+  // The rest is for InputLossDetector.
+  bool is_unverified = false;         // No sequence number proves that it follows the previous run.
+  bool starts_within_packet = false;  // Its first packet began in an earlier datagram.
+  bool is_repeated = false;           // Its datagram equals a recent one, as a duplicate or filler data does.
 };
 
 }  // namespace braidcast

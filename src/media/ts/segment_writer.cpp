@@ -10,11 +10,20 @@ namespace {
 constexpr Duration kMaxArrivalJitter = 1s;
 // After this long without any frame, viewers no longer wait for a keyframe.
 constexpr Duration kMaxFrameInterval = 10s;
+// A clean splice whose first frame is late by less than this has lost nothing.
+constexpr Duration kSpliceTolerance = 200ms;
+// Of a loss that took no frame.
+constexpr Duration kMinGapDuration = 1ms;
+// At a low frame rate, the other streams of a frame's duration arrive after it. Beyond this, a frame counts only as far
+// as they have.
+constexpr Duration kMaxAssumedFrameDuration = 100ms;
 
 }  // namespace
 
 void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
                                   const std::optional<IngestedFrame>& last_frame) {
+  if (interruption_ != Interruption::kNone) report_gap(ingest_time, last_frame);
+  write_time_ = ingest_time;
   if (last_frame && last_frame_ && last_frame->frame.timestamp != last_frame_->frame.timestamp) {
     const std::optional<Duration> step = measure_step(*last_frame);
     arrival_lag_ =
@@ -22,7 +31,7 @@ void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
   }
   last_frame_ = last_frame;
   while (!packets.empty()) {
-    if (segment_ && segment_->size + kTsPacketSize > kMaxSegmentSize) finish_segment();
+    if (segment_ && segment_->size + kTsPacketSize > kMaxSegmentSize) finish_segment(true);
     if (!segment_) segment_ = OpenSegment{.ingest_time = ingest_time};
     const std::size_t free_size = (kMaxSegmentSize - segment_->size) / kTsPacketSize * kTsPacketSize;
     const ByteView piece = packets.first(std::min(packets.size(), free_size));
@@ -50,10 +59,15 @@ void SegmentWriter::emit_chunk() {
   if (!chunk_.media.empty()) handle_event_(std::exchange(chunk_, {}));
 }
 
-void SegmentWriter::finish_segment() {
+void SegmentWriter::finish_segment(bool may_lack_frames) {
   if (!segment_) return;
-  flags_.starts_with_keyframe |= !last_frame_ || segment_->ingest_time - last_frame_->ingest_time > kMaxFrameInterval;
-  finish_segment_at(last_frame_ ? last_frame_->frame.position + last_frame_->duration : Duration{});
+  flags_.starts_with_keyframe |=
+      may_lack_frames && (!last_frame_ || segment_->ingest_time - last_frame_->ingest_time > kMaxFrameInterval);
+  if (!last_frame_) return finish_segment_at({});
+  const Duration max_duration = flags_.is_end_of_stream || interruption_ == Interruption::kSplice
+                                    ? Duration::max()
+                                    : std::max(write_time_ - last_frame_->ingest_time, kMaxAssumedFrameDuration);
+  finish_segment_at(last_frame_->frame.position + std::min(last_frame_->duration, max_duration));
 }
 
 void SegmentWriter::finish_stream(TimePoint now) {
@@ -62,16 +76,39 @@ void SegmentWriter::finish_stream(TimePoint now) {
     handle_event_(MediaChunk{.ingest_time = now});
   }
   flags_.is_end_of_stream = true;
-  finish_segment();
+  finish_segment(true);
 }
 
-void SegmentWriter::report_gap(const IngestedFrame& next, Duration tolerance) {
-  finish_segment();
-  start_position_ = next.frame.position;
-  if (!last_frame_) return;
-  const std::optional<Duration> step = measure_step(next);
-  const Duration duration = step.value_or(next.ingest_time - last_frame_->ingest_time) - last_frame_->duration;
-  if (duration > (step ? last_frame_->duration / 2 : tolerance)) handle_event_(InputGap{duration});
+void SegmentWriter::begin_gap(TimePoint discard_time, const std::optional<IngestedFrame>& last_frame) {
+  interruption_ = Interruption::kLoss;
+  flags_ = {.is_discontinuity = true};
+  if (write_time_ != kNever) return;
+  write_time_ = discard_time;
+  last_frame_ = last_frame;
+}
+
+void SegmentWriter::begin_splice() {
+  interruption_ = std::max(interruption_, Interruption::kSplice);
+  finish_segment(true);
+}
+
+void SegmentWriter::report_gap(TimePoint ingest_time, const std::optional<IngestedFrame>& next) {
+  Duration duration = ingest_time - write_time_;
+  Duration tolerance = Duration::max();
+  if (next) {
+    const Duration offset = std::max<Duration>(ingest_time - next->ingest_time, 0s);  // 0 at the start of a frame.
+    const Duration end_position = std::exchange(start_position_, next->frame.position + offset);
+    if (last_frame_) {
+      const std::optional<Duration> step = measure_step(*next);
+      duration = step.value_or(next->arrival_time - last_frame_->arrival_time) + offset -
+                 (end_position - last_frame_->frame.position);
+      // Timestamps and counters that both continue show a pause of one encoder.
+      if (!step || (next->frame.follows_counter_jump && next->frame.follows_silence)) tolerance = kSpliceTolerance;
+    }
+  }
+  if (std::exchange(interruption_, Interruption::kNone) == Interruption::kLoss || duration > tolerance) {
+    handle_event_(InputGap{std::max(duration, kMinGapDuration)});
+  }
 }
 
 std::optional<Duration> SegmentWriter::measure_step(const IngestedFrame& next) const {

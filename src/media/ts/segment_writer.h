@@ -10,7 +10,8 @@ namespace braidcast {
 struct IngestedFrame {
   Frame frame;
   std::uint16_t pid = kNullPid;
-  TimePoint ingest_time{};
+  TimePoint ingest_time{};  // Of the tables before it, if any.
+  TimePoint arrival_time{};
   Duration duration{};  // An estimate, since the next frame has not arrived.
 };
 
@@ -26,24 +27,30 @@ class SegmentWriter {
   void begin_frame(const Frame& frame, std::uint16_t pid, bool is_cut);
   // Emits the packets that were written.
   void emit_chunk();
-  // Ends the open segment, if any, after the last written frame.
-  void finish_segment();
+  // Ends the open segment, if any, after the last written frame. If `may_lack_frames`, viewers can start at a segment
+  // that no recent frame precedes.
+  void finish_segment(bool may_lack_frames);
   void finish_stream(TimePoint now);
-  // Ends the open segment, and reports the media that is missing before `next`. If only arrival times can measure
-  // that, it has to exceed `tolerance`.
-  void report_gap(const IngestedFrame& next, Duration tolerance);
+  // Requires that no segment is open. The next write_packets reports the gap, and so does that once, however often the
+  // stream breaks until then. `discard_time` and `last_frame` date its start if nothing has been written.
+  void begin_gap(TimePoint discard_time, const std::optional<IngestedFrame>& last_frame);
+  // Ends the open segment. Nothing is lost, but the time until the next frame is a gap if the encoder has restarted.
+  void begin_splice();
   void report_loss() const { handle_event_(InputLoss{}); }
 
   // The ingest time of the open segment, or kNever.
   [[nodiscard]] TimePoint get_ingest_time() const { return segment_ ? segment_->ingest_time : kNever; }
 
  private:
+  enum class Interruption : std::uint8_t { kNone, kSplice, kLoss };
+
   struct OpenSegment {
     TimePoint ingest_time{};
     std::size_t size = 0;
     std::bitset<kPidCount> payload_pids;
   };
 
+  void report_gap(TimePoint ingest_time, const std::optional<IngestedFrame>& next);
   // From `last_frame_` to `next` by their timestamps, or std::nullopt if those are on different clocks.
   [[nodiscard]] std::optional<Duration> measure_step(const IngestedFrame& next) const;
   void finish_segment_at(Duration end_position);
@@ -54,6 +61,8 @@ class SegmentWriter {
   Duration start_position_{};
   Duration arrival_lag_{};  // The media that a stalled feed still owes, and may lose in the burst that follows.
   MediaChunk chunk_;
+  TimePoint write_time_ = kNever;  // The ingest time of the last written packets.
+  Interruption interruption_ = Interruption::kNone;
   std::optional<IngestedFrame> last_frame_;
 };
 

@@ -13,37 +13,27 @@ constexpr std::size_t kMaxCandidateSize = 2048 * kTsPacketSize;
 constexpr Duration kMaxPacketInterval = 300ms;
 // Leaves room for the frame that crosses it.
 constexpr std::size_t kLargeSegmentSize = kMaxSegmentSize / 4 * 3;
-// A gap lasts until the next keyframe, which may be 10 s away.
-constexpr Duration kMaxConcealedIntervalInLongGroup = 170ms;
-// The shortest outage that can become a gap.
-constexpr Duration kMinOutageDuration = kMaxConcealedInterval / 2;
-// A clean splice whose first frame is late by less than this has lost nothing.
-constexpr Duration kSpliceTolerance = 200ms;
+// Packets that continue this long without a PAT or a frame are no fragment of an ordinary stream.
+constexpr Duration kMinFramelessDuration = 1s;
+// A late datagram breaks the counters itself, so its frames directly follow a loss, and are only a little older.
+constexpr Duration kStaleFrameWindow = 300ms;
+constexpr Ticks kMaxStaleFrameAge = 2s;
 
 }  // namespace
 
 void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity continuity) {
-  if (continuity == Continuity::kBroken && last_frame_) {
-    if (!incomplete_frame_time_) release_all_packets();
-    begin_gap();
-    release_all_packets();
-    parser_.restart_stream();
-  }
-  if (continuity == Continuity::kAfterLoss) {
-    parser_.record_loss();
-    writer_.report_loss();
-  }
-  const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
-  has_new_sender_ |= continuity == Continuity::kNewSender;
+  resume_time_ = std::min(resume_time_, now);
+  if (is_loss(continuity)) begin_gap(now, continuity);
   process_timeouts(now);
-  // Only the next frame shows whether these packets belong before or after a gap.
-  if (silence > kMinOutageDuration && kind_ != InputKind::kFile && last_frame_) {
-    const bool is_outage = silence > kMaxPacketInterval || continuity == Continuity::kAfterLoss;
-    incomplete_frame_time_ = is_outage ? now : incomplete_frame_time_.value_or(now);
+  // A stall of all streams does not complete a frame, and the tables before it do not date the frame after it.
+  const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
+  if (silence > kMaxPacketInterval && incomplete_frame_time_) incomplete_frame_time_ = now;
+  if (silence > kMaxPacketInterval && candidate_ && !candidate_->has_frame_start) {
+    candidate_->ingest_time = now;
+    if (candidate_->offset == 0) hold_time_ = now;
   }
   visit_packets(packets, [&](TsPacket packet) { append_packet(now, packet); });
   if (!packets.empty()) monitor_.observe_arrival(now, parser_.get_tables());
-  if (monitor_.lacks_frames()) is_in_gap_ = false;
   writer_.emit_chunk();
 }
 
@@ -57,7 +47,7 @@ void Segmenter::process_timeouts(TimePoint now) {
     if (timeout == get_hold_deadline()) {
       release_all_packets();
     } else {
-      writer_.finish_segment();
+      finish_segment();
     }
   }
   writer_.emit_chunk();
@@ -69,22 +59,25 @@ TimePoint Segmenter::get_next_timeout() const {
 
 TimePoint Segmenter::get_hold_deadline() const {
   if (held_packets_.empty()) return kNever;
-  return hold_time_ + (incomplete_frame_time_ ? kFrameTimeout : kCandidateTimeout);
+  return hold_time_ + (incomplete_frame_time_ && !is_in_gap_ ? kFrameTimeout : kCandidateTimeout);
 }
 
 void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   const PacketAnalysis analysis = parser_.read_packet(packet);
   monitor_.observe_packet(analysis, parser_.get_tables());
-  // It precedes the cut at this packet, which would complete the damaged segment.
-  if ((analysis.follows_packet_loss || analysis.follows_frame_loss) && kind_ != InputKind::kFile) writer_.report_loss();
+  has_new_program_ = awaits_keyframe_ && (has_new_program_ || analysis.changes_program);
+  // The sender's own stream is damaged, but that of a standby may not be. This precedes the cut at this packet, which
+  // would complete the segment.
+  const bool is_damaged = analysis.follows_packet_loss || (analysis.frame && analysis.frame->lacks_reference_pictures);
+  if (is_damaged && kind_ != InputKind::kFile) writer_.report_loss();
   update_candidate(now, packet, analysis.has_boundary_payload);
   if (held_packets_.empty()) hold_time_ = now;
   append_bytes(held_packets_, packet.get_bytes());
 
   if (analysis.has_boundary_payload) {
-    incomplete_frame_time_ =
-        analysis.ends_frame && (analysis.frame || !has_new_sender_) ? std::nullopt : std::optional(now);
-  } else if (!candidate_ && !has_new_sender_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
+    has_boundary_payload_ = true;
+    incomplete_frame_time_ = analysis.ends_frame ? std::nullopt : std::optional(now);
+  } else if (!candidate_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
     incomplete_frame_time_.reset();
   }
   if (analysis.frame) assign_frame(now, *analysis.frame);
@@ -116,79 +109,88 @@ void Segmenter::update_candidate(TimePoint now, TsPacket packet, bool has_bounda
 }
 
 void Segmenter::assign_frame(TimePoint now, Frame frame) {
-  if (!is_in_gap_ && is_stream_broken(frame)) {
-    if (!frame.follows_loss && !has_new_sender_) release_packets();  // The frame before a splice is whole.
-    begin_gap();
-  }
-  // A pipe keeps all of its bytes, so the damaged ones follow the gap, where viewers wait for a keyframe.
-  if (kind_ == InputKind::kPipe && !frame.is_discontinuity && follows_lost_frames(frame))
-    writer_.report_gap({.frame = frame, .ingest_time = now}, {});
   has_pending_discontinuity_ |= frame.is_discontinuity;
-  has_new_sender_ = false;
   const bool can_cut = candidate_ && candidate_->has_frame_start;  // Otherwise a timeout released the frame's start.
+  if (can_cut && is_in_gap_) remove_packets();
   if (can_cut) release_packets();
 
   // The smaller of two intervals ignores a pause before the frame.
   const Duration previous_interval = last_frame_ ? last_frame_->frame.interval : Duration{};
   const Duration duration = previous_interval > 0s ? std::min(frame.interval, previous_interval) : frame.interval;
   // What preceded the first frame of a substitute stream may hold its keyframe, so viewers start there.
-  if (!last_frame_ && parser_.get_tables().get_silent_stream()) writer_.finish_segment();
+  if (!last_frame_ && parser_.get_tables().get_silent_stream()) writer_.finish_segment(true);
   const std::uint16_t pid = parser_.get_tables().get_program().boundary_stream.pid;
   const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
-  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, duration};
+  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, now, duration};
 
   const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();
-  frame.is_discontinuity = has_pending_discontinuity_;
+  if (!is_in_gap_) frame.is_discontinuity = has_pending_discontinuity_;
   const bool is_cut = planner_.add_frame(frame, has_new_pid || size_since_planned_cut_ >= kLargeSegmentSize);
   if (is_cut) size_since_planned_cut_ = 0;
-  if (!can_cut || (is_in_gap_ && !is_entry_point)) return;
+  if (!can_cut) return;
+  if (is_in_gap_ && (is_stale(now, frame) || (!is_entry_point && now < last_ingest_time_ + kGapTimeout))) return;
 
-  if (std::exchange(has_pending_discontinuity_, false) && kind_ != InputKind::kFile) {
-    writer_.report_gap(*last_frame_, std::exchange(has_discarded_packets_, false) ? Duration{} : kSpliceTolerance);
+  // Viewers would skip from a gap to the next keyframe, so a splice elsewhere only sets the flag.
+  if (std::exchange(has_pending_discontinuity_, false) && is_entry_point && kind_ != InputKind::kFile) {
+    writer_.begin_splice();
   }
-  if (std::exchange(is_in_gap_, false) && !candidate_->has_pat) {
+  const bool may_lack_tables = std::exchange(is_in_gap_, false) || has_new_program_;
+  const bool resumes_playback = is_entry_point && std::exchange(awaits_keyframe_, false);
+  if (resumes_playback && may_lack_tables && !candidate_->has_pat) {
     // The gap took the tables, without which a player discards the keyframe.
     const Bytes tables = parser_.get_tables().get_table_packets();
     held_packets_.insert(held_packets_.begin(), tables.begin(), tables.end());
   }
   frame.is_keyframe = is_entry_point;
-  writer_.begin_frame(frame, pid, is_cut);
+  writer_.begin_frame(frame, pid, is_cut || resumes_playback);
 }
 
-// A decoder conceals a short loss better than a wait for the next keyframe would.
-bool Segmenter::is_stream_broken(const Frame& frame) const {
-  if (kind_ != InputKind::kNetwork || !last_frame_) return false;
-  if (frame.is_discontinuity || (has_new_sender_ && frame.follows_loss)) return true;
-  return follows_lost_frames(frame);
+void Segmenter::begin_gap(TimePoint now, Continuity continuity) {
+  if (!incomplete_frame_time_ && writer_.get_ingest_time() != kNever) release_all_packets();
+  writer_.report_loss();
+  const TimePoint discard_time = held_packets_.empty() ? now : hold_time_;
+  if (last_ingest_time_ == kDistantPast) last_ingest_time_ = discard_time;
+  held_packets_.clear();
+  release_all_packets();
+  finish_segment();
+  writer_.begin_gap(discard_time, last_frame_);
+  is_in_gap_ = awaits_keyframe_ = true;
+  resume_time_ = now;
+  if (continuity == Continuity::kAfterLoss) return parser_.record_loss();
+  parser_.restart_stream();
+  released_timestamp_.reset();
 }
 
-bool Segmenter::follows_lost_frames(const Frame& frame) const {
-  if (!last_frame_ || !(has_new_sender_ || frame.follows_loss)) return false;
-  const Duration previous_interval = last_frame_->frame.interval;
-  const Duration limit = monitor_.has_frequent_keyframes() ? kMaxConcealedInterval : kMaxConcealedIntervalInLongGroup;
-  return frame.interval > std::max(limit, previous_interval * 3 / 2);
+bool Segmenter::is_stale(TimePoint now, const Frame& frame) const {
+  if (!released_timestamp_ || now - resume_time_ > kStaleFrameWindow) return false;
+  const Ticks age = subtract_timestamps(*released_timestamp_, frame.timestamp);
+  return frame.is_reordered || (age >= 0s && age <= kMaxStaleFrameAge);
 }
 
-void Segmenter::begin_gap() {
-  writer_.finish_segment();
-  is_in_gap_ = has_pending_discontinuity_ = true;
+void Segmenter::finish_segment() {
+  const bool may_be_fragment = has_boundary_payload_ || parser_.get_tables().get_program().streams.empty();
+  writer_.finish_segment(!may_be_fragment || arrival_time_ - resume_time_ >= kMinFramelessDuration);
 }
 
 void Segmenter::release_packets() {
+  const std::size_t size = candidate_ ? candidate_->offset : held_packets_.size();
+  if (size == 0 || (is_in_gap_ && size < kLargeSegmentSize)) return;
+  is_in_gap_ = false;
+  last_ingest_time_ = std::max(last_ingest_time_, hold_time_);
+  writer_.write_packets(last_ingest_time_, ByteView(held_packets_).first(size), last_frame_);
+  size_since_planned_cut_ += size;
+  if (last_frame_) released_timestamp_ = last_frame_->frame.timestamp;
+  remove_packets();
+}
+
+void Segmenter::remove_packets() {
   const std::size_t size = candidate_ ? std::exchange(candidate_->offset, 0) : held_packets_.size();
-  if (size == 0) return;
-  if (is_in_gap_) {
-    has_discarded_packets_ = true;
-  } else {
-    last_ingest_time_ = std::max(last_ingest_time_, hold_time_);
-    writer_.write_packets(last_ingest_time_, ByteView(held_packets_).first(size), last_frame_);
-    size_since_planned_cut_ += size;
-  }
   held_packets_.erase(held_packets_.begin(), held_packets_.begin() + static_cast<std::ptrdiff_t>(size));
   if (candidate_) hold_time_ = candidate_->ingest_time;
 }
 
 void Segmenter::release_all_packets() {
+  is_in_gap_ = false;
   candidate_.reset();
   incomplete_frame_time_.reset();
   is_after_table_ = false;

@@ -4,7 +4,8 @@
 // segment: a PAT and what follows it until the next video data. The bytes alone determine the cuts. Only a stalled
 // encoder causes an additional one, which moves no other, because a play deadline counts from a segment's first byte.
 //
-// Where a network stream breaks, the incomplete frame and everything up to the next keyframe become a reported gap.
+// At a loss, the incomplete frame and everything up to the next keyframe become a reported gap. Only the caller
+// declares a loss. Without one every packet is passed on, whatever its timestamps and counters say.
 #pragma once
 
 #include "media/ts/cut_planner.h"
@@ -22,6 +23,9 @@ class Segmenter {
   static constexpr Duration kSegmentTimeout = 1250ms;
   // From a frame's first byte until it is passed on although incomplete. A standby has taken over by then.
   static constexpr Duration kFrameTimeout = 2500ms;
+  // From the start of a gap until frames are passed on without a keyframe. Viewers skip them, and so report the missing
+  // media by its deadlines. A keyframe interval of 2 s gives one gap.
+  static constexpr Duration kGapTimeout = 2100ms;
 
   Segmenter(InputKind kind, const InputEventHandler& handle_event)
       : kind_(kind), monitor_(handle_event), writer_(handle_event) {}
@@ -32,9 +36,11 @@ class Segmenter {
 
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] bool is_in_gap() const { return is_in_gap_; }
   // Why viewers cannot play the stream as it is now, or an empty string.
   [[nodiscard]] std::string get_problem() const {
-    return is_in_gap_ ? "input was interrupted; waiting for its next keyframe" : monitor_.get_problem();
+    return awaits_keyframe_ && !monitor_.lacks_frames() ? "input was interrupted; waiting for its next keyframe"
+                                                        : monitor_.get_problem();
   }
 
  private:
@@ -49,11 +55,15 @@ class Segmenter {
   void append_packet(TimePoint now, TsPacket packet);
   void update_candidate(TimePoint now, TsPacket packet, bool has_boundary_payload);
   void assign_frame(TimePoint now, Frame frame);
-  [[nodiscard]] bool is_stream_broken(const Frame& frame) const;
-  [[nodiscard]] bool follows_lost_frames(const Frame& frame) const;
-  void begin_gap();
-  // Passes on the held packets before the candidate, or discards them within a gap.
+  void begin_gap(TimePoint now, Continuity continuity);
+  // Whether `frame` may be from a datagram that arrived after later ones.
+  [[nodiscard]] bool is_stale(TimePoint now, const Frame& frame) const;
+  void finish_segment();
+  // Passes on the held packets before the candidate, except within a gap.
   void release_packets();
+  // Removes the held packets before the candidate.
+  void remove_packets();
+  // Also ends a gap.
   void release_all_packets();
   [[nodiscard]] TimePoint get_hold_deadline() const;
 
@@ -67,16 +77,19 @@ class Segmenter {
 
   Bytes held_packets_;
   TimePoint hold_time_{};
-  TimePoint arrival_time_ = kNever;  // Of the latest packet.
+  TimePoint arrival_time_ = kNever;                  // Of the latest packet.
+  TimePoint resume_time_ = kNever;                   // Of the first packet, or the first after the latest loss.
+  std::optional<std::uint64_t> released_timestamp_;  // Of the latest frame that was passed on.
   TimePoint last_ingest_time_ = kDistantPast;
   std::optional<CutCandidate> candidate_;
   std::optional<TimePoint> incomplete_frame_time_;  // Of the latest packet of a frame that may continue.
   bool is_after_table_ = false;
 
   bool has_pending_discontinuity_ = false;
-  bool has_new_sender_ = false;  // Since the last frame.
+  bool has_boundary_payload_ = false;
   bool is_in_gap_ = false;
-  bool has_discarded_packets_ = false;  // In this gap.
+  bool awaits_keyframe_ = false;  // Since a loss.
+  bool has_new_program_ = false;  // During that wait.
 };
 
 }  // namespace braidcast

@@ -1,35 +1,46 @@
 #include "media/ts/splice_index.h"
 
-#include <bitstream/mpeg/pes.h>
-
-#include <algorithm>
 #include <bit>
+#include <unordered_map>
 #include <utility>
 
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kMaxMarkerCount = 256;  // 2 s at 60 frames per second with audio.
+constexpr Duration kMarkerLifetime = 10s;
+constexpr Duration kMaxLagVariation = 500ms;
 
 }  // namespace
 
-void SpliceIndex::append_packets(ByteView packets) {
+void SpliceIndex::append_packets(TimePoint arrival_time, ByteView packets) {
   visit_packets(packets, [&](TsPacket packet) {
     const std::int64_t offset = std::exchange(size_, size_ + std::ssize(packet.get_bytes()));
-    const ByteView payload = packet.starts_unit() ? packet.get_payload() : ByteView{};
-    if (payload.size() < PES_HEADER_SIZE_PTS || !pes_validate(payload.data()) || !pes_has_pts(payload.data())) return;
-    const std::size_t digest = hash_bytes(payload);
+    if (!packet.has_presentation_timestamp()) return;
+    const std::size_t digest = hash_bytes(packet.get_payload());
+    if (markers_.empty()) first_digest_ = digest;
     const std::int64_t distance = markers_.empty() ? 0 : offset - markers_.back().offset;
-    markers_.push_back({digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset});
-    if (markers_.size() > kMaxMarkerCount) markers_.pop_front();
+    markers_.push_back(
+        {digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset, arrival_time});
+    while (markers_.size() > kMinMarkerCount && arrival_time - markers_.front().arrival_time > kMarkerLifetime) {
+      markers_.pop_front();
+    }
   });
 }
 
 std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& other) const {
-  std::optional<std::int64_t> displacement;  // That of the newest match, because each loss changes it.
-  for (const Marker& marker : markers_) {
-    const auto match = std::ranges::find(other.markers_, marker.digest, &Marker::digest);
-    if (match != other.markers_.end()) displacement = match->offset - marker.offset;
+  std::unordered_multimap<std::size_t, const Marker*> other_markers;
+  for (const Marker& marker : other.markers_) other_markers.emplace(marker.digest, &marker);
+  std::optional<std::int64_t> displacement;
+  Duration min_lag = 2 * kMarkerLifetime;
+  // The newest match counts, because each loss changes the displacement. A looped clip also matches in other rounds,
+  // at a larger lag.
+  for (auto marker = markers_.rbegin(); marker != markers_.rend(); ++marker) {
+    for (auto [match, end] = other_markers.equal_range(marker->digest); match != end; ++match) {
+      const Duration lag = abs(match->second->arrival_time - marker->arrival_time);
+      if (lag + kMaxLagVariation >= min_lag) continue;
+      min_lag = lag;
+      displacement = match->second->offset - marker->offset;
+    }
   }
   return displacement;
 }

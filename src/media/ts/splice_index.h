@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "common/time.h"
 #include "media/ts/packet.h"
 
 namespace braidcast {
@@ -9,21 +10,29 @@ namespace braidcast {
 // Remembers where a feed's recent PES packets started, so that another copy of the feed can be aligned with it.
 class SpliceIndex {
  public:
-  void append_packets(ByteView packets);
+  void append_packets(TimePoint arrival_time, ByteView packets);
 
   // The bytes appended so far.
   [[nodiscard]] std::int64_t get_size() const { return size_; }
+  // Whether enough has been appended for find_displacement to recognize a copy.
+  [[nodiscard]] bool can_align() const { return markers_.size() >= kMinMarkerCount; }
+  // Whether both feeds began with the same PES packet.
+  [[nodiscard]] bool has_same_start(const SpliceIndex& other) const { return first_digest_ == other.first_digest_; }
   // Returns what to add to an offset in this feed to get that of the same byte in `other`, if it is a copy.
   [[nodiscard]] std::optional<std::int64_t> find_displacement(const SpliceIndex& other) const;
 
  private:
+  static constexpr std::size_t kMinMarkerCount = 2;
+
   struct Marker {
     // Of a packet with a timestamp, the previous such packet and their distance: two encoders may have the same audio.
     std::size_t digest;
     std::int64_t offset;
+    TimePoint arrival_time;
   };
 
   std::deque<Marker> markers_;
+  std::size_t first_digest_ = 0;
   std::size_t last_packet_digest_ = 0;
   std::int64_t size_ = 0;
 };

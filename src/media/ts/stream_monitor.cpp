@@ -13,6 +13,7 @@ constexpr Duration kMaxKeyframeInterval = 20s;
 constexpr int kMaxFrameCountBetweenKeyframes = 400;
 // After this many frames at one rate, a pause is more likely a loss than a still picture.
 constexpr int kMinSteadyFrameCount = 50;
+constexpr Duration kMinPauseDuration = 200ms;
 // Under 16 packets at any common bitrate, so a loss would show in the counter.
 constexpr Duration kMinAudioDropout = 45ms;
 constexpr Duration kRateWindow = 8s;
@@ -71,13 +72,19 @@ void StreamMonitor::observe_frame(const Frame& frame) {
   time_without_frames_ = {};
   problems_.erase(Problem::kNoFrames);
   if (frame.is_discontinuity) {
-    log_warning(fmt::format("input has a discontinuity at {:.1f} s: the encoder restarted or its source changed",
-                            to_seconds(frame.position)));
+    log_warning(
+        fmt::format("input has a discontinuity at {:.1f} s: the encoder restarted or paused, its source changed, or an "
+                    "outage ended",
+                    to_seconds(frame.position)));
   }
   observe_frame_interval(frame);
-  if (frame.follows_loss) keyframe_position_ = std::min(keyframe_position_ + frame.interval, frame.position);
+  if (frame.follows_loss || frame.follows_counter_jump) {
+    keyframe_position_ = std::min(keyframe_position_ + frame.interval, frame.position);
+    may_lack_keyframe_ |= frame.follows_loss;
+  }
   const Duration interval = frame.position - keyframe_position_;
-  ++frame_count_since_keyframe_;
+  // Losses that take every keyframe are no reason to let viewers start without one.
+  frame_count_since_keyframe_ = frame.follows_loss && keyframe_count_ > 1 ? 0 : frame_count_since_keyframe_ + 1;
   if (frame.is_keyframe) {
     observe_keyframe(frame);
   } else if (frame_count_since_keyframe_ > kMaxFrameCountBetweenKeyframes &&
@@ -93,16 +100,18 @@ void StreamMonitor::observe_frame(const Frame& frame) {
 void StreamMonitor::observe_frame_interval(const Frame& frame) {
   const Duration excess = frame.interval - std::exchange(frame_interval_, frame.interval);
   const bool has_jump =
-      excess > kMaxConcealedLoss && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
+      excess > kMinPauseDuration && steady_frame_count_ >= kMinSteadyFrameCount && frame.follows_silence;
   steady_frame_count_ = abs(excess) < frame.interval / 2 ? steady_frame_count_ + 1 : 0;
   position_ = frame.position;
   if (position_ - missing_frames_position_ > kRateWindow) problems_.erase(Problem::kMissingFrames);
   if (std::exchange(has_counter_error_, false)) return;
-  if (frame.follows_loss) return report_missing_media("input lacks packets: they are lost before the publisher");
+  if (frame.follows_loss || frame.lacks_reference_pictures) {
+    return report_missing_media("input lacks packets: they are lost before the publisher");
+  }
   if (has_jump) return report_dropout(excess, "frames");
   const Duration duration = dropout_detector_.add_interval(frame.interval);
   if (duration > 0s) report_dropout(duration, "frames");
-  const bool is_still_picture = !frame.may_follow_loss || (excess > kMaxConcealedLoss && !frame.follows_silence);
+  const bool is_still_picture = !frame.may_follow_loss || (excess > kMinPauseDuration && !frame.follows_silence);
   if (is_still_picture && excess > frame.interval / 4 && excess < frame.interval)
     dropout_detector_.record_irregularity();
 }
@@ -120,14 +129,15 @@ void StreamMonitor::report_missing_media(const std::string& message) {
 
 void StreamMonitor::observe_keyframe(const Frame& frame) {
   const Duration interval = frame.position - std::exchange(keyframe_position_, frame.position);
-  has_frequent_keyframes_ = interval > 0s && interval <= kLongKeyframeInterval;
-  if (interval > kLongKeyframeInterval && !std::exchange(has_reported_keyframe_interval_, true)) {
+  if (!std::exchange(may_lack_keyframe_, false) && interval > kLongKeyframeInterval &&
+      !std::exchange(has_reported_keyframe_interval_, true)) {
     log_warning(
         fmt::format("the keyframe interval is {:.3g} s, which delays joins and recovery after a skip by as "
                     "much; set the encoder to 1 or 2 s",
                     to_seconds(interval)));
   }
   frame_count_since_keyframe_ = 0;
+  ++keyframe_count_;
   problems_.erase(Problem::kNoKeyframes);
 
   if (!frame.lacks_parameter_sets) {

@@ -17,7 +17,6 @@ class StreamMonitor {
 
   // Why viewers cannot play the stream as it is now, or an empty string.
   [[nodiscard]] std::string get_problem() const { return problems_.empty() ? "" : problems_.begin()->second; }
-  [[nodiscard]] bool has_frequent_keyframes() const { return has_frequent_keyframes_; }
   // Whether packets have kept arriving for seconds without a recognizable frame.
   [[nodiscard]] bool lacks_frames() const { return problems_.contains(Problem::kNoFrames); }
   // Whether the stream has gone so long without a recognizable keyframe that viewers should not wait for one.
@@ -48,7 +47,8 @@ class StreamMonitor {
   InputEventHandler handle_event_;
   Duration keyframe_position_{};
   int frame_count_since_keyframe_ = 0;
-  bool has_frequent_keyframes_ = false;
+  std::int64_t keyframe_count_ = 0;
+  bool may_lack_keyframe_ = false;  // A loss may have taken one since the last.
   bool has_reported_keyframe_interval_ = false;
   std::map<Problem, std::string> problems_;
   Duration parameter_set_position_{};

@@ -54,12 +54,15 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
     reset_continuity_counters();
   }
 
-  const ByteView payload = packet.get_payload();
-  analysis.has_boundary_payload = pid == program.boundary_stream.pid && !payload.empty() && !is_duplicate(packet);
-  const bool has_counter_jump = !payload.empty() && advance_continuity_counter(packet);
-  // The indicator permits the jump (ITU-T H.222.0, Section 2.4.3.5).
-  analysis.follows_packet_loss = has_counter_jump && !packet.has_discontinuity_indicator();
-  has_loss_ |= analysis.follows_packet_loss;
+  using Step = ContinuityCounter::Step;
+  const auto counter = continuity_counters_.find(pid);
+  const bool is_listed = counter != continuity_counters_.end();
+  const Step step = is_listed ? counter->second.read_packet(packet) : Step::kUnknown;
+  analysis.has_boundary_payload =
+      pid == program.boundary_stream.pid && !packet.get_payload().empty() && step != Step::kDuplicate;
+  analysis.follows_packet_loss = step == Step::kJump;
+  const bool has_counter_jump = step == Step::kJump || (is_listed && packet.has_discontinuity_indicator());
+  has_counter_jump_ |= has_counter_jump;
   if (has_counter_jump || (pid == program.pcr_pid && packet.has_discontinuity_indicator())) {
     frame_timeline_.suspect_discontinuity();
     clock_timeline_.suspect_discontinuity();
@@ -73,11 +76,9 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   if (clock_timestamp) last_pcr_ = clock_timestamp;
   if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt) {
     if (!last_pcr_) clock_timestamp = partial_frame_->timestamp;
-    const bool had_loss = has_loss_;
     analysis.frame = finish_frame(*is_keyframe, packet.is_scrambled());
-    analysis.follows_frame_loss = analysis.frame->follows_loss && !had_loss;
   }
-  analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && !has_loss_ && packet.has_stuffing();
+  analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && packet.has_stuffing();
   if (clock_timestamp) {
     const bool is_jump = clock_timeline_.add_timestamp(*clock_timestamp);
     analysis.clock = {clock_timeline_.get_position(), is_jump};
@@ -87,12 +88,16 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
 
 void StreamParser::record_loss() {
   has_loss_ = true;
+  partial_frame_.reset();
+  frame_number_tracker_.record_loss();
+  continuity_counters_.clear();
+  reset_continuity_counters();
   frame_timeline_.suspect_discontinuity();
 }
 
 void StreamParser::restart_stream() {
   reset_boundary_stream();
-  frame_timeline_.change_clock({});
+  frame_timeline_.suspect_discontinuity();
   clock_timeline_.suspect_discontinuity();
 }
 
@@ -135,17 +140,6 @@ void StreamParser::reset_continuity_counters() {
   }
 }
 
-// One outage in 16 leaves a plausible continuity counter. Unlike a still picture, it also takes the audio.
-bool StreamParser::is_outage(std::uint64_t frame_timestamp) const {
-  const Ticks step = subtract_timestamps(frame_timestamp, frame_timeline_.get_timestamp());
-  const Duration last_step = frame_timeline_.get_last_step();
-  if (!has_frame_timestamps_ || step <= kMaxSkew || last_step == 0s || last_step > kMaxConcealedLoss) return false;
-  const bool has_audio = std::ranges::any_of(tables_.get_program().streams, [&](const ElementaryStream& stream) {
-    return stream.kind == StreamKind::kAudio && continuity_counters_.at(stream.pid).value.has_value();
-  });
-  return has_audio && silence_detector_.get_elapsed_time() < step / 2;
-}
-
 PictureLoss StreamParser::find_picture_loss(const PartialFrame& frame) {
   const ElementaryStream& stream = tables_.get_program().boundary_stream;
   if (stream.kind != StreamKind::kH264Video) return stream.is_video() ? PictureLoss::kUnknown : PictureLoss::kNone;
@@ -157,7 +151,6 @@ PictureLoss StreamParser::find_picture_loss(const PartialFrame& frame) {
 Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   const PartialFrame frame = std::exchange(partial_frame_, std::nullopt).value();
   const PictureLoss picture_loss = find_picture_loss(frame);
-  if (picture_loss == PictureLoss::kCertain || (frame.timestamp && is_outage(*frame.timestamp))) record_loss();
   const Ticks other_stream_progress = silence_detector_.get_elapsed_time();
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
@@ -171,30 +164,13 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
           .is_keyframe = is_keyframe,
           .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
           .timestamp = frame_timeline_.get_timestamp(),
+          .is_reordered = timestamp && *timestamp != frame_timeline_.get_timestamp(),
           .follows_loss = std::exchange(has_loss_, false),
+          .follows_counter_jump = std::exchange(has_counter_jump_, false),
+          .lacks_reference_pictures = picture_loss == PictureLoss::kCertain,
           .may_follow_loss = picture_loss != PictureLoss::kNone,
           .follows_silence = other_stream_progress < frame_timeline_.get_last_step() / 2,
           .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
-}
-
-// A packet may be sent twice (ITU-T H.222.0, Section 2.4.3.3). A restarted encoder may also repeat the counter.
-bool StreamParser::is_duplicate(TsPacket packet) const {
-  const ContinuityCounter& counter = continuity_counters_.at(packet.get_pid());
-  return counter.value == packet.get_continuity_counter() && std::ranges::equal(packet.get_payload(), counter.payload);
-}
-
-// Returns whether the counter jumped. With a new payload, a repeated counter is a jump, unless it never advances.
-bool StreamParser::advance_continuity_counter(TsPacket packet) {
-  const auto entry = continuity_counters_.find(packet.get_pid());
-  if (entry == continuity_counters_.end() || is_duplicate(packet)) return false;
-  ContinuityCounter& counter = entry->second;
-  const std::uint8_t value = packet.get_continuity_counter();
-  const std::optional<std::uint8_t> previous_value = std::exchange(counter.value, value);
-  const ByteView payload = packet.get_payload();
-  counter.payload.assign(payload.begin(), payload.end());
-  if (!previous_value) return false;
-  const bool had_advanced = std::exchange(counter.has_advanced, value != *previous_value);
-  return counter.has_advanced ? ts_check_discontinuity(value, *previous_value) : had_advanced;
 }
 
 // Returns whether the frame is a keyframe, once that is known.
@@ -207,7 +183,10 @@ std::optional<bool> StreamParser::extend_frame(TsPacket packet) {
     partial_frame_->is_header_complete = false;
     partial_frame_->has_random_access_indicator |= packet.has_random_access_indicator();
   }
-  if (!partial_frame_) return std::nullopt;
+  if (!partial_frame_) {
+    frame_number_tracker_.append_data(packet.get_payload());
+    return std::nullopt;
+  }
   PartialFrame& frame = *partial_frame_;
   const ElementaryStream& stream = tables_.get_program().boundary_stream;
   const bool is_keyframe_by_indicator = frame.has_random_access_indicator || !stream.is_video();

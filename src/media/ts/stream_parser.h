@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/ts/continuity_counter.h"
 #include "media/ts/dropout_detector.h"
 #include "media/ts/frame_number_tracker.h"
 #include "media/ts/program_tracker.h"
@@ -13,11 +14,14 @@ struct Frame {
   Duration interval{};  // From the previous frame.
   bool is_keyframe = false;
   bool is_discontinuity = false;
-  std::uint64_t timestamp = 0;        // The stream's own value at `position`, in 90 kHz ticks.
-  bool follows_loss = false;          // Packets are missing since the previous frame's start.
-  bool may_follow_loss = false;       // The coded video does not rule that out.
-  bool follows_silence = false;       // No other stream continued during `interval`.
-  bool lacks_parameter_sets = false;  // Set only for a keyframe.
+  std::uint64_t timestamp = 0;            // The stream's own value at `position`, in 90 kHz ticks.
+  bool is_reordered = false;              // Its own timestamp is lower than that.
+  bool follows_loss = false;              // record_loss was called since the previous frame.
+  bool follows_counter_jump = false;      // In one of the program's streams.
+  bool lacks_reference_pictures = false;  // By the coded video.
+  bool may_follow_loss = false;           // The coded video does not rule out missing pictures.
+  bool follows_silence = false;           // No other stream continued during `interval`.
+  bool lacks_parameter_sets = false;      // Set only for a keyframe.
 };
 
 // A reading of the program's PCR, or of the DTS in a stream without one.
@@ -30,8 +34,7 @@ struct PacketAnalysis {
   bool changes_program = false;
   bool has_boundary_payload = false;  // It carries new data of the boundary stream.
   bool follows_packet_loss = false;   // By the continuity counter of one of the program's streams.
-  bool follows_frame_loss = false;    // By `frame` alone.
-  bool ends_frame = false;            // It visibly ends an undamaged frame. One frame end in 184 is not visible.
+  bool ends_frame = false;            // It visibly ends a frame. One frame end in 184 is not visible.
   std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
   std::optional<ClockSample> clock;
   Duration audio_dropout_duration{};  // Set a few PES packets after the dropout.
@@ -58,20 +61,11 @@ class StreamParser {
     int pes_count = 0;
   };
 
-  struct ContinuityCounter {
-    std::optional<std::uint8_t> value;
-    Bytes payload;  // Of the packet with `value`.
-    bool has_advanced = false;
-  };
-
   bool track_activity(TsPacket packet);
   void reset_boundary_stream();
   void reset_continuity_counters();
-  [[nodiscard]] bool is_outage(std::uint64_t frame_timestamp) const;
   PictureLoss find_picture_loss(const PartialFrame& frame);
   Frame finish_frame(bool is_keyframe, bool is_scrambled);
-  [[nodiscard]] bool is_duplicate(TsPacket packet) const;
-  bool advance_continuity_counter(TsPacket packet);
   std::optional<bool> extend_frame(TsPacket packet);
 
   ProgramTracker tables_;
@@ -86,6 +80,7 @@ class StreamParser {
   std::optional<std::uint64_t> last_pcr_;
   bool has_frame_timestamps_ = false;  // In the current boundary stream.
   bool has_loss_ = false;              // Since the last frame.
+  bool has_counter_jump_ = false;      // The same.
   bool has_frames_ = false;
   bool has_new_boundary_stream_ = false;
 };

@@ -9,12 +9,6 @@ namespace braidcast {
 // The unit of PTS, DTS and the base of the PCR.
 using Ticks = std::chrono::duration<std::int64_t, std::ratio<1, 90'000>>;
 
-// A step of the timestamps by more than this, next to lost packets, is an outage or another source, not a damaged
-// frame.
-inline constexpr std::chrono::milliseconds kMaxConcealedLoss = 200ms;
-// Lost frames are a gap if the frames around them are further apart than this.
-inline constexpr Duration kMaxConcealedInterval = 100ms;
-
 // Returns `later` - `earlier` modulo 2^33, sign-extended.
 constexpr Ticks subtract_timestamps(std::uint64_t later, std::uint64_t earlier) {
   constexpr int kUnusedBitCount = 64 - 33;

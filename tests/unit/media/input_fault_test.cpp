@@ -49,6 +49,7 @@ void PrintTo(const Interruption& interruption, std::ostream* stream) { *stream <
 class InterruptionTest : public InputFaultTest, public testing::WithParamInterface<Interruption> {};
 
 TEST_P(InterruptionTest, BecomesOneGapFromTheLastWholeFrameToTheNextKeyframe) {
+  is_plain_udp = GetParam().continuity == Continuity::kContinuous;
   const Bytes before = send_video(0s, 1200ms);
   send_packets(1200ms, ByteView(builder.build_frame(1200ms + clock_offset, false)).first(2 * kTsPacketSize));
   builder.counters[builder.video_pid] += GetParam().counter_step - 2;
@@ -56,7 +57,7 @@ TEST_P(InterruptionTest, BecomesOneGapFromTheLastWholeFrameToTheNextKeyframe) {
   send_packets(1600ms, builder.build_packets(builder.video_pid, Bytes(300), false), GetParam().continuity);
   send_video(1600ms, 2s);
   const Bytes after = send_video(2s, 4s);
-  segmenter.finish_stream(recorder.now);
+  end_input();
   EXPECT_TRUE(recorder.join_media() == join_bytes({before, after}));
   ASSERT_EQ(recorder.format_flags(), "KKDK");
   EXPECT_EQ(recorder.segments[1].duration, 200ms);
@@ -79,10 +80,11 @@ const Interruption kInterruptions[] = {
 INSTANTIATE_TEST_SUITE_P(Causes, InterruptionTest, testing::ValuesIn(kInterruptions));
 
 TEST_F(InputFaultTest, LossOfTwoFramesIsAGap) {
+  is_plain_udp = true;
   send_video(0s, 1200ms);
   builder.counters[builder.video_pid] += 5;
   send_video(1280ms, 3s);
-  segmenter.finish_stream(recorder.now);
+  end_input();
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
@@ -105,14 +107,18 @@ TEST_F(InputFaultTest, OutageDoesNotCountAsTheSilenceThatCompletesAFrame) {
   EXPECT_TRUE(recorder.join_media() == before);
 }
 
-TEST_F(InputFaultTest, ShorterLossIsPassedOnAndAnnouncedBeforeItsSegmentEnds) {
-  send_video(0s, 1960ms);
+TEST_F(InputFaultTest, ShortestLossIsAGapAndAnnouncedBeforeItsSegmentEnds) {
+  is_plain_udp = true;
+  const Bytes first = send_video(0s, 1960ms);
   builder.counters[builder.video_pid] += 5;
-  send_video(2s, 6200ms);
-  send_video(6200ms, 8s, Continuity::kAfterLoss);
-  finish_stream();
-  EXPECT_TRUE(recorder.gaps.empty());
-  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 6));
+  const Bytes second = send_video(2s, 6200ms);
+  send_video(6200ms, 7s, Continuity::kAfterLoss);
+  const Bytes third = send_video(7s, 8s);
+  const Bytes fourth = send_video(8s, 9s, Continuity::kAfterLoss);
+  end_input();
+  EXPECT_TRUE(recorder.join_media() == join_bytes({first, second, third, fourth}));
+  EXPECT_THAT(recorder.gaps, ElementsAre(40ms, 800ms, 1ms));
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 6, 7));
 }
 
 TEST_F(InputFaultTest, LosesNothingToAStallOrANewAddress) {
@@ -125,11 +131,13 @@ TEST_F(InputFaultTest, LosesNothingToAStallOrANewAddress) {
   EXPECT_TRUE(recorder.gaps.empty());
 }
 
-TEST_F(InputFaultTest, TellsAnOutageWithMatchingCountersFromAStillPictureByTheAudio) {
+TEST_F(InputFaultTest, TellsAnOutageWithMatchingMediaCountersFromAStillPictureByTheTables) {
+  is_plain_udp = true;
   clock_offset = 0s;
   send_video(0s, 1s);
   send_audio(1s, 3s);
   send_video(3s, 4s);
+  builder.counters[kPatPid] += 5;
   send_video(9s, 10s);
   finish_stream();
   EXPECT_THAT(recorder.gaps, ElementsAre(5s));
@@ -148,7 +156,7 @@ TEST_F(InputFaultTest, NamesAShortOutageWithMatchingCounters) {
 
 TEST_F(InputFaultTest, NamesALossThatOnlyTheTransportShows) {
   send_video(0s, 1s);
-  send_video(1040ms, 2s, Continuity::kAfterLoss);
+  send_video(1040ms, 3s, Continuity::kAfterLoss);
   EXPECT_THAT(get_problem(), HasSubstr("lacks packets"));
 }
 
@@ -178,7 +186,7 @@ TEST_F(InputFaultTest, ResumesWithTheTablesThatTheGapTook) {
   send_packets(1s, join_bytes({tables, builder.build_frame(0ms, false)}), Continuity::kBroken);
   const Bytes keyframe = builder.build_frame(40ms, true);
   send_packets(1040ms, keyframe);
-  segmenter.finish_stream(recorder.now);
+  end_input();
   ASSERT_EQ(recorder.format_flags(), "KD");
   EXPECT_EQ(recorder.segments[1].media, join_bytes({tables, keyframe}));
 }
@@ -199,6 +207,7 @@ TEST_F(InputFaultTest, CutsByAudioWhenTheListedVideoIsAbsentOrUnreadable) {
   for (const auto& [size, starts_unit] : {std::pair(0, false), {368, false}, {368, true}}) {
     recorder = {};
     input.clear();
+    detector = {};
     segmenter = Segmenter(InputKind::kNetwork, recorder.make_handler());
     send_audio(0s, 10s, Bytes(size, 0x55), starts_unit);
     finish_stream();

@@ -13,6 +13,8 @@ using testing::Not;
 
 class InputLossDetectorTest : public SegmenterTest {
  protected:
+  InputLossDetectorTest() { is_plain_udp = true; }
+
   // Sends 3 s with tables every 120 ms, and nothing from 1.2 s to `resume_time`. The video's counter has no jump.
   void send_stream(Duration resume_time, bool loses_tables) {
     for (Duration time{}; time < 3s; time += 40ms) {
@@ -22,14 +24,9 @@ class InputLossDetectorTest : public SegmenterTest {
       if (is_missing) continue;
       append_bytes(packets, builder.build_frame(time, time % 1s == 0s));
       append_bytes(packets, builder.build_pes(builder.audio_pid, time, Bytes(100)));
-      detector.add_run({TimePoint{time}, packets});
-      for (const PacketRun& run : detector.take_runs(TimePoint{time})) {
-        send_packets(run.ingest_time.time_since_epoch(), run.packets, run.continuity);
-      }
+      send_packets(time, packets);
     }
   }
-
-  InputLossDetector detector;
 };
 
 TEST_F(InputLossDetectorTest, OutageThatOnlyALaterPatShowsIsAGap) {
@@ -37,11 +34,15 @@ TEST_F(InputLossDetectorTest, OutageThatOnlyALaterPatShowsIsAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
-TEST_F(InputLossDetectorTest, OutageBeforeAPipeIsAGapAndAllBytesPass) {
+TEST_F(InputLossDetectorTest, OutageBeforeAPipeIsAnnouncedAndAllBytesArePlayed) {
+  is_plain_udp = false;
   segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
-  send_stream(1600ms, true);
+  send_frames(0s, 30, 25);
+  builder.counters[builder.video_pid] += 5;
+  send_packets(1600ms, builder.build_frame(1600ms, false));
   finish_stream();
-  EXPECT_THAT(recorder.gaps, ElementsAre(400ms));
+  EXPECT_TRUE(recorder.gaps.empty());
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1));
 }
 
 TEST_F(InputLossDetectorTest, FramesThatTheEncoderDroppedCostNothing) {
@@ -53,11 +54,6 @@ TEST_F(InputLossDetectorTest, FramesThatTheEncoderDroppedCostNothing) {
 // Losses that leave every continuity counter intact.
 class HiddenLossTest : public InputLossDetectorTest {
  protected:
-  void send_run(Duration time, Bytes packets) {
-    detector.add_run({TimePoint{time}, std::move(packets)});
-    for (const PacketRun& run : detector.take_runs(kNever)) send_packets(time, run.packets, run.continuity);
-  }
-
   // Sends 5 s of H.264 with a keyframe every second, without the frames of `missing_indexes`.
   void send_video(const std::set<int>& missing_indexes, bool are_coded) {
     const Bytes sps{0, 0, 0, 1, 0x67, 0x42, 0xC0, 0x0B, 0xDA, 0x08, 0x2F, 0xE5, 0x84};  // frame_num has 4 bits.
@@ -67,10 +63,10 @@ class HiddenLossTest : public InputLossDetectorTest {
       if (is_missing) continue;
       const Duration time = index * 40ms;
       const auto header = static_cast<std::uint8_t>(0b1'1'1'0000'1 | frame_number << 1);
-      if (index % 25 == 0) send_run(time, builder.build_tables());
+      if (index % 25 == 0) send_packets(time, builder.build_tables());
       const Bytes frame = index % 25 == 0 ? join_bytes({sps, kPps, Bytes{0, 0, 1, 0x65, 0x88, 0x84, 0x55}})
                                           : Bytes{0, 0, 1, 0x41, header, 0x55, 0x55};
-      send_run(time, builder.build_pes(builder.video_pid, time, frame));
+      send_packets(time, builder.build_pes(builder.video_pid, time, frame));
     }
   }
 
@@ -87,9 +83,9 @@ class HiddenLossTest : public InputLossDetectorTest {
     }
     for (std::size_t index = 0; index < audio.size() / kTsPacketSize; ++index) {
       const Duration time = index * 10ms;
-      if (index % 4 == 0) send_run(time, join_bytes({builder.build_tables(), builder.build_frame(time, true)}));
+      if (index % 4 == 0) send_packets(time, join_bytes({builder.build_tables(), builder.build_frame(time, true)}));
       if (index >= first_lost_index && index < first_lost_index + 16) continue;
-      send_run(time, join_bytes({ByteView(audio).subspan(index * kTsPacketSize, kTsPacketSize)}));
+      send_packets(time, join_bytes({ByteView(audio).subspan(index * kTsPacketSize, kTsPacketSize)}));
     }
   }
 
@@ -98,9 +94,9 @@ class HiddenLossTest : public InputLossDetectorTest {
     for (Duration time{}; time < 2s; time += 40ms) {
       Bytes pcr_packet = builder.build_packets(0x50, Bytes(1), false);
       tsaf_set_pcr(pcr_packet.data(), time / 1ms * 90);
-      send_run(time, join_bytes({pcr_packet, builder.build_tables(),
-                                 builder.build_frame(time, true, time == 1s ? 5000 - 16 * 184 : 5000),
-                                 builder.build_packets(kNullPid, Bytes(has_null_packets ? 184 : 0), false)}));
+      send_packets(time, join_bytes({pcr_packet, builder.build_tables(),
+                                     builder.build_frame(time, true, time == 1s ? 5000 - 16 * 184 : 5000),
+                                     builder.build_packets(kNullPid, Bytes(has_null_packets ? 184 : 0), false)}));
     }
   }
 };
@@ -110,9 +106,9 @@ TEST_F(HiddenLossTest, LostReferencePicturesAreAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
-TEST_F(HiddenLossTest, OneLostReferencePictureDamagesItsSegment) {
+TEST_F(HiddenLossTest, OneLostReferencePictureIsAGap) {
   send_video({55}, true);
-  finish_stream();
+  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
   EXPECT_THAT(recorder.damaged_indexes, ElementsAre(2));
   EXPECT_THAT(segmenter.get_problem(), HasSubstr("lacks packets"));
 }
@@ -141,7 +137,8 @@ TEST_F(HiddenLossTest, AudioTimestampsShowALostPesPacket) {
 
 TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
   send_audio(165);
-  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1));
+  EXPECT_EQ(recorder.damaged_indexes.at(0), 1);
+  EXPECT_GT(recorder.segments.at(2).gap, 0s);
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {
@@ -155,11 +152,12 @@ TEST_F(HiddenLossTest, SmallerFrameOfAVariableRateMultiplexIsNoLoss) {
 }
 
 TEST_F(InputLossDetectorTest, HoldEndsWithoutAPat) {
-  for (const Duration time : {0s, 1s}) detector.add_run({TimePoint{time}, builder.build_frame(time, true)});
-  const TimePoint end_time = TimePoint{1s} + InputLossDetector::kMaxHoldDuration;
-  EXPECT_EQ(detector.take_runs(end_time - 1us).size(), 1);
-  EXPECT_EQ(detector.get_hold_time(), TimePoint{1s});
-  EXPECT_EQ(detector.take_runs(end_time).at(0).ingest_time, TimePoint{1s});
+  send_frames(0s, 25, 3);
+  detector.add_run({.ingest_time = TimePoint{2s}, .packets = builder.build_frame(2s, true), .is_unverified = true});
+  const TimePoint end_time = TimePoint{2s} + InputLossDetector::kMaxHoldDuration;
+  detector.take_runs(end_time - 1us);
+  EXPECT_EQ(detector.get_hold_time(), TimePoint{2s});
+  EXPECT_EQ(detector.take_runs(end_time).at(0).ingest_time, TimePoint{2s});
 }
 
 }  // namespace

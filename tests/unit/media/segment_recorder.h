@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "media/input_event.h"
 #include "media/ts/packet.h"
@@ -14,6 +15,7 @@ struct RecordedSegment {
   Bytes media;
   SegmentFlags flags;
   Duration duration{};
+  Duration gap{};  // Before it.
 };
 
 // Collects input events as a publisher would receive them.
@@ -22,6 +24,7 @@ struct SegmentRecorder {
   std::optional<RecordedSegment> open_segment;
   std::vector<RecordedSegment> segments;
   std::vector<Duration> gaps;
+  Duration pending_gap{};                    // Since the last finished segment.
   std::vector<std::size_t> damaged_indexes;  // Of `segments`, once for each InputLoss.
   std::string log;
   std::string error;
@@ -31,18 +34,19 @@ struct SegmentRecorder {
       if (!open_segment) open_segment = RecordedSegment{.ingest_time = chunk->ingest_time};
       append_bytes(open_segment->media, chunk->media);
     } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
-      segments.push_back(
-          {open_segment.value().ingest_time, now, std::move(open_segment->media), end->flags, end->duration});
+      segments.push_back({open_segment.value().ingest_time, now, std::move(open_segment->media), end->flags,
+                          end->duration, std::exchange(pending_gap, {})});
       open_segment.reset();
     } else if (const auto* gap = std::get_if<InputGap>(&event)) {
       if (open_segment) throw std::logic_error("InputGap inside a segment");
       gaps.push_back(gap->duration);
+      pending_gap += gap->duration;
     } else if (std::holds_alternative<InputLoss>(event)) {
       damaged_indexes.push_back(segments.size());
     } else if (const auto* entry = std::get_if<LogEvent>(&event)) {
       log += (entry->level == LogEvent::Level::kWarning ? "warning: " : "") + entry->message + '\n';
-    } else {
-      error = std::get<FinishedEvent>(event).error;
+    } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
+      error = finished->error;
     }
   }
 

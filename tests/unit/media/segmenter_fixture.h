@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "media/ts/input_loss_detector.h"
 #include "media/ts/segmenter.h"
 #include "segment_recorder.h"
 #include "stream_builder.h"
@@ -19,9 +20,16 @@ class SegmenterTest : public testing::Test {
   }
 
   void send_packets(Duration time, ByteView packets, Continuity continuity = Continuity::kContinuous) {
-    advance_time(time);
-    segmenter.append_packets(recorder.now, packets, continuity);
     append_bytes(input, packets);
+    detector.add_run({TimePoint{time}, join_bytes({packets}), continuity, is_plain_udp});
+    forward_runs(TimePoint{time});
+  }
+
+  void forward_runs(TimePoint now) {
+    for (const PacketRun& run : detector.take_runs(now)) {
+      advance_time(run.ingest_time.time_since_epoch());
+      segmenter.append_packets(recorder.now, run.packets, run.continuity);
+    }
   }
 
   // Sends frames in real time from `start_time`, each keyframe after the tables.
@@ -33,11 +41,18 @@ class SegmenterTest : public testing::Test {
     }
   }
 
-  void finish_stream() {
+  void end_input() {
+    forward_runs(kNever);
     segmenter.finish_stream(recorder.now);
+  }
+
+  void finish_stream() {
+    end_input();
     EXPECT_TRUE(recorder.join_media() == input);
   }
 
+  bool is_plain_udp = false;
+  InputLossDetector detector;
   StreamBuilder builder;
   SegmentRecorder recorder;
   Segmenter segmenter{InputKind::kNetwork, recorder.make_handler()};

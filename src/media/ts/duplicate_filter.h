@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+
+#include "media/ts/filler_gate.h"
+
+namespace braidcast {
+
+// Finds the plain UDP datagrams that the network has duplicated. Equal bytes alone do not prove that, because null
+// packets, filler data and still pictures repeat too.
+class DuplicateFilter {
+ public:
+  enum class Verdict : std::uint8_t { kNew, kRepeated, kDuplicate };
+
+  // The first whole packet of `datagram` is expected at `packet_offset`.
+  Verdict read_datagram(TimePoint now, ByteView datagram, std::size_t packet_offset);
+
+ private:
+  // Returns how many bytes after the start of `packets` an intact stream can have them again.
+  std::int64_t compute_min_period(ByteView packets);
+
+  MediaDetector media_detector_;
+  // By the digest of each recent datagram: the stream offset below which the same bytes are a duplicate.
+  std::unordered_map<std::size_t, std::int64_t> end_offsets_;
+  std::deque<std::pair<TimePoint, std::size_t>> expiry_times_;
+  std::int64_t offset_ = 0;
+};
+
+}  // namespace braidcast

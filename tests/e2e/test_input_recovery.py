@@ -1,0 +1,73 @@
+"""An input delivers what it has received, and resumes by itself."""
+import signal
+import socket
+import subprocess
+import time
+
+from feeds import DATAGRAM_SIZE
+from namespaces import Machine
+from players import compute_frame_checksums, start_encoder
+from processes import allocate_address, wait_until
+from streams import FFMPEG, assert_same_bytes
+from test_encoders import FRAME_RATE, run_cases, start_network_publisher
+
+CLIP_DURATION_S = 6
+
+
+def check_srt_close(deployment, viewer, path):
+    address = allocate_address()
+    publisher = start_network_publisher(deployment, f"srt://{address}?mode=listener&latency_ms=3000")
+    assert start_encoder(deployment, path, "-f", "mpegts", f"srt://{address}").wait(60) == 0
+    publisher.wait_for_log(r"(?s)connection with \S+ closed.*no input")
+    wait_until(lambda: len(viewer.read_events("played")) == len(publisher.read_events("published")), "playback")
+    frame_count = (CLIP_DURATION_S - 1) * FRAME_RATE  # ffmpeg may close before it has sent its last frames.
+    assert compute_frame_checksums(viewer.output_path)[:frame_count] == compute_frame_checksums(path)[:frame_count]
+
+
+def check_srt_sender(deployment, viewer, path, options, outage_s=0):
+    srt_address, (host, port) = allocate_address(), allocate_address().split(":")
+    publisher = start_network_publisher(deployment, f"srt://{srt_address}?mode=listener")
+    sender = deployment.start_process("srt", ["srt-live-transmit", f"udp://{host}:{port}",
+                                              f"srt://{srt_address}?{options}"])
+    sender.wait_for_log("SRT target connected")
+    media = path.read_bytes()
+    with socket.socket(type=socket.SOCK_DGRAM) as output:
+        for offset in range(0, len(media), DATAGRAM_SIZE):
+            output.sendto(media[offset:offset + DATAGRAM_SIZE], (host, int(port)))
+            time.sleep(CLIP_DURATION_S * DATAGRAM_SIZE / len(media))
+    sender.send_signal(signal.SIGSTOP)
+    time.sleep(outage_s)
+    sender.send_signal(signal.SIGCONT)
+    wait_until(lambda: viewer.output_path.stat().st_size >= len(media), "the whole stream")
+    assert_same_bytes(viewer.output_path, path)
+    assert "closed" not in publisher.read_log()
+
+
+def test_srt_delivers_what_it_has_received(tmp_path):
+    path = tmp_path / "clip.ts"
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", f"testsrc2=size=128x72:rate={FRAME_RATE}", "-t", str(CLIP_DURATION_S),
+                    "-c:v", "libx264", "-preset", "ultrafast", "-g", str(FRAME_RATE), "-b:v", "100k",
+                    "-muxrate", "400k", path], check=True)
+    checks = {
+        "close": lambda *roles: check_srt_close(*roles, path),
+        "untimed_delivery": lambda *roles: check_srt_sender(*roles, path, "tsbpdmode=0"),
+        "outage": lambda *roles: check_srt_sender(*roles, path, "latency=10000&peeridletimeo=30000", outage_s=7),
+    }
+    run_cases(tmp_path, lambda deployment, viewer, name: checks[name](deployment, viewer), checks)
+
+
+def test_multicast_resumes_after_its_interface_is_created_again(deployment, sample_path, tmp_path):
+    hosts_path = tmp_path / "hosts"
+    hosts_path.touch()
+    host = Machine(deployment, hosts_path)
+    Machine(deployment, hosts_path, neighbor=host)
+    publisher = host.start_role("publish", "--key", deployment.publisher_key_path, "--listen", "127.0.0.1:7000",
+                                "--input", "udp://239.1.1.1:5000?interface=eth0")
+    publisher.wait_for_log("listening")
+    host.configure_network("link delete eth0")
+    encoder = Machine(deployment, hosts_path, neighbor=host)
+    host.configure_network("address add 192.0.2.1/24 dev eth0")
+    encoder.configure_network("address add 192.0.2.9/24 dev eth0", "route add default dev eth0")
+    deployment.start_process("encoder", [*encoder.prefix, *FFMPEG, "-re", "-stream_loop", "-1", "-i", sample_path, "-c",
+                                         "copy", "-f", "mpegts", "udp://239.1.1.1:5000"])
+    publisher.wait_for_log("receiving input from 192.0.2.9")

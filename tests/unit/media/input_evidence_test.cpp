@@ -1,0 +1,414 @@
+// A proven loss is a gap however short it is, and without one no packet is discarded.
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "common/random.h"
+#include "datagram_feed.h"
+
+namespace braidcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Datagrams = std::vector<TimedDatagram>;
+
+Bytes join_datagrams(const Datagrams& datagrams) {
+  Bytes bytes;
+  for (const TimedDatagram& datagram : datagrams) append_bytes(bytes, datagram.bytes);
+  return bytes;
+}
+
+// An encoder of H.264 at 25 frames per second, which ends a datagram with each frame.
+class InputEvidenceTest : public testing::Test {
+ protected:
+  void send_packets(ByteView packets, std::size_t datagram_size = 4 * kTsPacketSize) {
+    for (std::size_t offset = 0; offset < packets.size(); offset += datagram_size) {
+      datagrams.push_back(
+          {time, join_bytes({packets.subspan(offset, std::min(datagram_size, packets.size() - offset))})});
+    }
+  }
+
+  Bytes draw_bytes(std::size_t size) {
+    Bytes bytes(size);
+    for (std::uint8_t& byte : bytes) byte = static_cast<std::uint8_t>(random.draw_bits() | 0x10);
+    return bytes;
+  }
+
+  Bytes encode_picture(bool is_keyframe) {
+    frame_number = is_keyframe ? 0 : (frame_number + 1) % 16;
+    const auto header = static_cast<std::uint8_t>(0b1'1'1'0000'1 | frame_number << 1);
+    if (!is_keyframe) return join_bytes({Bytes{0, 0, 1, 0x41, header}, draw_bytes(picture_size)});
+    const Bytes sps{0, 0, 0, 1, 0x67, 0x42, 0xC0, 0x0B, 0xDA, 0x08, 0x2F, 0xE5, 0x84};       // frame_num has 4 bits.
+    const Bytes long_sei = join_bytes({Bytes{0, 0, 1, 0x06, 6, 1, 0xC4}, draw_bytes(800)});  // A recovery point.
+    return join_bytes({sps, kPps, long_sei, Bytes{0, 0, 1, 0x65, 0x88, 0x84}, draw_bytes(picture_size)});
+  }
+
+  void encode_until(Duration end_time) {
+    for (; time < end_time; time += 40ms) {
+      const bool is_keyframe = time % keyframe_interval == 0s;
+      Bytes packets = is_keyframe || time % 200ms == 0s ? builder.build_tables() : Bytes{};
+      if (time % frame_interval == 0s) {
+        append_bytes(packets, builder.build_pes(builder.video_pid, time + clock_offset, encode_picture(is_keyframe)));
+      }
+      send_packets(packets);
+      if (time % 200ms == 80ms)
+        send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
+    }
+  }
+
+  Datagrams::iterator find_datagram(Duration send_time) {
+    return std::ranges::lower_bound(datagrams, send_time, {}, &TimedDatagram::time);
+  }
+
+  void expect_exact_delivery(const Bytes& source) const {
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_TRUE(recorder.join_media() == source);
+    EXPECT_THAT(recorder.gaps, IsEmpty());
+  }
+
+  void expect_exact_delivery_over_rtp() {
+    const Bytes source = join_datagrams(datagrams);
+    add_rtp_headers(datagrams);
+    expect_exact_delivery(source);
+  }
+
+  void expect_exact_delivery_over_udp_and_rtp() {
+    expect_exact_delivery(join_datagrams(datagrams));
+    expect_exact_delivery_over_rtp();
+  }
+
+  // Adds those of `originals` that were sent from `start_time` on, from another sender.
+  void add_copy(const Datagrams& originals, Duration start_time, Duration lag) {
+    for (const TimedDatagram& original : originals) {
+      if (original.time >= start_time) datagrams.push_back({original.time + lag, original.bytes, 0, "copy"});
+    }
+  }
+
+  Random random{1};
+  StreamBuilder builder;
+  Datagrams datagrams;
+  Duration time{};
+  Duration clock_offset = 100s;
+  Duration frame_interval = 40ms;
+  Duration keyframe_interval = 1s;
+  std::size_t picture_size = 2000;
+  int frame_number = 0;
+};
+
+using ProvenLossTest = InputEvidenceTest;
+
+TEST_F(ProvenLossTest, OutageWithinTheHeadersOfAKeyframeLastsUntilTheNextKeyframe) {
+  encode_until(4s);
+  const SourceStream source(join_datagrams(datagrams));
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(2s) + 1, find_datagram(2320ms));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  EXPECT_THAT(recorder.gaps, ElementsAre(1s));
+}
+
+TEST_F(ProvenLossTest, SecondOutageWithinTheKeyframeThatEndsAGapCountsOnce) {
+  encode_until(5s);
+  const SourceStream source(join_datagrams(datagrams));
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(2s) + 3, find_datagram(2900ms));
+  datagrams.erase(find_datagram(1200ms), find_datagram(2s));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  EXPECT_THAT(recorder.gaps, ElementsAre(1800ms));
+}
+
+TEST_F(ProvenLossTest, LossBetweenTheFramesOfASlideShowIsAGap) {
+  frame_interval = 1s;
+  encode_until(6s);
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(3300ms), find_datagram(3900ms));
+  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(800ms));
+}
+
+TEST_F(ProvenLossTest, LossDuringAStillPictureIsAGap) {
+  encode_until(1s);
+  frame_interval = 8s;
+  encode_until(9s);
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(5s), find_datagram(8s));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  ASSERT_EQ(recorder.gaps.size(), 1);
+  EXPECT_NEAR(to_seconds(recorder.gaps[0]), 3, 0.1);
+}
+
+TEST_F(ProvenLossTest, FragmentBeforeADropoutIsNoEntryPoint) {
+  encode_until(4s);
+  datagrams.erase(find_datagram(400ms), find_datagram(2120ms));
+  datagrams.erase(datagrams.begin(), find_datagram(360ms));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_EQ(recorder.format_flags(), "-dK");
+  EXPECT_EQ(recorder.segments.at(1).gap + recorder.segments[1].duration, 3s - 360ms);
+}
+
+TEST_F(ProvenLossTest, GapStartsWhereAnAudioDatagramWasLostAlthoughOnlyTheNextShowsIt) {
+  encode_until(4s);
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.erase(find_datagram(1920ms) - 1);
+  EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams)));
+}
+
+TEST_F(ProvenLossTest, SegmentsFollowAGapBeforeItsDeadlineWithoutAKeyframe) {
+  keyframe_interval = 10s;
+  encode_until(11s);
+  const SourceStream source(join_datagrams(datagrams));
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(1200ms));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  EXPECT_GT(recorder.segments.at(2).gap, 0s);
+  EXPECT_LT(recorder.segments[2].ingest_time, TimePoint{3400ms});
+
+  datagrams.erase(find_datagram(2s), datagrams.end());
+  const RecordedSegment last = ingest_datagrams(datagrams).segments.at(2);
+  EXPECT_FALSE(last.flags.starts_with_keyframe);
+  EXPECT_EQ(last.gap + last.duration, 800ms);
+}
+
+TEST_F(ProvenLossTest, LossThatKeepsTheAlignmentJoinsNoPackets) {
+  encode_until(4s);
+  const SourceStream source(join_datagrams(datagrams));
+  for (std::ptrdiff_t index = 40; index < 87; ++index) {
+    datagrams = source.split_datagrams(1472);
+    datagrams.erase(datagrams.begin() + index, datagrams.begin() + index + 47);
+    EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))) << "index=" << index;
+  }
+}
+
+TEST_F(ProvenLossTest, RestartIsMeasuredFromTheLastFrameAlthoughTablesFollowedIt) {
+  encode_until(2s);
+  send_packets(builder.build_tables());
+  time += 600ms;
+  clock_offset = 0s;
+  keyframe_interval = 200ms;
+  builder = {};
+  send_packets(builder.build_packets(0x11, Bytes(100)));  // ffmpeg starts with its SDT.
+  encode_until(4s);
+  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(600ms));
+}
+
+using IntactInputTest = InputEvidenceTest;
+
+TEST_F(IntactInputTest, StallOfTheSourceAndLongStillPictureCostNothing) {
+  for (const Duration pause : {1520ms, 11'000ms, 11'880ms}) {  // A keyframe follows the last.
+    encode_until(time + 1200ms);
+    time += pause;
+  }
+  encode_until(time + 1s);
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, NewTimeBaseWithinAGroupOfPicturesCostsNothing) {
+  encode_until(1320ms);
+  clock_offset += 1000s;
+  encode_until(3s);
+  EXPECT_EQ(ingest_datagrams(datagrams).format_flags(), "KKdK");
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, PesPacketMayHaveSeveralPictures) {
+  encode_until(1240ms);
+  send_packets(builder.build_pes(builder.video_pid, time + clock_offset,
+                                 join_bytes({encode_picture(false), encode_picture(false), encode_picture(false)})));
+  time += 120ms;
+  encode_until(3s);
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, SequenceNumbersOverruleASpliceWithoutAnIdrPicture) {
+  encode_until(1200ms);
+  time += 280ms;
+  frame_number += 7;
+  builder.counters[builder.video_pid] += 3;
+  encode_until(3s);
+  expect_exact_delivery_over_rtp();
+}
+
+TEST_F(IntactInputTest, CountersMayRestartWithEachChunk) {
+  for (int index = 0; index < 5; ++index) {
+    builder.counters.clear();
+    frame_interval = 200ms;
+    encode_until(time + 200ms);
+    frame_interval = 40ms;
+    encode_until(time + 1800ms);
+  }
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, CountersOfTablesMayBeConstantOrArbitrary) {
+  while (time < 4s) {
+    builder.counters[kPatPid] = 0;
+    builder.counters[builder.pmt_pid] += 3;
+    encode_until(time + 200ms);
+  }
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, DuplicatedPlainDatagramsAreDiscarded) {
+  encode_until(3s);
+  const Datagrams originals = std::exchange(datagrams, {});
+  for (const TimedDatagram& original : originals) datagrams.insert(datagrams.end(), 2, original);
+  expect_exact_delivery(join_datagrams(originals));
+}
+
+TEST_F(IntactInputTest, SourcePortMayChangeWithinAPacket) {
+  encode_until(3s);
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams = source.split_datagrams(1472);
+  for (TimedDatagram& datagram : std::span(datagrams).subspan(60)) datagram.sender = "translated";
+  expect_exact_delivery(source.bytes);
+}
+
+using FeedCopyTest = InputEvidenceTest;
+
+TEST_F(FeedCopyTest, CopyThatStartsAfterTheFirstSenderStopsContinuesAtTheNextByte) {
+  encode_until(5s);
+  const Datagrams originals = datagrams;
+  for (const Duration start_time : {1750ms, 2200ms}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(2500ms), datagrams.end());
+    add_copy(originals, start_time, 800ms);
+    expect_exact_delivery(join_datagrams(originals));
+  }
+}
+
+TEST_F(FeedCopyTest, EncoderThatRestartsWithTheSameClipIsNoCopy) {
+  encode_until(2s);
+  add_copy(Datagrams(datagrams), 0s, 3s);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+  EXPECT_THAT(recorder.gaps, ElementsAre(1s));
+}
+
+TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {
+  while (time < 4s) {
+    encode_until(time + 40ms);
+    for (std::uint16_t pid = 0x100; pid < 0x120; ++pid) send_packets(builder.build_pes(pid, time, draw_bytes(100)));
+  }
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(2500ms), datagrams.end());
+  add_copy(originals, 0s, 900ms);
+  expect_exact_delivery(join_datagrams(originals));
+}
+
+TEST_F(FeedCopyTest, PauseOfTwoIntactCopiesCostsNothing) {
+  for (const Duration pause : {600ms, 1600ms}) {
+    encode_until(time + 1320ms);
+    time += pause;
+  }
+  encode_until(7s);
+  const Datagrams originals = datagrams;
+  add_copy(originals, 0s, 200ms);
+  expect_exact_delivery(join_datagrams(originals));
+}
+
+using RtpRecoveryTest = InputEvidenceTest;
+
+TEST_F(RtpRecoveryTest, FasterPathMayReturnAfterALongOutage) {
+  encode_until(15s);
+  const Bytes source = join_datagrams(datagrams);
+  add_rtp_headers(datagrams);
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(1s), find_datagram(13'300ms));
+  add_copy(originals, 0s, 400ms);
+  expect_exact_delivery(source);
+}
+
+TEST_F(RtpRecoveryTest, FirstPacketMayArriveLate) {
+  encode_until(2s);
+  datagrams[0].time = 400ms;
+  expect_exact_delivery_over_rtp();
+}
+
+TEST_F(RtpRecoveryTest, SlowStreamResumesAfterALongOutage) {
+  for (; time < 16s; time += 100ms)
+    send_packets(join_bytes({builder.build_tables(), builder.build_frame(time, true, 100)}));
+  add_rtp_headers(datagrams);
+  datagrams.erase(find_datagram(2s), find_datagram(14s));
+  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(12s));
+}
+
+// Each frame and its null packets fill eight datagrams of four packets.
+class ConstantRateTest : public InputEvidenceTest {
+ protected:
+  ConstantRateTest() {
+    for (; time < 3s; time += 40ms) {
+      Bytes pcr_packet = builder.build_packets(0x50, Bytes(1), false);
+      tsaf_set_pcr(pcr_packet.data(), time / 1ms * 90);
+      Bytes packets = join_bytes({builder.build_tables(), pcr_packet,
+                                  builder.build_pes(builder.video_pid, time, encode_picture(time % 1s == 0s))});
+      while (packets.size() < 32 * kTsPacketSize)
+        append_bytes(packets, StreamBuilder().build_packets(kNullPid, Bytes(184), false));
+      send_packets(packets);
+    }
+  }
+};
+
+TEST_F(ConstantRateTest, LostNullPacketsAreAGap) {
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.erase(find_datagram(1520ms) - 1);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(check_playback(source, recorder));
+  EXPECT_EQ(recorder.gaps.size(), 1);
+}
+
+TEST_F(ConstantRateTest, DuplicatedNullPacketsAreDiscarded) {
+  const Bytes source = join_datagrams(datagrams);
+  datagrams.insert(find_datagram(1520ms), find_datagram(1520ms)[-1]);
+  expect_exact_delivery(source);
+}
+
+// The fault turns one valid stream into the datagrams and arrival times of another. A receiver must deliver the second
+// unchanged, so it cannot report the fault of the first.
+class UndetectableFaultTest : public InputEvidenceTest {
+ protected:
+  // Encodes 2 s. `removed_size` bytes are taken from the middle of one picture before it is multiplexed.
+  void encode_clip(std::ptrdiff_t removed_size) {
+    random = Random(1);
+    builder = {};
+    datagrams.clear();
+    time = 0s;
+    picture_size = 5000;
+    encode_until(kFaultTime);
+    Bytes picture = encode_picture(false);
+    const auto start = picture.begin() + 4 * kPayloadSize - PES_HEADER_SIZE_PTS;
+    picture.erase(start, start + removed_size);
+    send_packets(builder.build_pes(builder.video_pid, time + clock_offset, picture));
+    time += 40ms;
+    encode_until(2s);
+  }
+
+  void lose_16_packets() { datagrams.erase(find_datagram(kFaultTime) + 1, find_datagram(kFaultTime) + 5); }
+
+  static constexpr Duration kFaultTime = 1120ms;
+  static constexpr std::ptrdiff_t kPayloadSize = 184;
+};
+
+TEST_F(UndetectableFaultTest, LossOf16PacketsWithinAFrameEqualsAnIntactStreamWithASmallerFrame) {
+  encode_clip(0);
+  const Bytes first_source = join_datagrams(datagrams);
+  expect_exact_delivery(first_source);
+  lose_16_packets();
+  const Datagrams received = datagrams;
+
+  encode_clip(16 * kPayloadSize);
+  EXPECT_TRUE(join_datagrams(datagrams) != first_source);
+  EXPECT_TRUE(datagrams == received);
+  expect_exact_delivery(join_datagrams(datagrams));
+}
+
+// Expected failure: the test above shows that the transport stream has no evidence of this loss.
+TEST_F(UndetectableFaultTest, KnownIssueLossOf16PacketsOnPlainUdpIsNotReported) {
+  encode_clip(0);
+  const SourceStream source(join_datagrams(datagrams));
+  lose_16_packets();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+}  // namespace
+}  // namespace braidcast
