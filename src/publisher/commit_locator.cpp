@@ -12,8 +12,10 @@ constexpr std::size_t kMaxRecordCount = 128;
 constexpr std::size_t kRangeSearchCount = 3;
 // One different segment may be an undetected loss on either path.
 constexpr int kDivergedSegmentCount = 2;
+constexpr std::size_t kTransportPacketSize = 188;
+constexpr std::uint8_t kUnitStartFlag = 0x40;  // In a transport packet's second byte.
 // An input that begins at a segment's first frame may still lack the tables before it.
-constexpr std::int64_t kMaxTableSize = 1504;
+constexpr std::int64_t kMaxTableSize = 8 * kTransportPacketSize;
 
 bool is_expected_offset(Duration position_offset, std::optional<Duration> expected_offset) {
   return abs(position_offset - expected_offset.value_or(position_offset)) < CommitLocator::kMaxOffsetError;
@@ -55,10 +57,11 @@ void CommitLocator::search_buffer(Record& record, bool is_recent) {
   const Record* anchor = find_anchor(commit.descriptor.timeline);
   const std::optional<Duration> expected_offset =
       anchor != nullptr ? anchor->location.value().position_offset : required_offset_;
-  const bool is_covered = covers_timestamps(commit);
+  const bool is_covered = find_timestamp_offset(commit, {}).has_value();
   const auto search_at_offset = [&](std::optional<Duration> position_offset) {
     search_whole_segments(record, position_offset);
     if (!record.location && (is_recent || is_covered)) search_ranges(record, position_offset);
+    if (!record.location && is_covered && !record.is_different) search_unit_starts(record, position_offset);
   };
   search_at_offset(expected_offset);
   if (expected_offset && !record.location) {
@@ -103,6 +106,30 @@ void CommitLocator::search_ranges(Record& record, std::optional<Duration> expect
   }
 }
 
+// Until its first keyframes, a new input shares no cut with the stream. Any cut precedes a table or a PES packet, and
+// few pairs of those lie exactly one segment apart.
+void CommitLocator::search_unit_starts(Record& record, std::optional<Duration> expected_offset) {
+  const Commit& commit = record.commit;
+  const std::optional<Duration> position_offset = find_timestamp_offset(commit, expected_offset);
+  if (!position_offset) return;
+  const Duration position = commit.descriptor.position - *position_offset;
+  std::vector<InputOffset> offsets;
+  TimePoint ingest_time = kNever;
+  for (const InputSegment& segment : buffer_.get_segments()) {
+    if (segment.get_end_position() < position || segment.position > position + commit.duration) continue;
+    ingest_time = std::min(ingest_time, segment.get_ingest_time() + position - segment.position);
+    for (std::size_t index = 0; index + 1 < segment.media.size(); index += kTransportPacketSize) {
+      if ((segment.media[index + 1] & kUnitStartFlag) != 0) offsets.push_back(segment.offset + index);
+    }
+  }
+  for (const InputOffset offset : offsets) {
+    const InputOffset end_offset = offset + commit.media_size;
+    if (!std::ranges::binary_search(offsets, end_offset) || !compare_range(record, offset)) continue;
+    record.location = {end_offset, *position_offset, ingest_time};
+    return buffer_.split_segment(end_offset, position + commit.duration);
+  }
+}
+
 bool CommitLocator::match_from_cut(Record& record, const InputSegment& segment) {
   const Commit& commit = record.commit;
   const InputOffset end_offset = segment.offset + commit.media_size;
@@ -119,23 +146,24 @@ bool CommitLocator::compare_range(Record& record, InputOffset offset) const {
          record.commit.digest;
 }
 
-bool CommitLocator::covers_timestamps(const Commit& commit) const {
+std::optional<Duration> CommitLocator::find_timestamp_offset(const Commit& commit,
+                                                             std::optional<Duration> expected_offset) const {
   // After a gap, its publisher may have added tables.
-  if (commit.flags.is_discontinuity) return false;
+  if (commit.flags.is_discontinuity) return std::nullopt;
   const std::deque<InputSegment>& segments = buffer_.get_segments();
   auto first = segments.begin();  // Of the current run without a gap.
   for (auto segment = first; segment != segments.end() && segment + 1 != segments.end(); ++segment) {
     if (segment->gap > 0s || segment->flags.is_discontinuity) first = segment;
     const std::optional<Duration> offset = segment->compute_timestamp_offset(commit);
-    if (!offset || segment[1].gap > 0s) continue;
+    if (!offset || segment[1].gap > 0s || !is_expected_offset(*offset, expected_offset)) continue;
     const Duration end_position = commit.get_end_position() - *offset - kMinFrameDuration;
     if (end_position < segment->position || end_position > segment->get_end_position()) continue;
     const Duration margin = commit.descriptor.position - *offset - first->position;
     const std::int64_t size_difference = std::abs(std::ssize(first->media) - commit.media_size);
     const bool may_lack_tables = size_difference > 0 && size_difference <= kMaxTableSize;
-    if (margin > (may_lack_tables ? kMinFrameDuration : -kMinFrameDuration)) return true;
+    if (margin > (may_lack_tables ? kMinFrameDuration : -kMinFrameDuration)) return offset;
   }
-  return false;
+  return std::nullopt;
 }
 
 std::optional<Commit> CommitLocator::select_predecessor(TimePoint min_ingest_time,

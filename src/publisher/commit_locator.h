@@ -66,11 +66,13 @@ class CommitLocator {
   void search_buffer(Record& record, bool is_recent);
   void search_whole_segments(Record& record, std::optional<Duration> expected_offset);
   void search_ranges(Record& record, std::optional<Duration> expected_offset);
+  void search_unit_starts(Record& record, std::optional<Duration> expected_offset);
   bool match_from_cut(Record& record, const InputSegment& segment);
   // Returns whether the segment begins at `offset`, or false if that was compared before.
   bool compare_range(Record& record, InputOffset offset) const;
-  // Whether the input would have every byte of `commit` if it were the same feed.
-  [[nodiscard]] bool covers_timestamps(const Commit& commit) const;
+  // The position offset at which the input would have every byte of `commit` if it were the same feed.
+  [[nodiscard]] std::optional<Duration> find_timestamp_offset(const Commit& commit,
+                                                              std::optional<Duration> expected_offset) const;
 
   InputBuffer& buffer_;
   MacKey digest_key_;

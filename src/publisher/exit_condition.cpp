@@ -6,7 +6,7 @@
 namespace braidcast {
 namespace {
 
-// Bounds the wait for seeders that do not confirm the last commit. They can still fetch it from their peers.
+// Once three seeders have the last commit, this bounds the wait for the others, which can fetch it from their peers.
 constexpr Duration kConfirmationTimeout = 2s;
 // The rest of the open segment, its commit and the successor's takeover.
 constexpr Duration kShutdownTimeout = 2500ms;
@@ -24,16 +24,19 @@ bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
   const int staying_count = registry_.count_live_seeders([](const Heartbeat& each) { return !each.is_draining; });
   const bool lacks_holders = staying_count < kMinHolderCount && work.holds_segments;
   has_awaited_holders_ |= lacks_holders && deadline_ == kNever;
-  if (!work.awaits_publication && !lacks_holders) {
+  const auto has_commit = [&](const Heartbeat& heartbeat) {
+    const SegmentNumber segment = work.last_commit->descriptor.segment;
+    return heartbeat.newest_commit_segment >= segment && heartbeat.acknowledgements.has_segment(segment);
+  };
+  const int confirmation_count = work.last_commit != nullptr ? registry_.count_live_seeders(has_commit) : 0;
+  is_confirmed_ = !work.awaits_publication &&
+                  (is_confirmed_ || work.last_commit == nullptr || confirmation_count >= kMinHolderCount);
+  if (is_confirmed_ && !lacks_holders) {
     deadline_ = std::min(deadline_, now + kConfirmationTimeout);
-    const auto lacks_commit = [&](const Heartbeat& heartbeat) {
-      const SegmentNumber segment = work.last_commit->descriptor.segment;
-      return heartbeat.newest_commit_segment < segment || !heartbeat.acknowledgements.has_segment(segment);
-    };
     // Seeders that are still fetching the window may have no other source.
     const bool is_idle = std::exchange(burst_count_, work.burst_count) == work.burst_count;
     const bool is_complete =
-        work.last_commit == nullptr ? !has_awaited_holders_ : registry_.count_live_seeders(lacks_commit) == 0;
+        work.last_commit == nullptr ? !has_awaited_holders_ : confirmation_count == registry_.get_live_count();
     if (is_idle && is_complete) deadline_ = now;
   }
   return now >= std::min(deadline_, input_deadline_) && !std::exchange(has_exited_, true);

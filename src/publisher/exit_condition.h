@@ -22,6 +22,8 @@ class ExitCondition {
   void record_input_end(TimePoint now);
   // Returns true once. Call it periodically while the publisher is leaving.
   bool check_exit(TimePoint now, const RemainingWork& work);
+  // Whether all is published, and enough seeders know that.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
 
  private:
   const SeederRegistry& registry_;
@@ -29,6 +31,7 @@ class ExitCondition {
   TimePoint input_deadline_ = kNever;
   std::uint64_t burst_count_ = 0;  // At the last check.
   bool has_awaited_holders_ = false;
+  bool is_confirmed_ = false;
   bool has_exited_ = false;
 };
 

@@ -18,6 +18,9 @@ constexpr std::size_t kSeederCount = 4;
 constexpr DataRate kUploadCap = DataRate::from_mbps(100);
 constexpr Duration kUnixTimeOffset{sample::kEpoch};
 constexpr Duration kSegmentTimeout = 1250ms;
+// A frame is one transport packet that starts a unit.
+constexpr std::size_t kFrameSize = 188;
+constexpr std::size_t kHeaderSize = 4;
 
 // Does what Input and PublishSession do for a publisher.
 class ScriptedInput {
@@ -55,10 +58,14 @@ class ScriptedInput {
   }
 
   void deliver_frame(TimePoint now, TimePoint arrival_time, Publisher& publisher) {
-    if (segment_position_ && position_ % 1s == 0s) finish_segment(now, publisher);
+    // Like the segmenter, it shares no cut with other inputs before its first keyframe.
+    if (segment_position_ && (position_ % keyframe_interval_ == 0s || position_ - *segment_position_ == 1s))
+      finish_segment(now, publisher);
     segment_position_ = segment_position_.value_or(position_);
     const SourceFrame frame{plan_.encoder, static_cast<std::int32_t>(position_ % plan_.loop_duration / kFrameDuration)};
-    publisher.append_media(now, arrival_time, std::bit_cast<ByteArray<sizeof(frame)>>(frame));
+    ByteArray<kFrameSize> packet{0x47, 0x40};
+    std::memcpy(&packet[kHeaderSize], &frame, sizeof(frame));
+    publisher.append_media(now, arrival_time, packet);
     position_ += kFrameDuration;
     if (has_ended()) finish_segment(now, publisher);
   }
@@ -183,7 +190,7 @@ class SuccessionNetwork {
     if (const auto* played = std::get_if<PlayedEvent>(&event)) {
       Bytes media;
       decrypt_segment(played->segment, token_.content_secret, media);
-      for (std::size_t offset = 0; offset < media.size(); offset += sizeof(SourceFrame)) {
+      for (std::size_t offset = kHeaderSize; offset < media.size(); offset += kFrameSize) {
         SourceFrame frame;
         std::memcpy(&frame, &media[offset], sizeof(frame));
         result_.played_frames.push_back({frame, std::exchange(skipped_duration_, {})});

@@ -24,9 +24,10 @@ Duration get_stream_origin(const SuccessionResult& result) {
 Duration get_start_position(const SuccessionResult& result) {
   const auto commit =
       std::ranges::find_if(result.commits, [](const Commit& each) { return each.flags.starts_with_keyframe; });
-  const bool is_reported =
-      result.played_frames.at(0).skipped_duration > 0s || result.commits[0].descriptor.position > 0s;
-  return get_stream_origin(result) + (is_reported ? 0s : commit->descriptor.position);
+  const auto& [frame, skipped_duration] = result.played_frames.at(0);
+  const Duration origin = get_stream_origin(result);
+  return std::clamp(kFrameDuration * frame.index - skipped_duration, origin,
+                    origin + commit->descriptor.position - result.commits[0].descriptor.position);
 }
 
 // For one encoder: each frame is played at most once, and the reports before it match the missing frames.
@@ -102,6 +103,12 @@ TEST(SuccessionTest, NewPublisherOnALaterFeedRepeatsNothing) {
     expect_whole_source(
         simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
   }
+}
+
+TEST(SuccessionTest, InputThatSharesNoCutYetContinuesAtTheNextByte) {
+  for (const PublisherPlan& second :
+       {PublisherPlan{.start_time = 3300ms}, PublisherPlan{.start_time = 6500ms, .lag = 3s}})
+    expect_whole_source(simulate_succession({.publishers = {{.kill_time = 6300ms}, second}, .keyframe_interval = 10s}));
 }
 
 TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
@@ -185,14 +192,14 @@ TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
 TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {
   const SuccessionResult result = simulate_succession(
       {.publishers = {{.kind = kPipe, .input_duration = 4s}}, .duration = 35s, .outage_start_time = 2500ms});
-  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks 400 bytes"));
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks 9400 bytes"));
   EXPECT_NEAR(to_seconds(result.exits.at(0).time), 34, 0.1);
 }
 
 // Two or three publishers of one source. All but the last may fail, and the others start at any time.
 SuccessionPlan draw_plan(Random& random, std::string& description) {
   constexpr Duration kSourceDuration = 24s;
-  SuccessionPlan plan{.duration = 48s, .keyframe_interval = random.draw_bernoulli(0.5) ? 1s : 2s};
+  SuccessionPlan plan{.duration = 48s, .keyframe_interval = 1s * (1 << random.draw_index(3))};
   plan.publishers.resize(2 + random.draw_index(2));
   for (PublisherPlan& publisher : plan.publishers) {
     const bool is_first = &publisher == &plan.publishers.front();

@@ -253,6 +253,16 @@ TEST_F(TakeoverTest, SegmentWithoutAFrameCausesNoGap) {
   EXPECT_EQ(get_published().at(0).commit.descriptor.position, 102s);
 }
 
+TEST_F(FiniteInputTest, ExitWaitsThroughAnOutageUntilTheSeedersHaveTheLastCommit) {
+  start_pool(3);
+  ingest_source_segment(0, 0s, true);
+  ASSERT_THAT(publish_all(), SizeIs(1));
+  for (int step = 0; step < 60; ++step) publisher_.process_timeouts(now_ += 50ms);
+  EXPECT_THAT(output_.get_events<FinishedEvent>(), IsEmpty());
+  advance_time(300ms);
+  EXPECT_EQ(output_.get_events<FinishedEvent>().at(0).error, "");
+}
+
 TEST_F(FiniteInputTest, GapBeforeTheFirstSegmentIsPartOfTheStream) {
   start_pool(3);
   publisher_.add_input_gap(now_, 2s);
