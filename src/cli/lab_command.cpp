@@ -95,6 +95,17 @@ Duration select_poll_interval(const Scenario& scenario, int host_count) {
   return std::clamp<Duration>(from_milliseconds(core_milliseconds / host_count / count_usable_cores()), 1ms, 8ms);
 }
 
+void reject_repeated_run(const std::filesystem::path& records_path, const LabPlan& plan) {
+  try {
+    const HostRecords records = read_records_file(records_path);
+    if (records.plan.start_unix_time != plan.start_unix_time || records.end_time <= 0s) return;
+  } catch (const UserError&) {
+    return;  // It is missing or damaged.
+  }
+  throw UserError("{} has records of this run, which a restart would replace; expected another --start-time-ms",
+                  records_path.string());
+}
+
 int run_lab_command(LabOptions& options) {
   const Scenario scenario = options.scenario.load_scenario();
   const auto has_cpu_limit = [](const SeederGroup& group) { return group.cpu.cores.has_value(); };
@@ -117,6 +128,7 @@ int run_lab_command(LabOptions& options) {
     std::filesystem::create_directories(options.output_directory, error);
     if (error) throw UserError("--output-directory {}: {}", options.output_directory, error.message());
     options.supervisor.records_path = get_records_path(options.output_directory, layout.get_plan().host_index);
+    reject_repeated_run(options.supervisor.records_path, layout.get_plan());
     write_records_file(options.supervisor.records_path, {.plan = layout.get_plan()});
   }
 

@@ -46,15 +46,22 @@ class LoadProgress {
  public:
   explicit LoadProgress(int viewer_count) : unstarted_count_(viewer_count) {}
 
-  // `has_started` belongs to the viewer of `event`.
-  void record_event(const Event& event, bool& has_started) {
+  enum class ViewerState : std::uint8_t { kJoining, kBlocked, kStarted };
+
+  // `state` belongs to the viewer of `event`.
+  void record_event(const Event& event, ViewerState& state) {
     if (std::holds_alternative<PlayedEvent>(event)) {
       ++played_count_;
-      if (!std::exchange(has_started, true)) --unstarted_count_;
+      if (state == ViewerState::kBlocked) --blocked_count_;
+      if (std::exchange(state, ViewerState::kStarted) != ViewerState::kStarted) --unstarted_count_;
     }
     if (const auto* skipped = std::get_if<SkippedEvent>(&event)) skipped_ms_ += skipped->duration / 1ms;
     if (const auto* log = std::get_if<LogEvent>(&event); log && log->level == LogEvent::Level::kWarning) {
       log_once(LogLevel::kWarning, log->message);
+      if (state == ViewerState::kJoining) {
+        state = ViewerState::kBlocked;
+        ++blocked_count_;
+      }
     }
     if (const auto* finished = std::get_if<FinishedEvent>(&event); finished && !finished->error.empty()) {
       ++failed_count_;
@@ -69,6 +76,8 @@ class LoadProgress {
   }
 
   [[nodiscard]] std::int64_t get_failed_count() const { return failed_count_; }
+  // The viewers that have warned of an obstacle, such as a full pool, and have not started since.
+  [[nodiscard]] std::int64_t get_blocked_count() const { return blocked_count_; }
   [[nodiscard]] bool has_played() const { return played_count_ > 0; }
 
  private:
@@ -84,6 +93,7 @@ class LoadProgress {
   std::atomic<std::int64_t> skipped_ms_ = 0;  // One report may cover many segments, which last about 1 s each.
   std::atomic<std::int64_t> unstarted_count_;
   std::atomic<std::int64_t> failed_count_ = 0;
+  std::atomic<std::int64_t> blocked_count_ = 0;
   std::mutex mutex_;
   std::set<std::string> messages_;
 };
@@ -132,8 +142,8 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
   std::vector<ViewerPlan> plans;
   for (int index = 0; index < options.viewer_count; ++index) {
     NodeHostConfig host = options.host;
-    host.handle_event = [&progress, has_started = false](const Event& event) mutable {
-      progress.record_event(event, has_started);
+    host.handle_event = [&progress, state = LoadProgress::ViewerState::kJoining](const Event& event) mutable {
+      progress.record_event(event, state);
     };
     VerifiedPartCache* cache = options.hashes_all_packets ? nullptr : &part_caches[index % collectors.size()];
     LinkFactory share_parts;
@@ -188,6 +198,10 @@ int run_load_command(const LoadOptions& options) {
   if (!progress.has_played()) report.exceeded_limits.emplace_back("no viewer played a segment");
   if (const std::int64_t count = progress.get_failed_count()) {
     report.exceeded_limits.push_back(fmt::format("{} viewers failed", count));
+  }
+  // The checker expects nothing of a viewer that joined in the last seconds.
+  if (const std::int64_t count = progress.get_blocked_count(); count > 0 && !options.expects_refusals) {
+    report.exceeded_limits.push_back(fmt::format("{} viewers were refused or reached no seeder", count));
   }
   write_report(report, options.report_path);
   fmt::print(stderr, "{}", format_report_summary(report));

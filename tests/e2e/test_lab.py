@@ -60,10 +60,10 @@ def start_lab(tmp_path):
         process.wait()
 
 
-def start_hosts(start_lab, scenario_path, host_count, *options):
+def start_hosts(start_lab, scenario_path, host_count, *options, start_delay_ms=3000):
     network = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(255)}"
     hosts = ",".join(f"{network}.{index + 1}" for index in range(host_count))
-    start_time_ms = int(time.time() * 1000) + 3000
+    start_time_ms = int(time.time() * 1000) + start_delay_ms
     return [start_lab(scenario_path, "--hosts", hosts, "--host-index", index, "--start-time-ms", start_time_ms,
                       "--output-directory", scenario_path.parent / f"output{index}", *options)
             for index in range(host_count)]
@@ -130,11 +130,17 @@ def test_killed_host_leaves_no_process_and_is_reported(tmp_path, start_lab):
     hosts[2].kill()
     assert len(worker_ids) == 3
     wait_until(lambda: not any(map(is_process_running, worker_ids)), "the end of the workers")
+    assert run_braidcast(*hosts[2].args[1:]).returncode == 2  # A restart would replace its records.
     assert [host.wait(timeout=60) for host in hosts] == [0, 0, -signal.SIGKILL]
     report = run_for_report(tmp_path, "merge-reports", tmp_path)
     assert report["violations"] == NO_VIOLATIONS, report["first_violations"]
     assert "cut short" in report["exceeded_limits"][0]
     assert set(report["skips_by_reason"]) == {"viewer_down"} and report["viewers_with_skips"] == 3
+
+
+def test_late_host_counts_what_its_viewers_missed(tmp_path, start_lab):
+    start_hosts(start_lab, write_scenario(tmp_path, 60), 1, start_delay_ms=-50_000)[0].wait(timeout=60)
+    assert run_for_report(tmp_path, "merge-reports", tmp_path)["skipped_segments"] > 10 * 40
 
 
 def test_interrupt_ends_the_workers_and_fails_the_run(tmp_path, start_lab):

@@ -1,7 +1,7 @@
 """`load` never reports a failure as a success."""
 import json
 
-from processes import BRAIDCAST
+from processes import BRAIDCAST, run_braidcast
 
 
 def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, tmp_path, sample_path):
@@ -27,3 +27,11 @@ def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, t
         assert any("skip_ratio" in limit for limit in report["exceeded_limits"]) == (
             name == "strict" or report["unstarted_viewers"] < 20)
         assert statuses[name] == (0 if report["passed"] else 1)
+
+
+def test_refused_viewers_fail_a_short_run(deployment, tmp_path, long_sample_path):
+    deployment.start_seeders(4, "--upload-cap-mbps", 10)
+    deployment.start_publisher(long_sample_path).wait_for_events("published", 2)
+    result = run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
+                           "--viewers", 30, "--join-rate", 30, "--duration-s", 5, "--report", tmp_path / "report")
+    assert result.returncode == 1 and "viewers were refused" in result.stderr

@@ -52,11 +52,12 @@ void RequestMeter::record_message(TrueTime time, const Endpoint& destination, By
   for (const std::uint16_t id : request->canceled_job_ids) {
     std::erase_if(demand->jobs, [&](const CountedJob& job) { return job.id == id && job.due_time > time; });
   }
+  const DataRate cap = collector_.get_advertised_caps()[destination];
   for (const ObservedJob& job : request->jobs) {
     if (!demand->insert_job_id(job.id) || job.packet_count == 0) continue;
     const TrueTime due_time = time + job.send_delay;
     demand->jobs.insert(std::ranges::upper_bound(demand->jobs, due_time, {}, &CountedJob::due_time),
-                        {due_time, job.id, static_cast<std::uint16_t>(job.packet_count)});
+                        {due_time, job.id, static_cast<std::uint16_t>(job.packet_count), cap});
   }
 }
 
@@ -69,13 +70,14 @@ void RequestMeter::check_closed_windows(TrueTime time, SeederDemand& demand) {
   auto first = demand.jobs.begin();
   if (first == demand.jobs.end() || first->due_time + kCapWindow > time) return;
   // A seeder that has advertised nothing allows nothing.
-  const DataRate cap = collector_.get_advertised_caps()[demand.seeder];
+  const DataRate latest_cap = collector_.get_advertised_caps()[demand.seeder];
   const DataSize packet_size = DataSize{kPacketSize} + demand.seeder.get_header_size();
   int packet_count = 0;
   for (auto last = first; first != demand.jobs.end() && first->due_time + kCapWindow <= time; ++first) {
     for (; last != demand.jobs.end() && last->due_time < first->due_time + kCapWindow; ++last) {
       packet_count += last->packet_count;
     }
+    const DataRate cap = std::max(first->cap, latest_cap);
     if (packet_size * packet_count > cap * kCapWindow && first->due_time >= demand.next_violation_time) {
       demand.next_violation_time = first->due_time + kCapWindow;
       collector_.get_records().violations.add_violation(

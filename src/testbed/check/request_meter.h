@@ -23,6 +23,7 @@ class RequestMeter {
     TrueTime due_time{};
     std::uint16_t id = 0;
     std::uint16_t packet_count = 0;
+    DataRate cap;  // As advertised at its request. The seeder may restart with a lower one.
   };
   struct SeederDemand {
     Endpoint seeder;

@@ -57,7 +57,7 @@ class Supervisor {
     for (const NodeIndex server : servers) {
       const UdpSocket probe({.local_endpoint = layout_.get_local_endpoint(layout_.get_server_endpoint(server).port)});
     }
-    for (const NodeIndex server : servers) start_node(server);
+    for (const NodeIndex server : servers) start_node(server, read_true_time());
     start_viewer_workers();
     log_info("host {} of {} runs {} servers and {} viewers; the stream starts in {:.1f} s", host_.plan.host_index,
              host_.plan.host_count, servers.size(), node_workers_.size() - servers.size(),
@@ -108,9 +108,10 @@ class Supervisor {
     }
   }
 
-  void start_node(NodeIndex node) {
+  // What a viewer misses after `start_time` counts as skipped, also if its machine is late.
+  void start_node(NodeIndex node, TrueTime start_time) {
     WorkerCommand command{
-        .kind = Kind::kStart, .node = node, .condition = schedule_.get_condition(node), .start_time = read_true_time()};
+        .kind = Kind::kStart, .node = node, .condition = schedule_.get_condition(node), .start_time = start_time};
     WorkerHandle*& worker = node_workers_[node];
     if (world_.get_node(node).role != NodeRole::kViewer) {
       if (worker != nullptr) worker->kill_process();
@@ -146,7 +147,7 @@ class Supervisor {
       if (time >= layout_.get_end_time()) return;
       if (time > read_true_time()) return schedule_timer_.set_deadline(layout_.get_start_time() + time);
       if (join_time < fault_time) {
-        start_node(joins_.extract(joins_.begin()).mapped());
+        start_node(joins_.extract(joins_.begin()).mapped(), join_time);
         continue;
       }
       send_rates_.clear();
@@ -171,7 +172,7 @@ class Supervisor {
     }
     int signal = 0;
     if (change.action == FaultAction::kKill || change.action == FaultAction::kStop) {
-      if (change.is_undo) return start_node(change.node);
+      if (change.is_undo) return start_node(change.node, read_true_time());
       command.kind = change.action == FaultAction::kKill ? Kind::kKill : Kind::kStop;
       signal = change.action == FaultAction::kKill ? SIGKILL : SIGTERM;
     } else if (change.action == FaultAction::kPause) {

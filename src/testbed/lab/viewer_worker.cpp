@@ -63,7 +63,7 @@ class LabViewer : public ViewerSocket, private RecordedNode {
         profile_(context.get_world().get_node(command.node)),
         exit_time_(profile_.find_exit_time(command.start_time)),
         planned_end_time_(std::min(exit_time_, context.get_layout().get_end_time())),
-        recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node), read_true_time()),
+        recorder_(context.get_collector(), make_viewer_profile(context.get_world(), command.node), command.start_time),
         machine_(*this, context.get_layout().get_start_time(), profile_),
         viewer_(make_viewer_config(context, command, token), machine_),
         exit_timer_(context.get_loop(), [this] { host.begin_shutdown(); }) {

@@ -96,6 +96,12 @@ TEST_F(RecorderTest, CorruptMediaPacketDoesNotChangeTheAdvertisedCap) {
   EXPECT_EQ(count_cap_violations(), 1);
 }
 
+TEST_F(RecorderTest, LowerCapDoesNotApplyToEarlierRequests) {
+  send_job(0s, 1, 50);
+  viewer.record_received(500ms, {kSeeder, encode_message(Welcome{.upload_cap = kCap / 10}, {}, buffer)});
+  EXPECT_EQ(count_cap_violations(), 0);
+}
+
 TEST_F(RecorderTest, LargestWelcomeAdvertisesItsCap) {
   Welcome welcome{.upload_cap = DataRate::from_mbps(7)};
   welcome.newest_commit.emplace();
