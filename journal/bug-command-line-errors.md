@@ -1,6 +1,6 @@
 # Wrong statuses and messages of the commands
 
-Found by an independent test of the operator tools (`full_disk_exit_status`, and its leads). A full disk gave status 2,
+Found by an independent test of the operator tools (`full_disk_exit_status`, `revoke_confirms_token_of_other_keys`). A full disk gave status 2,
 `revoke` confirmed a token of other keys, and the log showed most of a token that had a space in it.
 
 **Cause.** Every file error was a usage error. `revoke` read only the ID. Redaction ended at the first character outside

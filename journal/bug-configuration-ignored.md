@@ -1,6 +1,6 @@
 # Commands misread their configuration
 
-Found by an independent test of the operator tools (`piped_config_is_ignored`, `config_value_overrides_command_line`). A
+Found by an independent test of the operator tools (`piped_config_is_ignored`, `leading_zero_makes_option_octal`, `config_value_overrides_command_line`). A
 piped file was empty, so tokens had no limit, and a file's value could forbid an option of the command line. `--config
 ""` was ignored, and `--count 010` was 8.
 

@@ -49,13 +49,16 @@ std::uint64_t parse_token_id(std::string_view text, const std::string& source, c
 }
 
 void read_token_ids(const std::string& path, const IssuerKey& key, std::vector<std::uint64_t>& token_ids) {
-  std::ifstream file(path == "-" ? "/dev/stdin" : path);
+  std::ifstream named_file;
+  if (path != "-") named_file.open(path);
+  std::istream& file = path == "-" ? std::cin : named_file;
   std::string line;
   for (int line_number = 1; token_ids.size() <= kMaxTokenCount && std::getline(file, line); ++line_number) {
     const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF")));
     if (!text.empty()) token_ids.push_back(parse_token_id(text, fmt::format("line {} of {}", line_number, path), key));
   }
-  if (!file.is_open() || file.bad()) throw UserError("--token-file {}: cannot read the file: {}", path, format_errno());
+  if ((file.fail() && !file.eof()) || std::ferror(stdin) != 0)
+    throw UserError("--token-file {}: cannot read the file: {}", path, format_errno());
 }
 
 // Sorted, so that a repeated command adds no revocation.

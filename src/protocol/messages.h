@@ -48,6 +48,8 @@ struct Hello {
   // With any other value, only `nonce` is decoded, and the server answers with kUnsupportedVersion.
   std::uint8_t version = kProtocolVersion;
   bool is_playing = false;  // As in a Request. The available rate then includes the failover reserve.
+  // From `status`, which is no viewer: it gets members regardless of their caps, and only the rate that is free.
+  bool is_survey = false;
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.

@@ -11,23 +11,31 @@ constexpr Duration kHelloInterval = 200ms;
 constexpr Duration kBatchInterval = 10ms;
 constexpr int kMaxBatchSize = 50;
 constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
+// More in a row are no random loss.
+constexpr int kMaxUnansweredCount = 7;
 
 }  // namespace
 
 PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
     : output_(output),
-      hello_{config.nonce, config.token.credential.claims, kMaxWelcomeMemberCount},
+      hello_{.nonce = config.nonce,
+             .claims = config.token.credential.claims,
+             .member_count = kMaxWelcomeMemberCount,
+             .is_survey = true},
       handshake_key_(derive_handshake_key(config.token.credential.secret)),
       verifier_(config.token.publisher_public_key) {
   for (const Endpoint& endpoint : config.bootstrap_seeders) add_entry(endpoint);
 }
 
 std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
-  const bool has_live_member = std::ranges::any_of(
-      entries_, [](const auto& item) { return item.second.is_member && item.second.seeder.is_live; });
+  std::map<ProcessId, Endpoint> listed_endpoints;
+  for (const auto& [endpoint, entry] : entries_) {
+    if (entry.seeder.is_live && (entry.is_member || !listed_endpoints.contains(entry.process_id)))
+      listed_endpoints[entry.process_id] = endpoint;
+  }
   std::vector<SurveyedSeeder> seeders;
   for (const auto& [endpoint, entry] : entries_) {
-    if (entry.is_member || !has_live_member) seeders.push_back(entry.seeder);
+    if (!entry.seeder.is_live || listed_endpoints.at(entry.process_id) == endpoint) seeders.push_back(entry.seeder);
   }
   if (commits_.empty() || commits_.rbegin()->second.flags.is_end_of_stream) return seeders;
   for (SurveyedSeeder& seeder : seeders) {
@@ -63,6 +71,8 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   const DataRate available_rate =
       std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
   entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
+  entry->second.process_id = welcome->process_id;
+  entry->second.unanswered_count = 0;
   if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {
     commits_.emplace(newest_segment, *welcome->newest_commit);
   }
@@ -82,6 +92,8 @@ void PoolSurvey::process_timeouts(TimePoint now) {
   for (int count = 0; count < kMaxBatchSize && !hello_queue_.empty() && hello_queue_.begin()->first <= now; ++count) {
     auto item = hello_queue_.extract(hello_queue_.begin());
     output_.send_message(item.mapped(), message);
+    Entry& entry = entries_.at(item.mapped());
+    if (++entry.unanswered_count > kMaxUnansweredCount) entry.seeder = {item.mapped(), false, entry.seeder.upload_cap};
     item.key() = now + kHelloInterval;
     hello_queue_.insert(std::move(item));
   }

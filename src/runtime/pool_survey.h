@@ -15,7 +15,7 @@ struct PoolSurveyConfig {
 
 struct SurveyedSeeder {
   Endpoint endpoint;
-  bool is_live = false;  // It answered. The remaining fields, except `upload_cap`, are from its last Welcome.
+  bool is_live = false;  // It answers. The remaining fields, except `upload_cap`, are from its last Welcome.
   DataRate upload_cap;
   DataRate available_rate;  // The lowest of all its Welcomes.
   ServerLoad load;
@@ -28,8 +28,7 @@ class PoolSurvey : public Node {
  public:
   PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output);
 
-  // In address order. A bootstrap address without a member record may be a second address of a member, so it is listed
-  // only if no member answered.
+  // In address order. A process that answers at several addresses is listed once, by preference under a member's.
   [[nodiscard]] std::vector<SurveyedSeeder> get_seeders() const;
   // The mean media rate of the segments that were the newest during the survey; 0 if there was none.
   [[nodiscard]] DataRate compute_media_rate() const;
@@ -44,6 +43,8 @@ class PoolSurvey : public Node {
   struct Entry {
     SurveyedSeeder seeder;
     bool is_member = false;
+    ProcessId process_id = 0;
+    int unanswered_count = 0;
   };
 
   Entry& add_entry(const Endpoint& endpoint);

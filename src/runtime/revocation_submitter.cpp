@@ -8,6 +8,8 @@ using Kind = RevocationMessage::Kind;
 constexpr std::size_t kWindowSize = 128;
 constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 400ms;
+// Repetitions of a long list would otherwise queue confirmations faster than a server sends them.
+constexpr Duration kRetryDelayPerRevocation = 200us;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ void RevocationSubmitter::receive_datagram(TimePoint now, const Datagram& datagr
   has_answer_ = true;
   if (message->kind == Kind::kSaved) submissions_[index].server_ids.insert(message->server_id);
   Progress& progress = server->second;
-  if (progress.unanswered_send_times.erase(index) != 0) progress.queue.emplace_back(now + kRetryInterval, index);
+  if (progress.unanswered_send_times.erase(index) != 0)
+    progress.queue.emplace_back(now + kRetryInterval + kRetryDelayPerRevocation * std::ssize(progress.queue), index);
   fill_window(now, server->first, progress);
 }
 

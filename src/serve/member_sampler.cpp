@@ -3,12 +3,20 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <random>
 
 namespace braidcast {
 
 std::vector<MemberRecord> MemberSampler::draw_members(const std::shared_ptr<const std::vector<MemberRecord>>& members,
-                                                      std::size_t count) {
+                                                      std::size_t count, bool ignores_caps) {
   if (!members || count == 0) return {};
+  std::vector<MemberRecord> sample;
+  sample.reserve(count);
+  if (ignores_caps) {
+    std::ranges::sample(*members, std::back_inserter(sample), static_cast<std::ptrdiff_t>(count),
+                        std::minstd_rand(random_.draw_bits()));
+    return sample;
+  }
   if (members != members_) {
     members_ = members;
     offsets_.assign(1, 0);
@@ -17,8 +25,6 @@ std::vector<MemberRecord> MemberSampler::draw_members(const std::shared_ptr<cons
     }
   }
 
-  std::vector<MemberRecord> sample;
-  sample.reserve(count);
   absl::InlinedVector<std::size_t, 16> drawn_indexes;  // Ascending.
   const auto get_weight = [&](std::size_t index) { return offsets_[index + 1] - offsets_[index]; };
   for (std::uint64_t total_weight = offsets_.back(); sample.size() < count && total_weight > 0;) {

@@ -15,7 +15,7 @@ class MemberSampler {
 
   // `members` may be null. The first draw from a new list takes linear time, and later ones logarithmic time.
   std::vector<MemberRecord> draw_members(const std::shared_ptr<const std::vector<MemberRecord>>& members,
-                                         std::size_t count);
+                                         std::size_t count, bool ignores_caps = false);
 
  private:
   Random random_;

@@ -14,7 +14,9 @@ constexpr std::size_t kFanOut = 6;
 constexpr std::size_t kMaxPushCount = 16;  // Per call of send_due_messages.
 constexpr Duration kQueryInterval = 500ms;
 // Without an answer for this long, it queries on every call, so that dead members do not look like an isolation.
-constexpr Duration kSilenceThreshold = 1s;
+constexpr Duration kSilenceThreshold = 800ms;
+// It then also queries the publishers and the last peer that answered, which may be its only paths to the pool.
+constexpr Duration kFallbackInterval = 1s;
 constexpr Duration kIsolationTimeout = 4s;
 // A cookie is valid in the period of its creation and in the next.
 constexpr Duration kCookiePeriod = 5s;
@@ -60,6 +62,7 @@ bool RevocationExchange::receive_datagram(TimePoint now, const Datagram& datagra
     return true;
   }
   contact_time_ = now;
+  contact_peer_ = peer;
   if (kind == Kind::kSummary || kind == Kind::kFinalSummary) {
     receive_summary(now, peer, *message);
   } else if (auto answer = kind == Kind::kRequest ? answer_range_request(log_, message->range) : std::nullopt) {
@@ -79,9 +82,10 @@ bool RevocationExchange::receive_datagram(TimePoint now, const Datagram& datagra
 void RevocationExchange::send_due_messages(TimePoint now, std::span<const MemberRecord> members,
                                            std::span<const Endpoint> publishers) {
   detect_isolation(now);
-  for (; !confirmations_.empty() && confirmations_.front().sync_number <= storage_->get_finished_sync();
+  for (; !confirmations_.empty() && confirmations_.front().sync_number <= storage_->get_finished_sync() &&
+         has_budget(now, confirmation_budget_);
        confirmations_.pop_front()) {
-    send_message(now, confirmations_.front().destination, confirmations_.front().message, summary_budget_);
+    send_message(now, confirmations_.front().destination, confirmations_.front().message, confirmation_budget_);
   }
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     entry->second.queue_retries(now);
@@ -116,8 +120,8 @@ void RevocationExchange::receive_summary(TimePoint now, const Endpoint& peer, co
 
 // The submitter may reach only this server, so a peer gets the submission too, and answers through this server.
 void RevocationExchange::receive_submission(TimePoint now, const Endpoint& source, RevocationMessage message) {
-  add_revocation(message, kMaxRevocationCount);
-  if (log_.find_revocation(message.revocation.compute_hash()) == nullptr) return;
+  // A list that has grown is cut into other revocations, which must not fill the log.
+  if (!log_.has_token_ids(message.revocation.token_ids) && !add_revocation(message, kMaxRevocationCount)) return;
   if (storage_ != nullptr && confirmations_.size() < kMaxConfirmationCount) {
     confirmations_.push_back({storage_->request_sync(),
                               source,
@@ -158,8 +162,15 @@ void RevocationExchange::send_gossip(TimePoint now, std::span<const MemberRecord
   };
   relay_peer_ = get_peer(random_.draw_index(peer_count));
 
+  const bool is_silent = contact_time_ <= now - kSilenceThreshold;
+  if (is_silent && now - fallback_time_ >= kFallbackInterval) {
+    fallback_time_ = now;
+    std::set<Endpoint> peers(publishers.begin(), publishers.end());
+    peers.insert(contact_peer_);
+    for (const Endpoint& peer : peers) send_message(now, peer, {Kind::kQuery}, query_budget_);
+  }
   const bool has_changed = std::exchange(announced_summary_, log_.get_summary()) != log_.get_summary();
-  if (!has_changed && now - query_time_ < kQueryInterval && contact_time_ > now - kSilenceThreshold) return;
+  if (!has_changed && now - query_time_ < kQueryInterval && !is_silent) return;
   query_time_ = now;
   std::set<std::size_t> indexes;
   while (indexes.size() < std::min(has_changed ? kFanOut : 1, peer_count))
@@ -175,11 +186,14 @@ std::uint64_t RevocationExchange::create_cookie(TimePoint now, const Endpoint& p
   return compute_cookie(cookie_key_, (now - kDistantPast) / kCookiePeriod, peer, isolation_count_);
 }
 
-void RevocationExchange::send_message(TimePoint now, const Endpoint& peer, RevocationMessage message, Budget& budget) {
+bool RevocationExchange::has_budget(TimePoint now, Budget& budget) const {
   const DataRate rate = upload_cap_ * budget.share;
   budget.bucket.set_rate(now, rate, std::max(kMinBudgetDepth, rate * kBudgetDuration));
-  if (budget.bucket.has_tokens(now, {0}))
-    budget.bucket.consume_tokens(now, send_message(now, peer, std::move(message)));
+  return budget.bucket.has_tokens(now, {0});
+}
+
+void RevocationExchange::send_message(TimePoint now, const Endpoint& peer, RevocationMessage message, Budget& budget) {
+  if (has_budget(now, budget)) budget.bucket.consume_tokens(now, send_message(now, peer, std::move(message)));
 }
 
 DataSize RevocationExchange::send_message(TimePoint now, const Endpoint& peer, RevocationMessage message) {

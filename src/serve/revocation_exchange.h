@@ -49,6 +49,7 @@ class RevocationExchange {
   bool advance_transfer(TimePoint now, const Endpoint& peer, RevocationTransfer& transfer);
   void send_gossip(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> publishers);
   [[nodiscard]] std::uint64_t create_cookie(TimePoint now, const Endpoint& peer) const;
+  bool has_budget(TimePoint now, Budget& budget) const;
   // Drops `message` if `budget` is exhausted. Every exchange is retried.
   void send_message(TimePoint now, const Endpoint& peer, RevocationMessage message, Budget& budget);
   DataSize send_message(TimePoint now, const Endpoint& peer, RevocationMessage message);
@@ -65,12 +66,15 @@ class RevocationExchange {
   Budget query_budget_{0.02};
   Budget summary_budget_{0.02};
   Budget push_budget_{0.03};
+  Budget confirmation_budget_{0.02};
   Budget submission_budget_{0.1};
   Budget transfer_budget_{0.15};
 
   RevocationCatchUp catch_up_;
   std::uint64_t isolation_count_ = 0;
   TimePoint contact_time_ = kNever;  // Of the latest message with a valid cookie. kNever during an isolation.
+  Endpoint contact_peer_;
+  TimePoint fallback_time_ = kDistantPast;
   std::map<Endpoint, RevocationTransfer> transfers_;
   std::vector<Revocation> unpushed_revocations_;
   std::list<Confirmation> confirmations_;

@@ -45,6 +45,11 @@ std::vector<std::uint64_t> RevocationLog::list_hashes(const HashRange& range, st
   return hashes;
 }
 
+bool RevocationLog::has_token_ids(std::span<const std::uint64_t> token_ids) const {
+  return token_ids_ &&
+         std::ranges::all_of(token_ids, [this](std::uint64_t id) { return token_ids_->has_token_id(id); });
+}
+
 void RevocationLog::insert_revocation(const RevocationPointer& revocation) {
   const std::uint64_t hash = revocation->compute_hash();
   if (!revocations_.try_emplace(hash, revocation).second) return;

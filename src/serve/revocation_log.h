@@ -46,6 +46,7 @@ class RevocationLog {
   // Returns the first `max_count` hashes in `range`.
   [[nodiscard]] std::vector<std::uint64_t> list_hashes(const HashRange& range, std::size_t max_count) const;
 
+  [[nodiscard]] bool has_token_ids(std::span<const std::uint64_t> token_ids) const;
   // Null while it is empty.
   [[nodiscard]] std::shared_ptr<const TokenIdSet> get_token_ids() const { return token_ids_; }
   [[nodiscard]] std::size_t get_token_count() const { return token_count_; }

@@ -77,7 +77,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const auto hello = decode_message<Hello>(datagram.payload);
   if (!hello || !output_.can_queue_handshake_reply()) return;
   const DataRate available_rate = compute_offer(*hello);
-  const bool is_viewer = hello->claims.role == Claims::Role::kViewer;
+  const bool is_viewer = hello->claims.role == Claims::Role::kViewer && (!hello->is_survey || hello->claims.is_issued);
   const bool is_refusal = is_viewer && available_rate == DataRate{} && ledger_.is_accepting();
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
   EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
@@ -103,8 +103,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .available_rate = available_rate,
                   .load = get_load(now),
                   .clock = content.read_clock(now),
-                  .members = member_sampler_.draw_members(content.members,
-                                                          std::min<int>(hello->member_count, kMaxWelcomeMemberCount))};
+                  .members = member_sampler_.draw_members(
+                      content.members, std::min<int>(hello->member_count, kMaxWelcomeMemberCount), hello->is_survey)};
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
@@ -151,8 +151,9 @@ DataRate Server::compute_offer(const Hello& hello) const {
       can_open_connection(hello.claims)
           ? ledger_.get_available_rate(hello.claims.role, hello.is_playing) * (upload_cap_ / upload_budget_.grant_rate)
           : DataRate{};
-  return can_displace(hello.claims) ? std::max(available_rate, std::min(kMaxDisplacedRate, ledger_.get_capacity() / 2))
-                                    : available_rate;
+  return can_displace(hello.claims) && !hello.is_survey
+             ? std::max(available_rate, std::min(kMaxDisplacedRate, ledger_.get_capacity() / 2))
+             : available_rate;
 }
 
 // Where only bytes are short and few viewers ask, they need not wait: partial grants let them start or resume sooner.

@@ -7,7 +7,8 @@ namespace braidcast {
 namespace {
 
 // In a large pool, seeders know different members, so each counter sees only some of a token's viewers. With other
-// counters in each period, excess viewers eventually meet at one.
+// counters in each period, excess viewers eventually meet at one. That also passes a counter that some seeders cannot
+// reach. A small pool has a fixed counter too, which needs no time to start.
 constexpr Duration kCounterPeriod = 8s;
 
 std::uint64_t hash_endpoint(const MacKey& key, const Endpoint& endpoint) {
@@ -32,8 +33,7 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
   std::vector<std::uint64_t> member_hashes(members.size());
   std::ranges::transform(members, member_hashes.begin(),
                          [this](const MemberRecord& member) { return hash_endpoint(control_key_, member.endpoint); });
-  const std::uint64_t period =
-      members.size() < kDirectoryBucketCount ? 0 : content.read_clock(now).time.time_since_epoch() / kCounterPeriod;
+  const std::uint64_t period = content.read_clock(now).time.time_since_epoch() / kCounterPeriod;
   std::vector<ViewerReport> reports(members.size(), {.epoch = content.clock_epoch});
   const auto send_report = [&](std::size_t index) {
     MessageBuffer buffer;
@@ -44,11 +44,14 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
     const Claims claims = connection.get_claims();
     if (claims.viewer_limit == 0) continue;
     add_connection(now, claims);
-    const std::size_t index = select_member(member_hashes, claims.token_id + period);
-    reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
-                                      content.read_clock(connection.session.start_time).time,
-                                      content.read_clock(connection.request_time).time});
-    if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
+    const auto add_entry = [&](std::size_t index) {
+      reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
+                                        content.read_clock(connection.session.start_time).time,
+                                        content.read_clock(connection.request_time).time});
+      if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
+    };
+    add_entry(select_member(member_hashes, claims.token_id + period));
+    if (members.size() < kDirectoryBucketCount) add_entry(select_member(member_hashes, claims.token_id));
   }
   for (std::size_t index = 0; index < reports.size(); ++index) {
     if (!reports[index].entries.empty()) send_report(index);

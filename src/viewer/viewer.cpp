@@ -20,6 +20,7 @@ Verifier make_verifier(const ViewerConfig& config) {
 Credential make_credential(const ViewerConfig& config) {
   Credential credential = config.token.credential;
   credential.claims.viewer_id = static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id"));
+  credential.claims.is_in_session = config.has_sessions;
   return credential;
 }
 

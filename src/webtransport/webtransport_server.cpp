@@ -23,7 +23,12 @@ constexpr int kMaxTimeoutCount = 256;
 
 bool is_viewer_message(ByteView message) {
   const auto type = static_cast<MessageType>(message[0]);
-  return type == MessageType::kHello || type == MessageType::kRequest || type == MessageType::kCorruptionReport;
+  if (type == MessageType::kHello) {
+    // Its Welcome authenticates the session, so it must not be one that was recorded from plain UDP.
+    const auto hello = decode_message<Hello>(message);
+    return hello && (hello->claims.is_in_session || hello->version != kProtocolVersion);
+  }
+  return type == MessageType::kRequest || type == MessageType::kCorruptionReport;
 }
 
 // A server sends only these two to a client without a valid credential.

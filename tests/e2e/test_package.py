@@ -70,6 +70,7 @@ def test_installation_reloads_the_units_and_restarts_no_service(prefix, tmp_path
 def test_services_and_library_deliver_the_stream(deployment, prefix, sample_path, tmp_path):
     symbols = run_checked("nm", "--dynamic", "--defined-only", "--just-symbols", prefix / "lib/libbraidcast.so").split()
     assert symbols and all(symbol.lower().startswith("braidcast_") for symbol in symbols)
+    assert "NODELETE" in run_checked("readelf", "--dynamic", prefix / "lib/libbraidcast.so")
     assert (prefix / "share/braidcast/monitoring/alerts.yml").is_file()
     example_path = build_example(prefix, tmp_path / "embedded_viewer")
 

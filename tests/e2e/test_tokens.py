@@ -14,8 +14,9 @@ def get_issuer_key_path(deployment):
     return deployment.publisher_key_path.with_name("issuer.key")
 
 
-def revoke_tokens(deployment, address, *arguments):
-    return run_braidcast("revoke", "--key", get_issuer_key_path(deployment), "--seeders", address, *arguments)
+def revoke_tokens(deployment, address, *arguments, **options):
+    return run_braidcast("revoke", "--key", get_issuer_key_path(deployment), "--seeders", address, *arguments,
+                         **options)
 
 
 def start_pool(deployment, name):
@@ -79,6 +80,9 @@ def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, t
     token = issue_token(deployment, "fan").read_text().strip()
     result = revoke_tokens(deployment, seeder.address, "--token-file", list_path, f"https://localhost/#{token}")
     assert result.returncode == 0 and "revoked 3 tokens" in result.stderr
+    with list_path.open("rb", buffering=0) as file:
+        file.readline()
+        assert "revoked 1 tokens" in revoke_tokens(deployment, seeder.address, "--token-file", "-", stdin=file).stderr
     result = revoke_tokens(deployment, seeder.address, f"0123456789abcdef {token}")
     assert result.returncode == 2 and "its token has the ID" in result.stderr
 

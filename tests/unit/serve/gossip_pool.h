@@ -96,13 +96,14 @@ class GossipPool {
   std::vector<Message> messages;
   // Gets the messages for ports without a running server.
   std::function<void(const Message&)> handle_other_message = [](const Message&) {};
+  std::function<bool(const Message&)> is_blocked = [](const Message&) { return false; };
   TimePoint now;
 
  private:
   void run_step() {
     now += kStep;
     for (const Message& message : std::exchange(messages, {})) {
-      if (random_.draw_bernoulli(0.1)) continue;
+      if (random_.draw_bernoulli(0.1) || is_blocked(message)) continue;
       if (const std::size_t port = message.destination.port; port < peers.size() && peers[port].exchange) {
         peers[port].exchange->receive_datagram(now, {message.source, message.payload});
       } else {

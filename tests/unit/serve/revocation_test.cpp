@@ -115,6 +115,30 @@ TEST(RevocationTest, CatchesUpAgainAfterAPause) {
   EXPECT_EQ(pool.get_count(1), 1);
 }
 
+TEST(RevocationTest, ReachesSeedersThatReachOnlyThePublisher) {
+  GossipPool pool(120, /*seed=*/1);
+  pool.is_blocked = [](const GossipPool::Message& message) {
+    const int port = std::min(message.source.port, message.destination.port);
+    return port >= 1 && port <= 10;
+  };
+  pool.run_for(10s);
+  submit_revocation(pool, 50, make_revocation(1));
+  EXPECT_LE(pool.measure_convergence(1) / 1ms, 4000);
+}
+
+TEST(RevocationTest, ConfirmsRevokedTokensWithoutStoringThemAgain) {
+  GossipPool pool(2, /*seed=*/1);
+  submit_revocation(pool, 1, make_revocation(1, 3));
+  pool.run_for(1s);
+  bool is_saved = false;
+  pool.handle_other_message = [&](const GossipPool::Message& message) {
+    is_saved |= decode_control_message<RevocationMessage>(message.payload).value().kind == Kind::kSaved;
+  };
+  submit_revocation(pool, 1, make_revocation(2, 2));
+  EXPECT_TRUE(is_saved);
+  EXPECT_EQ(pool.get_count(1), 1);
+}
+
 TEST(RevocationTest, ExtendsTheTokenSetWithoutCopyingIt) {
   RevocationLog log(derive_seeder_key(kGossipKey).publisher_public_key, nullptr);
   log.add_revocation(make_revocation(1));

@@ -221,6 +221,12 @@ TEST_F(WebTransportTest, ManyHandshakesMustProveTheirAddressAndStayWithinTheLimi
   EXPECT_EQ(server_host.received.size(), 150U);  // The last ten have replaced sessions without a token.
 }
 
+TEST_F(WebTransportTest, DiscardsAHelloThatWasMadeForPlainUdp) {
+  connect_client().send_message(encode_hello(false));
+  advance_time(1s);
+  EXPECT_THAT(server_host.received, testing::ElementsAre(kHello));
+}
+
 TEST_F(WebTransportTest, FullServerReplacesOnlyASessionWithoutAConnectionOfTheBusiestAddress) {
   config.max_session_count = 5;
   restart_server();

@@ -1,0 +1,9 @@
+# Unloading the library could crash the application
+
+Found by an independent test of the clients (`library_close_leaves_lookup_thread`), with `dlclose` during a DNS outage.
+
+**Cause.** A name lookup cannot be canceled, so its thread outlives the viewer and returned into unmapped code.
+
+**Fix.** The library is linked with `-z nodelete`.
+
+**Test.** `test_services_and_library_deliver_the_stream` checks the flag.
