@@ -96,6 +96,7 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   // The segment before it may have been discarded.
   if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
   pending.commit.group = compute_group_position(previous_commit_, pending.commit);
+  pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
   previous_commit_ = pending.commit;

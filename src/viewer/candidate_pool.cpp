@@ -28,7 +28,7 @@ CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, con
 void CandidatePool::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {
   const auto is_listed = [&](const Candidate& each) { return std::ranges::count(seeders, each.get_endpoint()) > 0; };
   // A name whose addresses keep changing must not grow the pool.
-  if (candidates_.size() >= kMaxCandidateCount) {
+  if (is_full()) {
     std::erase_if(candidates_, [&](const Candidate& each) {
       return each.is_bootstrap && !is_listed(each) && each.unanswered_probe_count > 0;
     });
@@ -42,13 +42,15 @@ Candidate* CandidatePool::find_candidate(const Endpoint& endpoint) {
   return candidate == candidates_.end() ? nullptr : &*candidate;
 }
 
+bool CandidatePool::is_full() const { return candidates_.size() >= kMaxCandidateCount; }
+
 void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap) {
   if (find_candidate(record.endpoint) != nullptr) return;
   const Candidate candidate{.record = record,
                             .is_bootstrap = is_bootstrap,
                             .is_verified = is_bootstrap,
                             .tie_break = static_cast<float>(random_.draw_between(1.0, 1.25))};
-  if (is_bootstrap || candidates_.size() < kMaxCandidateCount) {
+  if (is_bootstrap || !is_full()) {
     candidates_.push_back(candidate);
     return;
   }

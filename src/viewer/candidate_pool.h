@@ -47,6 +47,7 @@ class CandidatePool {
   [[nodiscard]] Candidate* find_candidate(const Endpoint& endpoint);
   [[nodiscard]] std::vector<Candidate>& get_candidates() { return candidates_; }
   [[nodiscard]] int get_candidate_count() const { return static_cast<int>(candidates_.size()); }
+  [[nodiscard]] bool is_full() const;
 
  private:
   void add_candidate(const MemberRecord& record, bool is_bootstrap);
