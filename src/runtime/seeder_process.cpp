@@ -1,6 +1,7 @@
 #include "runtime/seeder_process.h"
 
 #include "common/error.h"
+#include "runtime/log.h"
 #include "runtime/role_metrics.h"
 #include "runtime/serving_threads.h"
 
@@ -21,7 +22,12 @@ bool run_seeder(const RoleConfig& role, SeederConfig config, int thread_count, c
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   Seeder seeder(config, host.get_node_output());
-  ServingThreads threads(host, host_config.socket, seeder, config, thread_count);
+  const int used_thread_count = limit_serving_thread_count(thread_count, config.upload_cap);
+  if (used_thread_count < thread_count) {
+    log_info("using {} of --threads {}, because --upload-cap-mbps {} is too small to divide further", used_thread_count,
+             thread_count, config.upload_cap.to_mbps());
+  }
+  ServingThreads threads(host, host_config.socket, seeder, config, used_thread_count);
   host.attach_node(threads);
   SeederAddressUpdater address_updater(host, seeder, config, names);
 

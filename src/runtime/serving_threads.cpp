@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "common/error.h"
 #include "runtime/socket_steering.h"
 #include "runtime/tunnel_host.h"
 
@@ -122,13 +121,16 @@ class ServingThreads::Worker {
   std::thread thread_;
 };
 
+int limit_serving_thread_count(int thread_count, DataRate upload_cap) {
+  // One thread serves a connection, so its share of the cap must cover the burst rate of a distant, lossy viewer.
+  constexpr DataRate kMinCapPerThread = DataRate::from_mbps(20);
+  static_assert(kMinCapPerThread >= kMinCapPerServer);
+  return static_cast<int>(std::clamp<double>(upload_cap / kMinCapPerThread, 1, thread_count));
+}
+
 ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config,
                                int thread_count)
     : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
-  if (thread_count > 1 && config.upload_cap < kMinCapPerServer * thread_count) {
-    throw UserError("--upload-cap-mbps is {}; expected at least {} with --threads {}", config.upload_cap.to_mbps(),
-                    (kMinCapPerServer * thread_count).to_mbps(), thread_count);
-  }
   NodeDecorator::attach_node(seeder);
   host.attach_server(seeder.get_server());
   accept_browsers(host, seeder.get_server(), config.key, config.upload_cap);

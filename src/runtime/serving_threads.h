@@ -15,11 +15,14 @@ namespace braidcast {
 // One byte of the connection ID selects the thread, which would be uneven with more.
 inline constexpr int kMaxServingThreadCount = 64;
 
+// Lowers `thread_count`, which is at least 1, until each thread's share of `upload_cap` can serve any viewer.
+[[nodiscard]] int limit_serving_thread_count(int thread_count, DataRate upload_cap);
+
 // The node to attach to `host` in place of `seeder`, whose own server is that of the first thread.
 class ServingThreads : public NodeDecorator {
  public:
   // Starts `thread_count` - 1 threads. `socket` is the configuration of `host`, without UDP_GRO: the kernel selects
-  // one socket for a whole coalesced message. Throws UserError if the upload cap is too small to divide. The
+  // one socket for a whole coalesced message. `thread_count` is a result of limit_serving_thread_count. The
   // loop of `host` must not run after the destructor.
   ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config, int thread_count);
   ~ServingThreads() override;

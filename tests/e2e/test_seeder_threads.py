@@ -1,6 +1,8 @@
 """`seed --threads`."""
 import json
 
+import pytest
+
 from processes import BRAIDCAST
 
 
@@ -30,7 +32,7 @@ def test_second_threaded_seeder_cannot_share_the_port(deployment):
     assert "Address already in use" in second.read_log()
 
 
-def test_cap_too_small_for_the_threads_is_refused(deployment):
-    seeder = deployment.start_seeder("--threads", 8, "--upload-cap-mbps", 5)
-    assert seeder.wait(30) != 0
-    assert "--upload-cap-mbps is 5; expected at least 8 with --threads 8" in seeder.read_log()
+@pytest.mark.parametrize("cap_mbps, thread_count, expected_count", [(5, 8, 1), (20, 16, 1), (100, 64, 5)])
+def test_each_thread_gets_a_share_of_the_cap_that_serves_any_viewer(deployment, cap_mbps, thread_count, expected_count):
+    seeder = deployment.start_seeder("--threads", thread_count, "--upload-cap-mbps", cap_mbps)
+    seeder.wait_for_log(f"using {expected_count} of --threads {thread_count}")
