@@ -1,7 +1,8 @@
 # A successor repeated a later feed, or dropped a repeated clip
 
 Found by an independent test of the standby: `new_publisher_on_later_feed_repeats_media.py`,
-`repeated_clip_is_never_published.py`, `takeover_without_matching_segment_misstates_gap.py` and
+`repeated_clip_is_never_published.py`, `looped_feed_beside_standby_repeats_media.py`,
+`takeover_without_matching_segment_misstates_gap.py` and
 `takeover_after_own_outage_reports_false_skip.py`.
 
 **Symptom.** A new publisher on a feed that was 3 s later repeated 2 s. A clip that was sent again after a restart was never
@@ -17,7 +18,7 @@ commit whose timestamps the input covers with other bytes, or a lag above `kMaxC
 **Cost.** The input buffer holds 16 s instead of 8 s, and a standby with another encoder hashes twice as much. After a restart
 of the encoder within a stream's first 12 s, the first segment waits up to 2 s for the comparison. A clip that is sent again
 within 12 s of its first byte to a new publisher counts as a copy. A new publisher takes another encoder whose timestamps
-lie up to 12 s from the expected ones, and after the stream's end, for the same clock: the two cases have no different evidence.
+follow the newest commit's, within 12 s of the expected ones, for the same clock: no evidence separates the two.
 
 **Tests.** `SuccessionTest.NewPublisherOnALaterFeedRepeatsNothing`, `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished`,
 `GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps`, `RandomPublishersOfOneSourcePlayOrReportEachFrameOnce`, and

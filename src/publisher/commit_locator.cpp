@@ -30,7 +30,8 @@ void CommitLocator::add_commit(const Commit& commit, std::optional<Location> loc
 
 void CommitLocator::clear_locations() {
   digests_.clear();
-  for (auto& [segment, record] : records_) record = {record.commit};
+  for (auto& [segment, record] : records_)
+    record = {.commit = record.commit, .input_size = std::min<InputOffset>(record.input_size, 1)};
 }
 
 void CommitLocator::locate_commits() {
@@ -68,7 +69,8 @@ void CommitLocator::search_buffer(Record& record, bool is_recent) {
     // A looped feed repeats its bytes, so another offset counts only after the expected one has failed.
     const Duration end_position = commit.get_end_position() - *expected_offset;
     if (end_position > buffer_.get_finished_position() + kMinFrameDuration) return;
-    if (!required_offset_ && commit.descriptor.segment > anchor->commit.descriptor.segment) search_at_offset({});
+    if (!required_offset_ && anchor != nullptr && commit.descriptor.segment > anchor->commit.descriptor.segment)
+      search_at_offset({});
   }
   record.is_different |= is_covered;
 }

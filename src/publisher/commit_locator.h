@@ -22,7 +22,7 @@ class CommitLocator {
   struct Record {
     Commit commit;
     std::optional<Location> location;
-    InputOffset input_size = 0;  // When the commit became known.
+    InputOffset input_size = 0;  // When the commit became known. At most 1 after clear_locations.
     bool is_different = false;   // Without a location: the input has all of its timestamps, with other bytes.
     std::vector<InputOffset> compared_offsets;
   };

@@ -131,9 +131,10 @@ bool InputSequencer::resume_stream(TimePoint now) {
   if (buffer_.find_segment(point->offset) == nullptr) buffer_.detach_end_marker();
 
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
+  const bool continues_timeline = commit != nullptr && point->position;
   offset_ = point->offset;
   coverage_.record_resume_point(point->offset);
-  timeline_ = point->position ? commit->descriptor.timeline : epoch_;
+  timeline_ = continues_timeline ? commit->descriptor.timeline : epoch_;
   // A new timeline includes a gap at the very start of the input.
   const Duration input_position = buffer_.find_segment(point->offset)->position;
   position_offset_ = point->position.value_or(point->offset == 0 ? input_position : 0s) - input_position;
@@ -142,10 +143,11 @@ bool InputSequencer::resume_stream(TimePoint now) {
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
   const bool has_previous = commit != nullptr && (point->position || commit->flags.is_end_of_stream);
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);
-  if (point->position && !is_retrying_) {
-    const std::string outcome = is_contiguous_ ? "at the next byte"
-                                               : fmt::format("with {} ms of media missing",
-                                                             (*point->position - commit->get_end_position()) / 1ms);
+  if (continues_timeline && !is_retrying_) {
+    const std::string outcome =
+        is_contiguous_
+            ? "at the next byte"
+            : fmt::format("with {} ms of media missing", (point->position.value() - commit->get_end_position()) / 1ms);
     output_.emit_event(LogEvent{LogEvent::Level::kInfo, fmt::format("the stream continues after segment {} {}",
                                                                     commit->descriptor.segment, outcome)});
   }

@@ -50,11 +50,13 @@ FeedRelation relate_by_timestamps(const ResumeContext& context, const Predecesso
   const TimePoint ingest_time = predecessor.ingest_time.value_or(predecessor.wall_clock_ingest_time);
   const Duration lag = compute_lag(commit, ingest_time, segment->position + offset, segment->get_ingest_time());
   if (!is_confirmed && abs(lag) > kMaxCopyLag) return {};
+  // The search of a file would have found the stream at these timestamps.
+  if (!is_confirmed && context.is_file && segment->position + offset < commit.get_end_position() - kCutTolerance)
+    return {};
   if (context.buffer.get_finished_position() + offset > commit.get_end_position() - kCutTolerance)
     return {Kind::kSameClock, offset};
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
-  const bool can_wait =
-      !context.is_file && !context.buffer.has_ended() && context.now < predecessor.max_end_time + kMaxCopyLag;
+  const bool can_wait = !context.buffer.has_ended() && context.now < predecessor.max_end_time + kMaxCopyLag;
   return {can_wait ? Kind::kUndecided : Kind::kDifferent};
 }
 

@@ -22,7 +22,8 @@ void EpochReminder::remind_senders(TimePoint now) {
 void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) const {
   const std::optional<Commit>& commit = welcome.newest_commit;
   const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
-  if (epoch != 0 && epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
+  // After a restart of all servers, only the viewers can tell the next publisher where the stream has stopped.
+  if (epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
     send_reminder(seeder, welcome.process_id);
 }
 

@@ -1,6 +1,7 @@
 // Takeovers, restarts and ends of a stream, for every kind of input and start time.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -109,6 +110,25 @@ TEST(SuccessionTest, InputThatSharesNoCutYetContinuesAtTheNextByte) {
   for (const PublisherPlan& second :
        {PublisherPlan{.start_time = 3300ms}, PublisherPlan{.start_time = 6500ms, .lag = 3s}})
     expect_whole_source(simulate_succession({.publishers = {{.kill_time = 6300ms}, second}, .keyframe_interval = 10s}));
+}
+
+// All servers are killed at 6.5 s. The seeders return 0.5 s later, and a publisher at `start_time`.
+SuccessionResult simulate_total_restart(InputKind kind, Duration start_time) {
+  return simulate_succession({.publishers = {{.kind = kind, .start_time = -400ms, .kill_time = 6500ms},
+                                             {.kind = kind, .start_time = start_time, .lag = 6s}},
+                              .duration = 30s,
+                              .outage_start_time = 6500ms,
+                              .outage_end_time = 7s});
+}
+
+TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
+  for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
+}
+
+// Expected failure: the publisher begins a new timeline before any viewer has reminded the seeders.
+TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersRepeatsAFile) {
+  const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
 }
 
 TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
