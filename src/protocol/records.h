@@ -13,6 +13,7 @@ struct SegmentFlags {
   bool starts_with_keyframe = false;  // A player can start here.
   bool is_discontinuity = false;      // Timestamps do not continue from the previous segment.
   bool is_end_of_stream = false;
+  bool is_video_paused = false;  // Its keyframe is that of another stream, so it is no start for the video.
 
   bool operator==(const SegmentFlags&) const = default;
 };

@@ -58,7 +58,7 @@ void WireWriter::write_commit(const Commit& commit) {
   const bool has_history = commit.history != StreamHistory{};
   write_u8(pack_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
                       commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group,
-                      has_history));
+                      has_history, commit.flags.is_video_paused));
   if (has_history) {
     write_u64(commit.history.ended_timeline);
     write_duration(commit.history.ended_position);
@@ -80,7 +80,8 @@ Commit WireReader::read_commit() {
   require_condition(commit.media_size <= kMaxSegmentSize);
   bool has_history = false;
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
-             commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history);
+             commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history,
+             commit.flags.is_video_paused);
   if (has_history) commit.history = {read_u64(), read_duration(), read_duration()};
   require_condition(has_history == (commit.history != StreamHistory{}));
   commit.signature = read_array<sizeof(Signature)>();

@@ -175,7 +175,8 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
     const bool is_idle =
-        (!input_.has_ended && now - input_.last_arrival_time > kIdleDelay) || handover_.needs_any_successor();
+        (!input_.has_ended && now - std::max(input_.last_arrival_time, held_input_time_) > kIdleDelay) ||
+        handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
     if (progress_.is_stalled()) reply.activity = PublisherActivity::kStalled;
   }

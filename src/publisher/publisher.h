@@ -71,6 +71,8 @@ class Publisher : public Node {
   void add_input_gap(TimePoint now, Duration duration);
   // Records that packets are missing in the open segment, or else at the start of the next.
   void add_input_loss(TimePoint now);
+  // Records that the input holds media back while it checks it for losses, and so is not idle.
+  void record_held_input(TimePoint arrival_time) { held_input_time_ = arrival_time; }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -125,6 +127,7 @@ class Publisher : public Node {
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
+  TimePoint held_input_time_ = kDistantPast;
   TimePoint lead_start_time_ = kNever;      // Since when a standby has had input, or its end, that is not published.
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.
   TimePoint next_key_warning_time_ = kDistantPast;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "viewer/keyframe_gate.h"
 #include "viewer/part_reuse.h"
 #include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
@@ -70,6 +71,7 @@ class Playout {
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
   SegmentNumber received_segment_ = 0;  // The newest of which a manifest or the commit has arrived.
   SegmentNumber end_segment_ = 0;       // The newest that ends a stream. The number after it is not requested.
+  KeyframeGate keyframe_gate_;
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};
 };

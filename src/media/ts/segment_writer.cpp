@@ -125,6 +125,7 @@ void SegmentWriter::finish_segment_at(Duration end_position) {
   // Positions are rounded from where this reader joined the stream; whole ticks are the same for every reader.
   SegmentEnd end{std::exchange(flags_, {}), std::chrono::round<Duration>(std::chrono::round<Ticks>(duration))};
   if (last_frame_) {
+    end.flags.is_video_paused = last_frame_->is_video_paused;
     const Ticks offset = std::chrono::round<Ticks>(end_position - last_frame_->frame.position);
     end.end_timestamp = static_cast<MediaTimestamp>(last_frame_->frame.timestamp + offset.count());
   }

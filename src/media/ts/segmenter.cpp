@@ -118,10 +118,13 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
   const Duration previous_interval = last_frame_ ? last_frame_->frame.interval : Duration{};
   const Duration duration = previous_interval > 0s ? std::min(frame.interval, previous_interval) : frame.interval;
   // What preceded the first frame of a substitute stream may hold its keyframe, so viewers start there.
-  if (!last_frame_ && parser_.get_tables().get_silent_stream()) writer_.finish_segment(true);
+  const std::optional<ElementaryStream>& silent_stream = parser_.get_tables().get_silent_stream();
+  if (!last_frame_ && silent_stream) writer_.finish_segment(true);
+  has_primary_frames_ |= !silent_stream;
+  const bool is_video_paused = has_primary_frames_ && silent_stream && silent_stream->is_video();
   const std::uint16_t pid = parser_.get_tables().get_program().boundary_stream.pid;
   const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
-  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, now, duration};
+  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, now, duration, is_video_paused};
 
   const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();
   if (!is_in_gap_) frame.is_discontinuity = has_pending_discontinuity_;

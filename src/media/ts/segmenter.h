@@ -87,6 +87,7 @@ class Segmenter {
 
   bool has_pending_discontinuity_ = false;
   bool has_boundary_payload_ = false;
+  bool has_primary_frames_ = false;  // Of a stream that is no substitute.
   bool is_in_gap_ = false;
   bool awaits_keyframe_ = false;  // Since a loss.
   bool has_new_program_ = false;  // During that wait.

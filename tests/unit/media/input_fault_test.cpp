@@ -226,6 +226,8 @@ TEST_F(InputFaultTest, CutsByAudioOnlyWhileTheVideoHasStopped) {
   send_frames(9s, 100, 50);
   finish_stream();
   EXPECT_THAT(recorder.format_flags(), MatchesRegex("KK-{1,2}K{5,6}K-K-"));
+  EXPECT_TRUE(recorder.segments.end()[-5].flags.is_video_paused);
+  EXPECT_FALSE(recorder.segments.end()[-4].flags.is_video_paused);
   EXPECT_EQ(get_problem(), "");
   Duration total_duration{};
   for (const RecordedSegment& segment : recorder.segments) total_duration += segment.duration;

@@ -1,0 +1,15 @@
+# A viewer that joined during a still picture got video without its references
+
+Found by an independent test of the inputs (`join_during_still_picture_lacks_keyframe`): 50 P pictures, with no report.
+
+**Cause.** While the video pauses, the audio sets the boundaries, and every segment is an entry point. The publisher
+cannot know whether the video will return, or with which kind of picture.
+
+**Fix.** The commits of those segments have a new flag. A viewer that started or resumed at one skips the returning
+video up to a keyframe, as `no_keyframe`. To refuse such entry points for some seconds would only have moved the fault to
+longer pauses.
+
+**Cost.** That viewer also loses the audio of the skipped segments. A player that connects to a running viewer during the
+pause still gets those pictures.
+
+**Tests.** `KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.
