@@ -10,3 +10,6 @@ of an address.
 its request.
 
 **Test.** `test_refused_viewers_fail_a_short_run`, `RecorderTest.LowerCapDoesNotApplyToEarlierRequests`.
+
+The same test noted that a signal before all viewers had joined passed, that `sim` ignored a failure to print its
+summary, and that `lab` found an unwritable report path only after the run. Each is now an error.

@@ -111,10 +111,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Under half of the audience of the last 5 minutes is playing
-      # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0.
+      # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0. One without media
+      # refuses for another reason.
       - alert: BraidcastViewersRefused
         expr: >-
           sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s) > 0
+          unless max by (stream) (braidcast_seeder_stored_segments) == 0
           and (sum by (stream) (braidcast_seeder_available_bytes_per_second)
                < 1.25 * max by (stream) (braidcast_publisher_stream_bytes_per_second)
                or sum by (stream) (instance:braidcast_seeder_refused_hellos:rate30s)

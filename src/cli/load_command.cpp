@@ -199,6 +199,9 @@ int run_load_command(const LoadOptions& options) {
   if (const std::int64_t count = progress.get_failed_count()) {
     report.exceeded_limits.push_back(fmt::format("{} viewers failed", count));
   }
+  if (report.total.viewer_count < options.viewer_count) {
+    report.exceeded_limits.push_back(fmt::format("only {} viewers joined before the end", report.total.viewer_count));
+  }
   // The checker expects nothing of a viewer that joined in the last seconds.
   if (const std::int64_t count = progress.get_blocked_count(); count > 0 && !options.expects_refusals) {
     report.exceeded_limits.push_back(fmt::format("{} viewers were refused or reached no seeder", count));

@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/standard_output.h"
 #include "common/error.h"
 #include "runtime/output_check.h"
 
@@ -14,6 +15,8 @@ void check_output_path(std::string_view option, const std::filesystem::path& pat
     throw UserError("{} is {}; expected a file in a directory that exists", option, path.string());
   }
   check_output_format(option, path, format);
+  if (access((exists(path) ? path : absolute(path).parent_path()).c_str(), W_OK) != 0)
+    throw_file_error(errno, fmt::format("{} {}: cannot write the file", option, path.string()));
 }
 
 }  // namespace
@@ -37,7 +40,7 @@ void ReportOptions::check_events_path(const std::string& path) const {
 
 int ReportOptions::write_results(const Report& report) const {
   write_report(report, report_path_, html_path_);
-  fmt::print("{}", format_report_summary(report));
+  print_result(format_report_summary(report));
   return report.has_passed() ? kExitSuccess : kExitFailure;
 }
 

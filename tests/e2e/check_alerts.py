@@ -22,8 +22,9 @@ MAX_CLEARING_DURATION_S = 45
 EXPECTED_ALERTS = {
     "enlarged": set(), "lossy": {"SeederLinkLossy"}, "lossy_to_viewers": {"SeederLinkLossy"},
     "unheard": {"SeederUnreachable"},
-    "blocked": {"SeederUnreachable"}, "added_blocked": {"SeederUnreachable"}, "cut_off": {"AudienceDropped"},
-    "full": {"ViewersRefused", "SeederNearCap"}, "stopped": {"NothingPublished", "ProcessDown", "AudienceDropped"}}
+    "blocked": {"SeederUnreachable", "ViewersCutOff"}, "added_blocked": {"SeederUnreachable"},
+    "cut_off": {"AudienceDropped", "ViewersCutOff"}, "full": {"ViewersRefused", "SeederNearCap"},
+    "stopped": {"NothingPublished", "ProcessDown", "ProcessUnhealthy", "AudienceDropped"}}
 # These viewers do skip, but whether they report it in time depends on the phase of the fault.
 OPTIONAL_ALERTS = {("cut_off", "ViewersSkipping"), ("stopped", "ViewersSkipping")}
 FIRST_VIEWER_PORT = 32768  # Viewers use ephemeral ports, and allocate_address does not.

@@ -1,7 +1,7 @@
 """`load` never reports a failure as a success."""
 import json
 
-from processes import BRAIDCAST, run_braidcast
+from processes import BRAIDCAST, allocate_address, run_braidcast
 
 
 def test_unstarted_viewers_and_a_publisher_outage_count_as_skipped(deployment, tmp_path, sample_path):
@@ -35,3 +35,12 @@ def test_refused_viewers_fail_a_short_run(deployment, tmp_path, long_sample_path
     result = run_braidcast("load", "--token-file", deployment.token_path, "--seeders", deployment.seeders[0].address,
                            "--viewers", 30, "--join-rate", 30, "--duration-s", 5, "--report", tmp_path / "report")
     assert result.returncode == 1 and "viewers were refused" in result.stderr
+
+
+def test_signal_before_all_viewers_have_joined_fails_the_run(deployment, tmp_path):
+    load = deployment.start_process("load", [
+        BRAIDCAST, "load", "--token-file", deployment.token_path, "--seeders", allocate_address(), "--viewers", 100,
+        "--join-rate", 1, "--duration-s", 600, "--report", tmp_path / "report"])
+    load.wait_for_log("warning")
+    load.terminate()
+    assert load.wait(30) == 1 and "viewers joined before the end" in load.read_log()

@@ -2,10 +2,11 @@
 import json
 import os
 import resource
+import subprocess
 
 import pytest
 
-from processes import REPOSITORY, run_braidcast, wait_until
+from processes import BRAIDCAST, REPOSITORY, run_braidcast, wait_until
 
 WATCH = ["watch", "--token-file", "keys/viewer.token", "--seeders", "127.0.0.1:1"]
 TOKEN = ["token", "--key", "keys/publisher.key"]
@@ -51,6 +52,13 @@ def test_events_cannot_share_standard_output_with_media(deployment):
 def test_failed_write_is_no_usage_error(deployment, arguments):
     result = run_braidcast(*arguments, cwd=deployment.directory, preexec_fn=limit_file_size(10))
     assert result.returncode == 1 and "File too large" in result.stderr
+
+
+def test_summary_that_cannot_be_printed_fails_the_run():
+    with open("/dev/full", "w") as output:
+        result = subprocess.run([BRAIDCAST, *SIM, "--scale", "0.01", "--duration-s", "2"], stdout=output,
+                                stderr=subprocess.PIPE, text=True, timeout=60)
+    assert result.returncode == 1 and "cannot write to standard output" in result.stderr
 
 
 def test_events_stay_whole_lines_and_block_no_seeder(deployment, sample_path, tmp_path):
