@@ -119,7 +119,7 @@ void Publisher::finish_if_done(TimePoint now) {
                            server_.get_statistics().burst_count};
   if (!exit_condition_.check_exit(now, work)) return;
   FinishedEvent event;
-  if (work.awaits_publication && !handover_.is_shutting_down())
+  if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
     event.error = "the end of the stream could not be published";
   if (work.awaits_publication && input_.has_ended && (get_epoch() != 0 || !event.error.empty()))
     sequencer_.discard_input();

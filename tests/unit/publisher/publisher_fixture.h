@@ -11,7 +11,7 @@ namespace braidcast {
 // A publisher, and scripted seeders whose heartbeats arrive without delay.
 class PublisherTest : public testing::Test {
  protected:
-  explicit PublisherTest(PublisherConfig config = {}) : publisher_(complete_config(config), output_) {}
+  explicit PublisherTest(const PublisherConfig& config = {}) : publisher_(complete_config(config), output_) {}
 
   static PublisherConfig complete_config(PublisherConfig config) {
     config.key = sample::kPublisherKey;

@@ -263,6 +263,14 @@ TEST_F(FiniteInputTest, ExitWaitsThroughAnOutageUntilTheSeedersHaveTheLastCommit
   EXPECT_EQ(output_.get_events<FinishedEvent>().at(0).error, "");
 }
 
+TEST_F(FiniteInputTest, LastCommitThatNoSeederConfirmsIsAnError) {
+  start_pool(3);
+  ingest_source_segment(0, 0s, true);
+  ASSERT_THAT(publish_all(), SizeIs(1));
+  for (int step = 0; step < 600; ++step) publisher_.process_timeouts(now_ += 50ms);
+  EXPECT_THAT(output_.get_events<FinishedEvent>().at(0).error, HasSubstr("end of the stream"));
+}
+
 TEST_F(FiniteInputTest, GapBeforeTheFirstSegmentIsPartOfTheStream) {
   start_pool(3);
   publisher_.add_input_gap(now_, 2s);
