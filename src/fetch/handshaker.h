@@ -42,9 +42,14 @@ class Handshaker {
   // Whether a seeder of this pool wrote the Welcome in `payload`, at whatever time.
   [[nodiscard]] bool is_authentic(ByteView payload) const { return verify_mac(payload, handshake_key_); }
 
-  void start_session(TimePoint now) { session_start_time_ = now; }
+  void start_session(TimePoint now) {
+    session_start_time_ = now;
+    start_time_ = std::min(start_time_, now);
+  }
   // Seeders shed the viewers with the lowest age first.
   [[nodiscard]] Duration get_session_age(TimePoint now) const { return now - std::min(now, session_start_time_); }
+  // Since the first session. A token's limit keeps the viewers with the lowest.
+  [[nodiscard]] Duration get_viewer_age(TimePoint now) const { return now - std::min(now, start_time_); }
 
  private:
   [[nodiscard]] std::uint64_t compute_nonce(const Endpoint& endpoint, std::int64_t tick) const;
@@ -54,6 +59,7 @@ class Handshaker {
   MacKey nonce_key_;
   NodeOutput& output_;
   TimePoint session_start_time_ = kNever;
+  TimePoint start_time_ = kNever;
 };
 
 }  // namespace braidcast

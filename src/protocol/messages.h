@@ -196,6 +196,7 @@ struct Request {
   SegmentNumber known_segment = 0;  // The newest of which the client has an ingest record.
   // Since the viewer last started without senders, in whole milliseconds. Only a request with an opening carries it.
   Duration session_age{};
+  Duration viewer_age{};  // The same since the viewer started. Only an opening with a viewer limit carries it.
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.
@@ -255,7 +256,8 @@ struct Status {
   // Status. The others omit `edge`.
   std::optional<IngestRecord> ingest_record;
   bool omits_edge = false;
-  Verdicts verdicts;  // Only viewers receive them.
+  Verdicts verdicts;             // Only viewers receive them.
+  bool has_new_members = false;  // The pool has just grown.
 };
 
 // Answers an authentic Request from a new address, with the connection key. The connection moves to that address when

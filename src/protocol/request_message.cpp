@@ -35,6 +35,8 @@ void read_timing(WireReader& reader, RequestTiming& timing, std::span<Job> jobs)
   for (std::size_t index = 0; index < jobs.size(); ++index) jobs[index].is_train = (train_mask >> index & 1) != 0;
 }
 
+bool has_viewer_age(const Request& request) { return request.opening && request.opening->claims.viewer_limit > 0; }
+
 }  // namespace
 
 ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer& buffer) {
@@ -74,6 +76,7 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   if (request.timing) write_timing(writer, *request.timing, request.jobs);
   writer.write_delta(request.known_segment, previous_segment);
   if (request.opening) writer.write_varint(std::min<std::int64_t>(request.session_age / 1ms, UINT32_MAX));
+  if (has_viewer_age(request)) writer.write_varint(std::min<std::int64_t>(request.viewer_age / 1ms, UINT32_MAX));
   return writer.append_mac(key);
 }
 
@@ -106,6 +109,7 @@ void read_message(WireReader& reader, Request& request) {
   if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
   request.known_segment = reader.read_delta(previous_segment);
   if (has_opening) request.session_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
+  if (has_viewer_age(request)) request.viewer_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
   reader.skip_mac();
 }
 

@@ -5,7 +5,8 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxBacklogMs = 16383;           // A varint of two bytes.
-constexpr std::uint8_t kCpuLimitedBit = 0x80;  // Above the burst's job count.
+constexpr std::uint8_t kNewMembersBit = 0x40;  // Above the burst's job count.
+constexpr std::uint8_t kCpuLimitedBit = 0x80;
 
 void write_holdings(WireWriter& writer, const Holdings& holdings, SegmentNumber base) {
   writer.write_segment_set(holdings.published, base);
@@ -54,6 +55,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   writer.write_u8(status.burst_packet_count);
   // A burst may complete more jobs than `sent_jobs` lists.
   writer.write_u8(static_cast<std::uint8_t>(std::min<std::size_t>(status.burst_job_count, status.sent_jobs.size()) |
+                                            (status.has_new_members ? kNewMembersBit : 0) |
                                             (status.load.is_cpu_limited ? kCpuLimitedBit : 0)));
   writer.write_u8(pack_flags(status.load.is_draining, status.commit.has_value(), status.holdings.has_value(),
                              status.load.is_saturated, status.edge.is_last_part, status.load.is_corrupting,
@@ -82,7 +84,8 @@ void read_message(WireReader& reader, Status& status) {
   read_load(reader, status.load);
   status.burst_packet_count = reader.read_u8();
   const std::uint8_t job_count_byte = reader.read_u8();
-  status.burst_job_count = job_count_byte % kCpuLimitedBit;
+  status.burst_job_count = job_count_byte % kNewMembersBit;
+  status.has_new_members = (job_count_byte & kNewMembersBit) != 0;
   status.load.is_cpu_limited = job_count_byte >= kCpuLimitedBit;
   bool has_commit = false;
   bool has_holdings = false;

@@ -35,6 +35,7 @@ struct alignas(kCacheLineSize) Connection {
   TimePoint oldest_due_time = kNever;  // Of the due job that has waited longest.
   TimePoint end_time;                  // When its token expires, or earlier if it is shed.
   ViewerSession session;
+  TimePoint viewer_start_time;  // Orders the viewers of a token with a limit.
   SegmentNumber newest_sent_commit = 0;
   SegmentNumber known_segment = 0;  // As in the newest request.
   Edge proven_edge;                 // The latest that was sent with its ingest record.

@@ -5,6 +5,8 @@
 namespace braidcast {
 namespace {
 
+// A viewer asks for a sample of the members once a second for this long.
+constexpr Duration kNewMemberDuration = 3s;
 // Longer than the range of JobSchedule::due_deadline, so that adding it moves a connection to the next priority class.
 constexpr Duration kPriorityClassOffset = 1h;
 enum PriorityClass : std::uint8_t { kSeederClass, kViewerClass, kExcessClass, kNewSessionClass, kSpareClass };
@@ -63,6 +65,12 @@ bool starts_epoch(SegmentNumber segment, SegmentNumber previous_segment) {
 
 void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
   const auto previous = std::exchange(content_, std::move(content));
+  if (content_->members && !content_->members->empty()) {
+    first_member_time_ = std::min(first_member_time_, now);
+    // The members that a seeder learns at its start are not new.
+    if (now - first_member_time_ > kNewMemberDuration && content_->members->size() > previous->members->size())
+      growth_time_ = now;
+  }
   const SegmentWindow& window = content_->window;
   const Edge previous_edge = std::exchange(edge_, window.get_edge());
   const Commit* previous_commit = std::exchange(newest_commit_, window.get_newest_commit());
@@ -376,6 +384,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .sent_jobs = connection.jobs.get_sent_jobs()};
   status.load.is_saturated = is_saturated(now) || (is_cpu_bound_ && status.backlog > kSaturationDuration);
   status.load.is_cpu_limited |= is_cpu_bound_ && status.load.is_saturated;
+  status.has_new_members = now - growth_time_ < kNewMemberDuration;
   const Commit* commit = plan.commit;
   if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
   if (commit != nullptr) status.commit = *commit;

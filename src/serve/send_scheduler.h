@@ -94,6 +94,8 @@ class SendScheduler {
   ServerStatistics& statistics_;
 
   std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
+  TimePoint first_member_time_ = kNever;
+  TimePoint growth_time_ = kDistantPast;               // When the number of members last rose.
   std::shared_ptr<const ServerContent> sent_content_;  // Keeps the parts of the latest bursts alive for the driver.
   Edge edge_;
   const Commit* newest_commit_ = nullptr;

@@ -233,6 +233,8 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   connection.open_time = now;
   connection.end_time = authenticator_.get_expiry_time(claims);
   connection.session = {claims.token_id, std::min(datagram.arrival_time, now) - request.session_age};
+  connection.viewer_start_time =
+      std::min(datagram.arrival_time, now) - std::max(request.viewer_age, request.session_age);
   if (claims.role == Claims::Role::kViewer) shedding_order_.add_connection(connection.session, index);
   connection_indexes_.emplace(request.connection_id, index);
   ++(claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);

@@ -46,7 +46,7 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
     add_connection(now, claims);
     const auto add_entry = [&](std::size_t index) {
       reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
-                                        content.read_clock(connection.session.start_time).time,
+                                        content.read_clock(connection.viewer_start_time).time,
                                         content.read_clock(connection.request_time).time});
       if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
     };

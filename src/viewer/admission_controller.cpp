@@ -68,11 +68,11 @@ bool AdmissionController::check_admission(TimePoint now) {
 }
 
 bool AdmissionController::check_new_viewer(TimePoint now) {
+  if (survey_time_ == kNever) fetcher_.start_session(now);
   if (senders_.get_contact().get_contact_time() == kDistantPast) return false;
   if (survey_time_ == kNever) {
     survey_time_ = now;
     refusal_margin_ = refusal_time_ == now ? 1 : 0;
-    fetcher_.start_session(now);
     probes_.send_survey(now);
   }
   const FetchState& state = senders_.get_state();

@@ -19,6 +19,7 @@ constexpr Duration kEpochSearchDuration = 3s;
 constexpr Duration kEpochSearchInterval = 400ms;
 // The epoch of a clock reading is not signed, so a false one must not keep the search running.
 constexpr Duration kEpochSearchPause = 10s;
+constexpr Duration kMemberRequestInterval = 1s;
 
 }  // namespace
 
@@ -35,7 +36,20 @@ void ProbeScheduler::start_epoch_search(TimePoint now, SegmentNumber epoch) {
   probe_time_ = std::min(probe_time_, now + kEpochSearchInterval);
 }
 
+void ProbeScheduler::request_new_members(TimePoint now) {
+  if (now - member_request_time_ < kMemberRequestInterval || senders_.get_pool().is_full()) return;
+  for (const Path* path : senders_.get_state().senders) {
+    const Status& status = path->get_status();
+    if (!status.has_new_members || status.load.is_cpu_limited || path->is_near_capacity() ||
+        path->get_last_receive_time() <= member_request_time_)
+      continue;
+    member_request_time_ = now;
+    return senders_.get_fetcher().send_probe(now, path->get_endpoint(), kMaxWelcomeMemberCount);
+  }
+}
+
 void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grants) {
+  request_new_members(now);
   const FetchState& state = senders_.get_state();
   urgency_start_time_ = is_urgent ? std::min(urgency_start_time_, now) : kNever;
   const Shortage shortage = senders_.get_shortage(now);

@@ -22,10 +22,14 @@ class ProbeScheduler {
   void start_epoch_search(TimePoint now, SegmentNumber epoch);
 
  private:
+  // Asks a sender that announces new members for a sample, in case all known seeders are about to fail.
+  void request_new_members(TimePoint now);
+
   SenderSet& senders_;
   Random& random_;
   ProbeBudget budget_{senders_};
   TimePoint probe_time_ = kDistantPast;
+  TimePoint member_request_time_ = kDistantPast;
   TimePoint urgent_probe_time_ = kDistantPast;
   TimePoint urgency_start_time_ = kNever;
   TimePoint starvation_time_ = kDistantPast;

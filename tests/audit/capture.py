@@ -108,8 +108,9 @@ def decode_request(payload):
         return value
 
     _, connection_id, _, flags = read_fields("BQIB")
-    if flags & 1 and read_fields("QBQQ")[1] >> 2:  # An opening with a viewer limit has a viewer ID.
-        read_fields("I")
+    has_viewer_limit = flags & 1 and read_fields("QBQQ")[1] >> 2
+    if has_viewer_limit:
+        read_fields("I")  # The viewer ID.
     offset += 8 if flags & 2 else 0
     read_varint()
     read_varint()
@@ -127,6 +128,8 @@ def decode_request(payload):
     read_varint()  # The known segment.
     if flags & 1:
         read_varint()  # The age of the session.
+    if has_viewer_limit:
+        read_varint()  # The age of the viewer.
     if offset + 8 != len(payload):
         raise ValueError(f"a Request has {len(payload)} bytes; docs/protocol.md implies {offset + 8}")
     return connection_id, jobs, canceled_ids

@@ -45,7 +45,6 @@ TEST(ReplacementTest, StoppedSeederDrainsAndItsSuccessorCatchesUpAndTakesLoadWit
     expect_continued_playback(result, 0);
     EXPECT_GT(times.last_old_time, kStopTime);
     EXPECT_LT(to_seconds(times.first_new_time - kRestartTime), 5);
-    printf("UP %.1f\n", to_seconds(times.first_new_time - kRestartTime));  // DBG
     const auto is_before_service = [&](const auto& event) {
       return kRestartTime <= event.first && event.first <= times.first_new_time;
     };
@@ -53,6 +52,15 @@ TEST(ReplacementTest, StoppedSeederDrainsAndItsSuccessorCatchesUpAndTakesLoadWit
                                     is_before_service),
               4);
   }
+}
+
+TEST(ReplacementTest, ViewersFindAddedSeedersBeforeAllOthersFail) {
+  Scenario scenario = make_pool_scenario(6, 24);
+  scenario.viewers[0].count = 18;
+  scenario.seeders.push_back({.name = "added", .count = 6, .upload_cap_mbps = {40}});
+  scenario.faults = {make_fault(0, FaultAction::kKill, "added", 12, 6),
+                     make_fault(14.5, FaultAction::kKill, "edge", {}, 6)};
+  expect_continued_playback(simulate_scenario(scenario), 2);
 }
 
 }  // namespace
