@@ -12,6 +12,7 @@ from pathlib import Path
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
 from search.generator import ScenarioGenerator
+from search.link_change_generator import LinkChangeGenerator
 from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
                                            TightRestorationGenerator)
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
@@ -20,7 +21,7 @@ from search.takeover_generator import TakeoverScenarioGenerator
 
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
-              "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator}
+              "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -54,7 +55,7 @@ def main() -> int:
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
-                        "or a split network with a second failure")
+                        "a split network with a second failure, or links that change")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")
