@@ -14,12 +14,18 @@ constexpr Duration kMaxTurnInterval = 550ms;
 
 }  // namespace
 
-bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue, Paths& paths) {
+bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, const Commit* newest_commit,
+                            Paths& paths) {
   const SegmentNumber epoch = descriptor.epoch;
   if (epoch <= state_.newest_epoch) return true;
   const bool is_first_record = rival_time_ == kNever;
   rival_time_ = std::min(rival_time_, now);
-  const bool is_admitted = state_.newest_epoch == 0 || is_commit_overdue || !should_keep_epoch(now, descriptor);
+  // A rival that has only media which is published already may have lost its feed or its seeders.
+  const bool is_outdated = newest_commit != nullptr && descriptor.timeline == newest_commit->descriptor.timeline &&
+                           descriptor.position <= newest_commit->descriptor.position &&
+                           descriptor.previous_epoch_last_segment < newest_commit->descriptor.segment;
+  const bool is_admitted =
+      state_.newest_epoch == 0 || newest_commit == nullptr || !should_keep_epoch(now, descriptor, is_outdated);
   for (auto& path : paths) {
     if (state_.newest_epoch == 0 || !path->is_open()) continue;
     const bool is_behind = path->get_status().clock.epoch < epoch;
@@ -48,7 +54,7 @@ bool EpochGate::is_other_side(SegmentNumber epoch) const {
   return epoch > state_.newest_epoch ? remaining_senders_.any() : epoch != 0 && epoch < state_.newest_epoch;
 }
 
-bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival) const {
+bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival, bool is_outdated) const {
   int remaining_count = 0;
   int advanced_count = 0;
   bool is_old_side_heard = false;
@@ -63,7 +69,7 @@ bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival)
   if (!is_old_side_heard && remaining_senders_.none()) return false;  // Its seeders have failed with their publisher.
   // A commit that the rival does not know shows a split and not a failure, and a move would discard fetched packets.
   if (advanced_count > 0 && state_.newest_segment > rival.previous_epoch_last_segment) --advanced_count;
-  return remaining_count > (now - rival_time_ < kDecisionDuration ? advanced_count : 0);
+  return remaining_count > (now - rival_time_ < kDecisionDuration && !is_outdated ? advanced_count : 0);
 }
 
 }  // namespace braidcast

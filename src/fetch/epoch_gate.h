@@ -13,15 +13,15 @@ class EpochGate {
   explicit EpochGate(const FetchState& state) : state_(state) {}
 
   // Returns whether the viewer acts on a verified `descriptor`. If so, the caller adopts its epoch. It may poll senders
-  // and mark them as lagging.
-  bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, bool is_commit_overdue, Paths& paths);
+  // and mark them as lagging. `newest_commit` is null if the next one is overdue.
+  bool admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, const Commit* newest_commit, Paths& paths);
   // For each Status, after its records. Marks a sender on the other side as lagging.
   void classify_sender(TimePoint now, Path& path, Paths& paths);
   // Whether a seeder of `epoch` will not get the segments that the viewer fetches.
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
 
  private:
-  [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& rival) const;
+  [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& rival, bool is_outdated) const;
 
   const FetchState& state_;
   TimePoint rival_time_ = kNever;       // When it first saw a higher epoch.

@@ -137,7 +137,9 @@ bool ViewerFetcher::receive_edge(TimePoint now, const Status& status) {
 }
 
 bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) {
-  if (!epoch_gate_.admit_epoch(now, descriptor, now > get_commit_due_time(), state_.paths)) return false;
+  const bool is_overdue = get_recent_commits().empty() || now > get_commit_due_time();
+  if (!epoch_gate_.admit_epoch(now, descriptor, is_overdue ? nullptr : &get_recent_commits().back(), state_.paths))
+    return false;
   if (descriptor.epoch > state_.newest_epoch) epoch_time_ = now;
   state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
   return true;

@@ -141,7 +141,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   require_type(reader, ControlType::kHeartbeatReply);
   read_session(reader, reply);
   bool has_update = false;
-  reader.read_flags(reply.is_registered, reply.is_fed, has_update);
+  reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays);
   reply.heartbeat_interval = Duration{reader.read_u32()};
   reply.fed_count = reader.read_u16();
   reply.member_endpoint = reader.read_endpoint();
@@ -298,7 +298,8 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
 ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kHeartbeatReply, buffer);
   write_session(writer, reply);
-  writer.write_u8(pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value()));
+  writer.write_u8(
+      pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value(), reply.needs_relays));
   write_interval(writer, reply.heartbeat_interval);
   writer.write_u16(reply.fed_count);
   writer.write_endpoint(reply.member_endpoint);

@@ -125,7 +125,7 @@ struct Heartbeat {
   // The same in all sessions of a seeder process. A relayed heartbeat has compute_process_id of it instead, so that a
   // relay cannot pass for the seeder on a direct route.
   std::uint64_t process_token = 0;
-  bool is_epoch_stopped = false;  // It has `epoch` from a Reminder, and has not heard from its publisher.
+  bool is_epoch_stopped = false;  // A viewer or the seeder itself has waited in vain for commits of `epoch`.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -175,6 +175,7 @@ struct HeartbeatReply {
   std::uint16_t fed_count = 0;    // The seeders that share the publisher's link.
   Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
+  bool needs_relays = false;  // Too few seeders reach it directly to begin an epoch.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

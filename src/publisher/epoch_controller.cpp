@@ -51,6 +51,8 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
     raise_epoch(commit->descriptor.epoch);
     newest_commit_ = commit;
   }
+  // The seeders that have only just learned of that epoch may be the first to report it.
+  is_rival_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
   step_down_time_ = now;
@@ -72,12 +74,15 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   is_on_standby_ |= config_.is_standby ||
                     (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
-  if (should_begin_epoch(now, input)) begin_epoch(stream_time);
+  if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
+    begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
+  } else if (should_begin_epoch(now, input)) {
+    begin_epoch(stream_time, get_newest_commit_segment());
+  }
   return epoch_record_;
 }
 
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
-  if (is_rival_stopped_ && now == step_down_time_) return true;
   const Duration contact_duration = now - contact_start_time_;
   if (contact_duration < kLearningDelay) return false;
   const auto is_named = [&](StandbyId flags) {
@@ -165,12 +170,12 @@ void EpochController::save_number(SegmentNumber number) {
   if (number > saved_number_ && config_.save_epoch) config_.save_epoch(saved_number_ = number);
 }
 
-void EpochController::begin_epoch(StreamTime stream_time) {
+void EpochController::begin_epoch(StreamTime stream_time, SegmentNumber previous_segment) {
   const auto unix_time_us =
       static_cast<SegmentNumber>(std::max<std::int64_t>(stream_time.time_since_epoch().count(), 0));
   const SegmentNumber known_number = std::max({highest_epoch_, saved_number_, get_newest_commit_segment()});
   raise_epoch(std::max(unix_time_us, known_number + kEpochStride) + random_.draw_index(kMaxEpochJitter));
-  EpochRecord record{highest_epoch_, get_newest_commit_segment()};
+  EpochRecord record{highest_epoch_, previous_segment};
   sign_record(record, signer_);
   epoch_record_ = record;
   contact_start_time_ = sole_input_start_time_ = kNever;

@@ -22,8 +22,9 @@ struct InputState {
   TimePoint last_loss_time = kDistantPast;
   TimePoint resume_time = kNever;  // The end of the latest stall.
   bool has_ended = false;
-  bool has_same_feed = false;      // It contains published segments.
-  bool has_further_media = false;  // It continues after the newest one.
+  bool has_same_feed = false;         // It contains published segments.
+  bool has_further_media = false;     // It continues after the newest one.
+  SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.
 
   void record_arrival(TimePoint time) {
     first_arrival_time = std::min(first_arrival_time, time);
@@ -68,7 +69,7 @@ class EpochController {
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
   void raise_epoch(SegmentNumber epoch);
-  void begin_epoch(StreamTime stream_time);
+  void begin_epoch(StreamTime stream_time, SegmentNumber previous_segment);
   // Whether half of the voters report at least `activity`.
   [[nodiscard]] bool is_reported(PublisherActivity activity) const;
 
@@ -88,7 +89,7 @@ class EpochController {
   TimePoint step_down_time_ = kDistantPast;
   Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;
-  bool is_rival_stopped_ = false;  // Only viewers have the epoch that ended its own.
+  bool is_rival_stopped_ = false;  // The epoch that has just ended its own does not publish.
   bool is_on_standby_ = false;
 };
 

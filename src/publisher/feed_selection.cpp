@@ -31,6 +31,7 @@ constexpr int kStepCount = 16;
 
 double compute_score(const Registration* registration) {
   const Heartbeat& heartbeat = registration->heartbeat;
+  if (heartbeat.is_draining) return 0;  // Its peers no longer fetch from it.
   return heartbeat.upload_cap.to_mbps() / (to_seconds(heartbeat.rtt + kRttScale) * (1 + kLossWeight * heartbeat.loss));
 }
 

@@ -29,6 +29,9 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
   locate_commits();
+  if (const SegmentNumber segment = find_own_predecessor(now);
+      segment != 0 && segment == record.previous_epoch_last_segment)
+    return;
   const std::optional<Commit> commit = locator_.select_predecessor(get_min_ingest_time(now), is_held);
   if (!commit) return;
   const Predecessor newest = make_predecessor(now, *commit, clock_offset);
@@ -37,6 +40,16 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   };
   // A commit that nobody can date is from before a restart of all servers. It only raises the numbers.
   if (!predecessor_ || is_related(newest) || !is_related(*predecessor_)) predecessor_ = newest;
+}
+
+SegmentNumber InputSequencer::find_own_predecessor(TimePoint now) const {
+  const auto is_recent = [&](const Commit& commit) {
+    const CommitLocator::Location* location = locator_.find_location(commit.descriptor.segment);
+    return location != nullptr && location->ingest_time + commit.duration >= get_min_ingest_time(now);
+  };
+  const bool is_preferred =
+      predecessor_ && is_recent(predecessor_->commit) && !is_recent(*locator_.get_newest_commit());
+  return is_preferred ? predecessor_->commit.descriptor.segment : 0;
 }
 
 void InputSequencer::end_epoch() {

@@ -30,6 +30,8 @@ class InputSequencer {
   void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
                    std::optional<Duration> clock_offset);
   void end_epoch();
+  // Its own last commit, if the input continues that one but not the newest of all. Otherwise 0.
+  [[nodiscard]] SegmentNumber find_own_predecessor(TimePoint now) const;
   // Compares the input with the commits of other publishers, unless it has resumed.
   void locate_commits();
   void restart_input();

@@ -86,7 +86,7 @@ void Publisher::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
     next_update_time_ = now + kUpdateInterval;
     if (epoch_controller_.is_on_standby()) standby_time_ = now;
-    registry_.update_registrations(now, pipeline_.get_stream_rate(), now - standby_time_ < kBacklogDuration);
+    registry_.update_registrations(now, pipeline_.get_peak_stream_rate(), now - standby_time_ < kBacklogDuration);
     keep_connections(now);
     update_epoch(now);
     update_mirror(now);
@@ -244,6 +244,7 @@ void Publisher::update_epoch(TimePoint now) {
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
   update_input_state(now);
+  input_.own_predecessor = sequencer_.find_own_predecessor(now);
   const bool was_on_standby = epoch_controller_.is_on_standby();
   if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
     const auto is_held = [&](const Commit& commit) {

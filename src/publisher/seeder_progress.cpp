@@ -42,21 +42,23 @@ void SeederRegistry::assess_seeders(TimePoint now, const ReplicatedSegment& segm
 }
 
 void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit) {
+  std::vector<Registration*> holders;
   std::vector<Registration*> late_seeders;
-  int holder_count = 0;
   for (auto& [source, registration] : registrations_) {
-    registration.feed_resume_time = kDistantPast;
-    const bool is_holder = registration.holds_segment(epoch, segment);
-    if (registration.is_fed && !is_holder) late_seeders.push_back(&registration);
-    holder_count += registration.is_fed && is_holder;
+    if (registration.is_fed)
+      (registration.holds_segment(epoch, segment) ? holders : late_seeders).push_back(&registration);
   }
-  // Without any holder, the publisher's own link is the likely cause. The last fed seeder is replaced if it gets
-  // nothing.
-  if (holder_count == 0 && late_seeders.size() > 1) {
+  const auto suspend_feed = [&](Registration* registration) {
+    registration->feed_resume_time = now + kFeedSuspensionDuration;
+  };
+  if (late_seeders.empty()) {
+    std::ranges::for_each(holders, suspend_feed);  // They do not pass it on.
+  } else if (holders.empty() && late_seeders.size() > 1) {
+    // The publisher's own link is the likely cause.
     feed_throttle_.set_limit(now,
                              (static_cast<int>(late_seeders.size()) + kFeedReductionFactor - 1) / kFeedReductionFactor);
-  } else if (can_pool_copy_ && (holder_count > 0 || !has_recent_commit)) {
-    for (Registration* registration : late_seeders) registration->feed_resume_time = now + kFeedSuspensionDuration;
+  } else if (can_pool_copy_ && (!holders.empty() || !has_recent_commit)) {
+    std::ranges::for_each(late_seeders, suspend_feed);
   }
 }
 

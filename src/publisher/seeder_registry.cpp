@@ -85,6 +85,8 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
 
   reply.is_registered = true;
   reply.is_fed = is_fed;
+  // After its start or a silence, the others may simply not have registered yet.
+  reply.needs_relays = direct_count_ < kMinHolderCount && now - contact_start_time_ >= kFastHeartbeatInterval;
   reply.fed_count = static_cast<std::uint16_t>(std::min(fed_count_, UINT16_MAX));
   reply.heartbeat_interval = registration.heartbeat_interval;
   reply.member_endpoint = registration.member_endpoint;
@@ -124,11 +126,13 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   if (now < next_scan_time_) return;
   next_scan_time_ = now + kScanIntervalPerSeeder * std::ssize(registrations_);
   DataRate total_cap;
+  direct_count_ = 0;
   for (auto& [source, registration] : registrations_) {
     const bool is_replaceable = has_backlog && registration.is_voter() && live_count_ > kMinVoterCount;
     const Duration timeout = is_replaceable ? kStandbyVoterTimeout : kLivenessTimeout;
     if (now - registration.heartbeat_time > registration.heartbeat_interval + timeout) set_live(registration, false);
     if (now >= registration.feed_resume_time) registration.feed_resume_time = kDistantPast;
+    direct_count_ += can_be_fed(registration);
     if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
   }
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {

@@ -93,6 +93,7 @@ class SeederRegistry {
   Registrations registrations_;
   absl::flat_hash_map<ProcessId, Endpoint> process_sources_;  // The key of each registration.
   int live_count_ = 0;
+  int direct_count_ = 0;  // The live seeders without a relay, at the last scan.
   int lagging_count_ = 0;
   int voter_count_ = 0;
   absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // Of the voters.

@@ -82,6 +82,9 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   const Duration duration =
       std::clamp(open_commit_.ingest_duration, kMinSegmentDuration, mean_segment_duration_ * 3 / 2);
   mean_segment_duration_ += (duration - mean_segment_duration_) / kAveragedSegmentCount;
+  // The average starts from a guess and follows a rise slowly. A keyframe at most doubles a segment's size.
+  const DataRate rate = size / std::max<Duration>(duration, 1s);
+  peak_rate_ = std::max(peak_rate_, std::clamp(get_stream_rate(), rate / 2, rate));
 }
 
 std::optional<SegmentNumber> SegmentPipeline::get_segment_awaiting_quorum() const {

@@ -45,6 +45,8 @@ class SegmentPipeline {
   [[nodiscard]] const SegmentWindow& get_window() const { return window_; }
   // Counts IP bytes.
   [[nodiscard]] DataRate get_stream_rate() const { return mean_segment_size_ / mean_segment_duration_; }
+  // The highest so far, to which a stream with a variable bit rate can return at any time.
+  [[nodiscard]] DataRate get_peak_stream_rate() const { return std::max(peak_rate_, get_stream_rate()); }
   [[nodiscard]] std::uint64_t get_unpublished_count() const { return unpublished_count_; }
 
  private:
@@ -78,6 +80,7 @@ class SegmentPipeline {
   // Moving averages, which start from a typical broadcast stream.
   DataSize mean_segment_size_{525'000};
   Duration mean_segment_duration_ = 1s;
+  DataRate peak_rate_;
   std::uint64_t unpublished_count_ = 0;
 };
 

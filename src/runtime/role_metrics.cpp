@@ -58,6 +58,7 @@ std::string describe_problem(const PublisherStatistics& statistics) {
   if (statistics.live_seeder_count < kMinHolderCount) {
     return fmt::format("{} seeders are live; expected at least {}", statistics.live_seeder_count, kMinHolderCount);
   }
+  if (statistics.is_stalled) return "publication is stalled: segments do not reach three seeders in time";
   if (!statistics.has_input) return "no input from the encoder";
   return statistics.epoch == 0 && !statistics.is_on_standby ? "not yet publishing" : "";
 }
@@ -65,7 +66,9 @@ std::string describe_problem(const PublisherStatistics& statistics) {
 // A seeder without a publisher is healthy while its peers keep it current.
 std::string describe_problem(const SeederStatistics& statistics) {
   if (statistics.is_draining) return "draining";
-  if (statistics.is_accepting) return "";
+  if (statistics.is_cut_off && statistics.epoch != 0)
+    return "no active publisher answers, and no peer has new segments";
+  if (statistics.is_accepting && !statistics.is_cut_off) return "";
   return statistics.is_registered ? "catching up" : "not registered with a publisher";
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kActivityTimeout = 500ms;
 // A new directory takes 16 heartbeats and 128 signature checks for each seeder of a large pool. The successor's backlog
 // has reached the viewers after this time.
 constexpr Duration kDirectoryDelay = 3s;
+// Longer than a successor takes to its first commit.
+constexpr Duration kStoppedEpochTimeout = 2500ms;
 constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
@@ -54,7 +56,7 @@ void PublisherClient::set_publishers(TimePoint now, const std::vector<Endpoint>&
            !route.session.is_responsive(now);
   });
   for (const Endpoint& publisher : publishers) {
-    if (routes_.size() > publishers.size() || std::ranges::count(routes_, publisher, &Route::publisher) > 0) continue;
+    if (std::ranges::count(routes_, publisher, &Route::publisher) > 0) continue;
     // With a warning time, the registration is logged.
     routes_.insert(
         routes_.end() - 1,
@@ -150,7 +152,7 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
   if (relay.seeder_record && relay.seeder_record->endpoint != member_endpoint_) {
     members_.add_provisional_member(now, *relay.seeder_record);
   }
-  const Route* owner = find_responsive_owner(now);
+  const Route* owner = find_relay_target(now);
   if (owner == nullptr || !owner->publisher || relay.message.empty() || relay_budget_time_ > now) return;
   const bool is_reply = source == owner->reply_source;
   if (!is_reply && is_forwarding_suspended(now, owner->session)) return;
@@ -284,11 +286,14 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   if (&route == find_directory_source(now)) heartbeat.directory_version = members_.get_version();
   heartbeat.standby_id = find_standby_id(now, route);
   date_newest_commit(now);
+  const SegmentNumber number = std::max(position_.epoch, heartbeat.newest_commit_segment);
+  if (std::exchange(progress_number_, number) != number) progress_time_ = now;
   if (!is_owner(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
     position_.add_evidence(heartbeat);
-    heartbeat.is_epoch_stopped = stopped_epoch_ != 0 && stopped_epoch_ == position_.epoch;
+    heartbeat.is_epoch_stopped =
+        position_.epoch != 0 && (stopped_epoch_ == position_.epoch || now - progress_time_ > kStoppedEpochTimeout);
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
     heartbeat.is_relay = now - relayed_reply_time_ < kRelayReportDuration;
     if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);
@@ -441,6 +446,20 @@ const PublisherClient::Route* PublisherClient::find_responsive_owner(TimePoint n
   const auto owner = std::ranges::find_if(
       routes_, [&](const Route& route) { return is_owner(route) && route.session.is_responsive(now); });
   return owner == routes_.end() ? nullptr : &*owner;
+}
+
+const PublisherClient::Route* PublisherClient::find_relay_target(TimePoint now) const {
+  if (const Route* owner = find_responsive_owner(now)) return owner->publisher ? owner : nullptr;
+  // All relays choose the same successor, and prefer one with input.
+  const auto get_rank = [](const Route& route) {
+    return std::pair(route.session.get_reply().standby_id != 0, route.process_id);
+  };
+  const Route* target = nullptr;
+  for (const Route& route : routes_) {
+    if (!route.publisher || !route.session.get_reply().needs_relays || !route.session.is_responsive(now)) continue;
+    if (target == nullptr || get_rank(route) > get_rank(*target)) target = &route;
+  }
+  return target;
 }
 
 const PublisherClient::Route* PublisherClient::find_directory_source(TimePoint now) const {

@@ -50,7 +50,7 @@ class PublisherClient {
   // For the member record, by which viewers, peers and the publisher weight this seeder.
   void set_upload_cap(DataRate upload_cap) { state_.upload_cap = upload_cap; }
   void set_advertised_endpoint(const Endpoint& endpoint) { state_.advertised_endpoint = endpoint; }
-  // Replaces the publishers that are neither listed nor responsive. It never uses more addresses than are listed.
+  // Adds the listed publishers, and removes those that are neither listed nor responsive.
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
   // Each sends heartbeats at once.
   void report_state(TimePoint now);
@@ -102,6 +102,8 @@ class PublisherClient {
   [[nodiscard]] bool is_in_use(TimePoint now, const Route& route) const;
   // Prefers a direct route.
   [[nodiscard]] const Route* find_responsive_owner(TimePoint now) const;
+  // The direct route on which it forwards its peers' heartbeats, or null.
+  [[nodiscard]] const Route* find_relay_target(TimePoint now) const;
   [[nodiscard]] const Route* find_directory_source(TimePoint now) const;
 
   MacKey control_key_;
@@ -112,7 +114,9 @@ class PublisherClient {
   std::vector<Route> routes_;  // The route through peers is last.
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
-  SegmentNumber stopped_epoch_ = 0;
+  SegmentNumber stopped_epoch_ = 0;    // From a Reminder, until its publisher answers.
+  SegmentNumber progress_number_ = 0;  // The epoch or the newest commit, and since when.
+  TimePoint progress_time_{};
   SegmentNumber dated_segment_ = 0;  // The newest commit for which it had the clock.
   TimePoint dated_ingest_time_{};    // Of that segment, on the node's clock.
   std::vector<SegmentNumber> deferred_acknowledgements_;

@@ -96,7 +96,7 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
 
 void SenderEvictor::apply_verdicts(TimePoint now) {
   for (const auto& path : senders_.get_state().paths)
-    verdicts_.add_verdicts(now, path->get_endpoint(), path->get_status().verdicts);
+    verdicts_.add_verdicts(now, path->get_endpoint(), path->get_status().verdicts, path->get_process_id());
   for (Candidate& candidate : senders_.get_pool().get_candidates())
     candidate.has_verdict = verdicts_.has_verdict(now, candidate.get_endpoint());
 }

@@ -12,7 +12,7 @@ class SenderEvictor {
       : senders_(senders), random_(random), output_(output) {}
 
   void add_welcome(TimePoint now, const Endpoint& source, const Welcome& welcome) {
-    verdicts_.add_verdicts(now, source, welcome.verdicts);
+    verdicts_.add_verdicts(now, source, welcome.verdicts, welcome.process_id);
   }
   void evict_senders(TimePoint now, const SenderRanking& ranking);
   // Whether a lossy sender is about to be replaced.

@@ -23,13 +23,15 @@ void VerdictExchange::report_corruption(TimePoint now, const Path& path, const P
   }
 }
 
-void VerdictExchange::add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts) {
+void VerdictExchange::add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts,
+                                   ProcessId process_id) {
   std::erase_if(statements_, [&](const Statement& statement) {
-    return statement.expiry_time <= now || (statement.source == source && !verdicts.empty());
+    const bool is_same_seeder = statement.source == source || (process_id != 0 && statement.process_id == process_id);
+    return statement.expiry_time <= now || (is_same_seeder && !verdicts.empty());
   });
   if (verdicts.empty()) return;
   if (statements_.size() == kMaxStatementCount) statements_.erase(statements_.begin());
-  statements_.push_back({source, verdicts, now + kStatementLifetime});
+  statements_.push_back({source, verdicts, now + kStatementLifetime, process_id});
   if (now < next_report_time_ && has_verdict(now, reported_seeder_)) next_report_time_ = now;
 }
 

@@ -12,8 +12,9 @@ class VerdictExchange {
   // Tells the other `senders` about `path`, unless this viewer's previous report still lacks a verdict.
   void report_corruption(TimePoint now, const Path& path, const PathList& senders, NodeOutput& output);
 
-  // Replaces those of `source`, unless `verdicts` is empty: it may lack the room for them, or a publisher.
-  void add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts);
+  // Replaces those of `source` and of its process, unless `verdicts` is empty: it may lack the room for them, or a
+  // publisher.
+  void add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts, ProcessId process_id = 0);
   // Verdicts are not signed, so one counts only if two seeders have recently stated it.
   [[nodiscard]] bool has_verdict(TimePoint now, const Endpoint& seeder) const;
 
@@ -22,6 +23,7 @@ class VerdictExchange {
     Endpoint source;
     Verdicts verdicts;
     TimePoint expiry_time{};
+    ProcessId process_id = 0;
   };
 
   std::vector<Statement> statements_;  // Oldest first.

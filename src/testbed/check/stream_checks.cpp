@@ -14,6 +14,9 @@ namespace {
 constexpr RecordTime kRestoreLimit = 2s;
 // A seeder counts toward the acknowledgments required only once it has had this long to register.
 constexpr RecordTime kRegistrationDuration = 1500ms;
+// A seeder that lacks a segment this long after its third holder is no longer live, until it has had three in time.
+constexpr RecordTime kLagTimeout = 750ms;
+constexpr RecordTime kLagRecoveryDuration = 3s + 2 * kLagTimeout;
 
 struct HolderChange {
   RecordTime time{};
@@ -122,6 +125,26 @@ std::optional<Violation> find_early_publication(const RunTimeline& timeline, con
                                acknowledgment_count, live_count, required_count)};
 }
 
+// Returns until when lagging seeders may lower the quorum. `end_time` is that result for the previous segment.
+RecordTime update_lag_end_time(const RunTimeline& timeline, const StreamSegment& segment, const SegmentHolders& holders,
+                               RecordTime end_time) {
+  if (holders.acknowledgment_count < kPromisedHolderCount) return end_time;
+  std::vector<RecordTime> times;
+  for (const HolderChange& change : holders.changes) {
+    if (!change.is_loss) times.push_back(change.time);
+  }
+  if (std::ssize(times) < kPromisedHolderCount) return end_time;
+  std::ranges::nth_element(times, times.begin() + kPromisedHolderCount - 1);
+  const RecordTime third_time = times[kPromisedHolderCount - 1];
+  bool has_lag = segment.publish_time - third_time >= kLagTimeout;
+  if (!has_lag && segment.publish_time <= end_time) {
+    // The other half of the timeout is left to the acknowledgement.
+    has_lag = std::ranges::count_if(times, [&](RecordTime time) { return time <= third_time + kLagTimeout / 2; }) <
+              timeline.count_connected_seeders(segment.publisher_index, {third_time, third_time + kLagTimeout});
+  }
+  return has_lag ? segment.publish_time + kLagRecoveryDuration : end_time;
+}
+
 // Returns one record per segment number and content.
 std::vector<PlayedContentRecord> merge_contents(const std::vector<PlayedContentRecord>& contents) {
   std::map<std::pair<SegmentNumber, Sha256Digest>, PlayedContentRecord> merged;
@@ -201,10 +224,14 @@ int check_replication(const RunTimeline& timeline, ViolationLog& violations) {
   const int unobserved_count = timeline.get_config().unobserved_seeder_count;
   const RestorationProver prover(timeline);
   int unverified_count = 0;
+  RecordTime lag_end_time = RecordTime::min();
   for (std::size_t index = 0; index < holders.size(); ++index) {
     const StreamSegment& segment = timeline.get_numbered_segments()[index];
     if (!segment.is_published()) continue;
     std::optional<Violation> violation = find_early_publication(timeline, segment, holders[index].acknowledgment_count);
+    lag_end_time = update_lag_end_time(timeline, segment, holders[index], lag_end_time);
+    if (segment.publish_time <= lag_end_time && holders[index].acknowledgment_count >= kPromisedHolderCount)
+      violation.reset();
     if (!violation) violation = find_holder_deficit(timeline, segment, holders[index].changes, prover);
     if (violation && unobserved_count > 0) {
       ++unverified_count;

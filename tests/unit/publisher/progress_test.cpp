@@ -39,6 +39,7 @@ TEST_F(ProgressTest, TwoHoldersPublishNothingAndStallThePublisher) {
 
 TEST_F(ProgressTest, PassesAStoppedEpochAtOnce) {
   start_pool(3);
+  ingest_segment();
   IngestRecord record{{.segment = get_epoch() + 9'000'000, .epoch = get_epoch() + 9'000'000}};
   sign_record(record, derive_signer(sample::kPublisherKey));
   seeders_[0].ingest_record = record;
@@ -61,6 +62,37 @@ TEST_F(SavedEpochTest, EpochExceedsTheSavedOneAndReplacesIt) {
   start_pool(3);
   EXPECT_GT(get_epoch(), kFutureEpoch);
   EXPECT_EQ(saved_epoch_, get_epoch());
+}
+
+// Its cap carries one copy of a typical stream.
+class SingleFeedTest : public PublisherTest {
+ protected:
+  SingleFeedTest() : PublisherTest({.upload_cap = DataRate::from_mbps(8)}) { start_pool(7); }
+};
+
+TEST_F(SingleFeedTest, ReplacesAFedSeederThatDrains) {
+  ASSERT_TRUE(send_heartbeat(0).is_fed);
+  seeders_[0].is_draining = true;
+  advance_time(100ms);
+  EXPECT_FALSE(send_heartbeat(0).is_fed);
+  EXPECT_EQ(publisher_.get_statistics().fed_seeder_count, 1);
+}
+
+TEST_F(SingleFeedTest, ReplacesAFedSeederThatPassesNothingOn) {
+  ASSERT_TRUE(send_heartbeat(0).is_fed);
+  acknowledge_segment(0, ingest_segment());
+  advance_time(2500ms);
+  EXPECT_FALSE(send_heartbeat(0).is_fed);
+  EXPECT_EQ(publisher_.get_statistics().fed_seeder_count, 1);
+}
+
+TEST_F(SingleFeedTest, FeedsNoMoreSeedersDuringAStillPicture) {
+  publisher_.append_media(now_, now_, sample::generate_media(500'000));
+  for (int count = 0; count < 20; ++count) {
+    advance_time(1s);
+    acknowledge_by_all(ingest_segment());
+  }
+  EXPECT_EQ(publisher_.get_statistics().fed_seeder_count, 1);
 }
 
 }  // namespace

@@ -109,5 +109,11 @@ TEST_F(UnfedClientTest, UsesOneAddressOfAPublisherAtATime) {
   EXPECT_EQ(client_.get_origin(now_), kPublisher);
 }
 
+TEST_F(UnfedClientTest, ContactsANewAddressWhileTheOldOneAnswers) {
+  client_.set_publishers(now_, {kPeer});
+  client_.process_timeouts(now_);
+  EXPECT_THAT(output_.take_messages<Heartbeat>(), testing::Contains(testing::Key(kPeer)));
+}
+
 }  // namespace
 }  // namespace braidcast

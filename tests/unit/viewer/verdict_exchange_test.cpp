@@ -52,5 +52,13 @@ TEST_F(VerdictExchangeTest, ViewerReportsAgainOnlyAfterAVerdictOrTenMinutes) {
   EXPECT_EQ(report_sender(kStartTime + 600s, 3), 3);
 }
 
+TEST(VerdictVoteTest, ProcessWithTwoAddressesHasOneVote) {
+  const Endpoint accused = Endpoint::from_ipv4(9, 1);
+  VerdictExchange exchange;
+  for (const std::uint32_t address : {1, 2})
+    exchange.add_verdicts({}, Endpoint::from_ipv4(address, 1), {compute_seeder_tag(accused)}, 7);
+  EXPECT_FALSE(exchange.has_verdict({}, accused));
+}
+
 }  // namespace
 }  // namespace braidcast

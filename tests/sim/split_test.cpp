@@ -1,0 +1,78 @@
+// A split between two sites, and a second failure at the site with the higher epoch.
+#include <gtest/gtest-spi.h>
+
+#include "sim/pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+SimulationResult simulate_sites(const std::string& faults, SimulationOptions options = {}) {
+  return simulate_scenario(R"(duration_s = 26
+      stream = {bitrate_kbps = 1000}
+      publisher = {standby = true, site = "east", standby_site = "west"}
+      seeders = [{name = "near", site = "east", count = 5, upload_cap_mbps = 50},
+                 {name = "far", site = "west", count = 5, upload_cap_mbps = 50}]
+      viewers = [{name = "home", count = 8, loss_percent = 2, rtt_ms = 60}]
+      faults = [)" + faults + "]",
+                           std::move(options));
+}
+
+TEST(SplitTest, ViewersContinueIfTheHigherSideFailsAroundItsFirstCommit) {
+  for (const double at_s : {6.8, 6.9, 7.0}) {
+    SCOPED_TRACE(fmt::format("at_s={}", at_s));
+    expect_continued_playback(simulate_sites(fmt::format(R"({{action = "split", target = "west", at_s = 6.1}},
+        {{action = "kill", target = "west", at_s = {}}})",
+                                                         at_s)),
+                              2);
+  }
+}
+
+TEST(SplitTest, ViewersContinueIfARestartedSiteFails) {
+  expect_continued_playback(simulate_sites(R"({action = "split", target = "west", at_s = 4.5},
+      {action = "kill", target = "west", at_s = 4.6, duration_s = 0.5},
+      {action = "partition", target = "east", at_s = 9, duration_s = 3},
+      {action = "kill", target = "west", at_s = 16})"),
+                            3);
+}
+
+TEST(SplitTest, ViewersWithoutSendersRaiseTheEpochOfARestartedPool) {
+  const SimulationResult result = simulate_sites(R"({action = "kill", target = "east", at_s = 5.5},
+      {action = "kill", target = "far", count = "all", at_s = 5.5, duration_s = 1},
+      {action = "kill", target = "standby", at_s = 5.5, duration_s = 6})",
+                                                 {.publisher_clock_leads = {60s, 0s}});
+  EXPECT_EQ(result.report.total.skipped_segments, 8 * 7);  // Each viewer lacks the seven segments without a publisher.
+}
+
+// Expected failure: neither side of a split knows the other's numbers, so the lower epoch publishes later media.
+TEST(SplitTest, KnownIssueNumbersAscendAcrossBothSides) {
+  const SimulationResult result = simulate_sites(R"({action = "split", target = "west", at_s = 6.1},
+      {action = "partition", target = "home", count = "all", at_s = 6, duration_s = 8},
+      {action = "kill", target = "west", at_s = 11})");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kIntegrity)], 0), "");
+}
+
+TEST(SplitTest, SiteThatIsCutOffWithItsFeedCostsNothing) {
+  for (const char* action : {"split", "partition"}) {
+    for (const double duration_s : {9.1, 9.5, 9.9}) {
+      const SimulationResult result = simulate_sites(fmt::format(R"(
+          {{action = "lose_feed", target = "standby", at_s = 6.75, duration_s = {1}}},
+          {{action = "{0}", target = "west", at_s = 6.75, duration_s = {1}}})",
+                                                                 action, duration_s));
+      EXPECT_EQ(result.report.total.skipped_segments, 0) << action << " for " << duration_s << " s";
+    }
+  }
+}
+
+TEST(SplitTest, PublisherThatOnlyTwoSeedersReachTakesOver) {
+  for (const char* duration : {"", ", duration_s = 1"}) {
+    expect_continued_playback(simulate_sites(fmt::format(R"(
+        {{action = "isolate_from_publisher", target = "near", count = "all", at_s = 4}},
+        {{action = "isolate_from_publisher", target = "far", count = 3, at_s = 4}},
+        {{action = "kill", target = "publisher", at_s = 10.5{}}})",
+                                                         duration)),
+                              1);
+  }
+}
+
+}  // namespace
+}  // namespace braidcast
