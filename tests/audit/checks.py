@@ -31,6 +31,20 @@ def list_live_seeders(record, time):
             and not any(interval.includes(run.name, time) for interval in record.unreachable)]
 
 
+def compute_quorum(record, publication, samples):
+    """A publisher counts the seeders that it hears, so the quorum follows the fewest on its side in the last 3 s."""
+    end = publication["time"]
+    name = next(run.name for run in record.get_runs("publish") if publication in run.events)
+    if any(interval.includes(name, end, 1) for interval in record.unreachable):
+        return MIN_HOLDER_COUNT
+    remote_names = {other_name for split in record.splits if split.start <= end <= split.end + 3
+                    for partition in record.partitions if split.start <= partition.start <= split.end
+                    for other_name in (partition.other_names if name in partition.names else partition.names)}
+    live_count = min(sum(run.name not in remote_names for run in runs)
+                     for time, runs in samples if end - 3 <= time <= end)
+    return max(MIN_HOLDER_COUNT, min(5, live_count - 1))
+
+
 def check_replication(record):
     event_times = {(id(run), event["event"], event["segment"]): event["time"]
                    for run in record.get_runs("seed") for event in run.events}
@@ -48,12 +62,7 @@ def check_replication(record):
         publish_time = publication["time"]
         if publish_time > record.end:
             continue
-        # A publisher counts the seeders that it hears, so the quorum follows the fewest of the last 3 s.
-        recent_counts = [len(runs) for time, runs in samples if publish_time - 3 <= time <= publish_time]
-        is_partitioned = any(interval.start <= publish_time <= interval.end + 3 for interval in record.splits) or any(
-            name.startswith("publisher") and interval.includes(name, publish_time, 1)
-            for interval in record.unreachable for name in interval.names)
-        quorum = MIN_HOLDER_COUNT if is_partitioned else max(MIN_HOLDER_COUNT, min(5, min(recent_counts) - 1))
+        quorum = compute_quorum(record, publication, samples)
         recent_runs = [run for run in record.get_runs("seed") if run.end > publication["ingest_time"]]
         holder_count = min(count_holders(recent_runs, segment, publish_time), publication["holder_count"])
         problem = f"was published with {holder_count} holders; expected {quorum}" if holder_count < quorum else None

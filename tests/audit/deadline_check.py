@@ -6,7 +6,7 @@ import math
 
 from capture import MEDIA
 from media import find_media_event, list_played_segments, locate_publications
-from record import BROWSER_RESUMPTION_TIME_S, EPOCH_DISTANCE
+from record import EPOCH_DISTANCE
 
 REPORT_TIMEOUT_S = 1
 # The time that a viewer has to reconnect and to learn what it missed: two segments.
@@ -40,13 +40,13 @@ def find_announcement_time(record, viewer, segment):
 
 
 def find_reconnection_limit(record, viewer, outage_end):
-    """A browser needs new QUIC handshakes. It knows what it missed at the latest when it fetches media again."""
+    """A browser that may resume later still knows what it missed at the latest when it fetches media again."""
     limit = outage_end + RECONNECTION_TIME_S
-    if not viewer.is_browser:
+    if not viewer.is_browser or record.browser_resumption_time_s is None:
         return limit
     media_time = next((datagram.time for datagram in record.datagrams if datagram.time > limit - REPORT_TIMEOUT_S
                        and datagram.receiver == viewer.name and datagram.first_byte == MEDIA), math.inf)
-    return min(media_time + REPORT_TIMEOUT_S, outage_end + BROWSER_RESUMPTION_TIME_S)
+    return min(media_time + REPORT_TIMEOUT_S, outage_end + record.browser_resumption_time_s)
 
 
 def check_deadline(record):

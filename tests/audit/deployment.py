@@ -163,6 +163,7 @@ class Deployment:
         if transport == "file":
             input_argument = self.directory / "input.ts"
             input_argument.write_bytes(self.record.source)
+            self.record.is_file_input = True
         else:
             feed = self.feeds[name] = Feed(transport, self.network.get_address(name), feed_lag_s, encoder_index)
             input_argument, feed_lag_s = feed.input_argument, feed.delay_s

@@ -52,6 +52,7 @@ class Feed:
         self.destination = (address, FEED_PORT)
         self.state = "media"
         self.datagram_count, self.duplicate_period = 0, None  # One datagram of each period is sent twice.
+        self.duplicates_null_packets = True  # Whether that includes datagrams of only null packets.
         self.pipe, self.queue = None, bytearray()
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.input_argument = {"udp": f"udp://{address}:{FEED_PORT}", "srt": f"srt://0.0.0.0:{FEED_PORT}",
@@ -77,9 +78,8 @@ class Feed:
             payload = struct.pack("!HHII", RTP_VERSION_AND_TYPE, self.datagram_count % 2**16, timestamp, 1) + payload
         if self.transport != "pipe":
             self.socket.sendto(payload, self.destination)
-            # Without sequence numbers, the position of additional null packets can be ambiguous.
-            is_ambiguous = self.transport == "udp" and has_only_null_packets(payload)
-            if self.duplicate_period and self.datagram_count % self.duplicate_period == 0 and not is_ambiguous:
+            if (self.duplicate_period and self.datagram_count % self.duplicate_period == 0
+                    and (self.duplicates_null_packets or not has_only_null_packets(payload))):
                 self.socket.sendto(payload, self.destination)
             return
         # An encoder queues what its pipe does not accept.

@@ -6,7 +6,7 @@ import os
 import signal
 import time
 
-from record import BROWSER_RESUMPTION_TIME_S, Interval, Partition, PermittedGap
+from record import Interval, Partition, PermittedGap
 
 SEGMENT_DURATION_S = 1.0
 LIVE_DELAY_S = 4.0
@@ -107,12 +107,8 @@ class FaultInjector:
     @contextlib.contextmanager
     def isolate_nodes(self, names):
         self.record_failure(names)
-        start_time = time.time()
         with self.record_interval(self.record.unreachable, names), self.partition_nodes(names):
             yield
-        self.record.permitted_gaps += [
-            PermittedGap((name,), start_time - LIVE_DELAY_S, time.time() + BROWSER_RESUMPTION_TIME_S - LIVE_DELAY_S)
-            for name in names if name in self.deployment.browser_kinds]
 
     @contextlib.contextmanager
     def split_servers(self, first_side, second_side):

@@ -83,7 +83,7 @@ def find_play_time(record, viewer, played):
 
 def check_live_edge(record):
     publications = locate_publications(record)
-    for run in record.get_runs("publish"):
+    for run in [] if record.is_file_input else record.get_runs("publish"):
         # Deadlines count from the reported ingest time, so it is compared with the time of the feed. A successor may
         # keep the deadlines of an earlier feed.
         for event in run.get_events("published"):
@@ -127,6 +127,19 @@ def check_continuity(record):
                                           if gap_start <= event["time"] - viewer.live_delay_s + 0.5 <= gap_end)
             yield gap_start, None if is_permitted else (
                 f"{viewer.name} missed {gap_end - gap_start:.3f} s of media; reported: {dict(reasons)}")
+
+
+def check_progress(record):
+    """Every viewer plays half of the media that it may not miss. Unlike `continuity`, this survives a stalled host."""
+    for viewer in record.get_runs("watch"):
+        origin, played_segments = record.feed_times[0], list_played_segments(record, viewer)
+        end_s = min(record.end - viewer.live_delay_s, record.feed_times[-1]) - origin
+        required_times_s = [time_s for time_s in range(max(0, int(viewer.start - origin)), int(end_s))
+                            if not any(gap.includes(viewer.name, origin + time_s) for gap in record.permitted_gaps)]
+        played_count = sum(any(played.start_s <= time_s < played.end_s for played in played_segments)
+                           for time_s in required_times_s)
+        yield record.end, None if played_segments and 2 * played_count >= len(required_times_s) else (
+            f"{viewer.name} played {played_count} of {len(required_times_s)} s outside the permitted gaps")
 
 
 def check_stalls(record):
@@ -194,4 +207,4 @@ def check_load_count(record):
 
 
 MEDIA_CHECKS = [check_integrity, check_gap_reports, check_live_edge, check_continuity, check_stalls, check_frames,
-                check_pictures, check_file_input, check_load_count]
+                check_pictures, check_file_input, check_load_count, check_progress]

@@ -211,6 +211,11 @@ def omit_resumption(record):
     viewer.events = [event for event in viewer.events if event["time"] < record.permitted_gaps[-1].end]
 
 
+@register_mutation("progress")
+def stop_playing(record):
+    del get_viewer(record).events[EVENT_INDEX:]
+
+
 @register_mutation("corruption_response", "corruption")
 def retain_corrupt_seeder(record):
     start = record.corruptions[0].start
@@ -299,13 +304,13 @@ def delay_restoration(record):
             event["time"] += 1
 
 
-def list_undetected_mutations(scenario, record):
+def list_undetected_mutations(scenario, record, check_names):
     def collect_problems(check, checked_record):
         return {problem for _, problem in CHECKS[check](checked_record) if problem}
 
     undetected_names = []
     for mutation in MUTATIONS:
-        if mutation.scenario == scenario:
+        if mutation.scenario == scenario and mutation.check in check_names:
             mutated_record = dataclasses.replace(record, runs=copy.deepcopy(record.runs), datagrams=record.datagrams[:])
             mutation.function(mutated_record)
             if collect_problems(mutation.check, mutated_record) <= collect_problems(mutation.check, record):

@@ -76,17 +76,22 @@ def run_packet_loss(deployment, injector):
             time.sleep(duration_s)
 
 
-def run_duplicated_datagrams(deployment, injector, transport="udp"):
+def run_duplicated_datagrams(deployment, injector, transport="udp", duplicates_null_packets=True):
     """Each feed has its own duplicated datagrams, through three takeovers. No loss is permitted."""
     start_stream(deployment, has_standby=True, transport=transport,
                  feed_lag_s=injector.generator.uniform(0, FEED_LAG_S))
     injector.sleep_for(2)
     for feed in deployment.feeds.values():
         feed.duplicate_period = injector.generator.randrange(20, 200)
+        feed.duplicates_null_packets = duplicates_null_packets
     for _ in range(3):
         injector.sleep_for(WARM_UP_S)
         with injector.fail_active_publisher(injector.kill_nodes):
             injector.sleep_for(FAILURE_DURATION_S)
+
+
+def run_duplicated_media(deployment, injector):
+    run_duplicated_datagrams(deployment, injector, duplicates_null_packets=False)
 
 
 def run_duplicated_rtp_packets(deployment, injector):
@@ -130,11 +135,10 @@ def run_late_standby(deployment, injector):
 
 
 def run_null_packet_feed(deployment, injector):
-    """The active publisher's encoder sends only null packets, while the standby has media."""
+    """The active publisher's encoder sends only null packets, while the standby has media. No loss is permitted."""
     start_stream(deployment, has_standby=True)
     injector.sleep_for(WARM_UP_S)
-    with injector.permit_gap(max_duration_s=THREE_SEGMENTS_S), \
-            injector.record_interval(deployment.record.filler_periods, ["publisher0"]), \
+    with injector.record_interval(deployment.record.filler_periods, ["publisher0"]), \
             injector.lose_feeds(["publisher0"], "filler"):
         injector.sleep_for(12)
 
@@ -186,14 +190,14 @@ def run_end_during_outage(deployment, injector):
 def run_file_without_quorum(deployment, injector):
     """Two of four seeders are down for 8 s while a file is published. The publisher waits, and discards nothing."""
     deployment.select_source("keyframes_1s", duration_s=25)
-    # A file has no live edge to compare with.
-    deployment.record.omitted_checks = ("live_edge", "continuity", "deadline", "recovery")
     seeders = start_stream(deployment, seeder_count=4, transport="file", viewer_count=2, load_viewer_count=0)
     deployment.expect_completion(["publisher0"])
     for name in deployment.get_names("watch"):
         deployment.get_process(name).run.expected_status = 0
     injector.sleep_for(4)
-    with injector.kill_nodes(injector.generator.sample(seeders, 2)):
+    # Viewers may miss the segments that were read before the publisher noticed the failure.
+    with injector.permit_gap(max_duration_s=THREE_SEGMENTS_S), \
+            injector.kill_nodes(injector.generator.sample(seeders, 2)):
         time.sleep(8)
     time.sleep(18)
 
@@ -300,4 +304,4 @@ PUBLISHER_SCENARIOS = {
         run_paused_standby, run_end_during_outage, run_missed_takeovers, run_file_without_quorum, run_killed_encoder,
         run_late_standby, run_null_packet_feed, run_end_during_takeover, run_clock_regression, run_packet_loss,
         run_split_without_standby, run_distant_takeovers, run_common_failures, run_duplicated_datagrams,
-        run_duplicated_rtp_packets]}}
+        run_duplicated_media, run_duplicated_rtp_packets]}}

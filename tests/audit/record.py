@@ -13,7 +13,6 @@ SOURCE_SIZE = 56_000 * FEED_DATAGRAM_SIZE  # Of one encoder: 140 s.
 # A null packet that the source does not contain.
 FILLER_PACKET = b"\x47\x1f\xff\x10".ljust(TS_PACKET_SIZE, b"\xa5")
 TABLE_HEADERS = (b"\x47\x40\x00", b"\x47\x50\x00")  # Of ffmpeg's PAT and PMT.
-BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays; see docs/browser.md.
 TAKEOVER_TIME_S = 2  # Until the successor's first publication.
 EVENT_RESOLUTION_S = 0.002  # Events have whole milliseconds.
 # A new epoch starts at least 180,000 above the last, so numbers that are closer than this share an epoch.
@@ -93,6 +92,8 @@ class Record:
     secrets: list = dataclasses.field(default_factory=list)
     feed_times: list = dataclasses.field(default_factory=list)  # Send time of each FEED_DATAGRAM_SIZE bytes.
     end: float = math.inf
+    is_file_input: bool = False  # A file waits for the publisher, so `feed_times` do not date its bytes.
+    browser_resumption_time_s: float = None  # Set by a known failure. Otherwise a browser has the limits of `watch`.
     has_uniform_loss: bool = False  # Whether every fault affects all viewers alike.
     runs: list = dataclasses.field(default_factory=list)
     datagrams: list = dataclasses.field(default_factory=list)  # Includes those that a partition then discards.

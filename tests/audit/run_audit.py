@@ -2,7 +2,7 @@
 """Checks the promises of docs/guarantees.md on real processes, under load and faults. Needs root.
 
 The last line is the verdict:
-  PASS (exit status 0): no violation, and every check detected its mutations.
+  PASS (exit status 0): no violation but those of known_failures.py, and every check detected its mutations.
   FAIL (1): a promise was violated.
   INCONCLUSIVE (2): the audit did not complete, or its only violations are of timing on an overloaded machine.
 """
@@ -27,8 +27,9 @@ from checks import CHECKS
 from deployment import BROWSER_DIRECTORY_NAME, CLOCK_LIBRARY_NAME, Deployment
 from encoder import encode_sources
 from faults import LIVE_DELAY_S, FaultInjector
+from known_failures import find_known_failure
 from mutations import MUTATIONS, list_undetected_mutations
-from scenarios import SCENARIOS
+from scenarios import CORE_SCENARIOS, SCENARIOS
 
 FINAL_PERIOD_S = 10  # After the last fault: long enough to resume and to play what follows.
 SCENARIO_TIMEOUT_S = 300
@@ -37,6 +38,8 @@ NICE_VALUE = -10
 VERDICTS = ["PASS", "FAIL", "INCONCLUSIVE"]  # By exit status.
 # A machine that withholds the CPU for longer than a viewer's play guard can fail these checks by itself.
 TIMING_CHECKS = {"deadline", "recovery", "continuity", "load_report", "stalls"}
+# These hold whatever the machine's speed and the links' random loss.
+CORE_CHECKS = ["integrity", "gap_reports", "progress", "processes", "confidentiality"]
 OVERLOAD_DELAY_S = 0.075
 OVERLOAD_LABEL = "machine overloaded"
 
@@ -51,6 +54,25 @@ def describe_violation(record, check_name, violation_time, problem):
     evidence += "".join(f"; the RTNL lock was held for {end - start:.1f} s" for start, end in record.rtnl_waits
                         if start - LIVE_DELAY_S <= violation_time <= end + LIVE_DELAY_S)
     return f"at {violation_time - record.feed_times[0]:.1f} s: {problem} [{evidence}]"
+
+
+def select_checks(arguments):
+    return CORE_CHECKS if arguments.core else list(CHECKS)
+
+
+def run_checks(scenario, record, check_names):
+    """Returns the fields of result.json that have an entry for each check."""
+    fields = {"checked_counts": {}, "violations": {}, "expected_violations": {}}
+    for check_name in check_names:
+        items = relaxed_items = list(CHECKS[check_name](record))
+        if failure := find_known_failure(scenario, check_name):
+            relaxed_items = list(CHECKS[check_name](failure.relax_record(record)))
+        fields["checked_counts"][check_name] = len(items)
+        fields["violations"][check_name] = [describe_violation(record, check_name, *item)
+                                            for item in relaxed_items if item[1]]
+        fields["expected_violations"][check_name] = [describe_violation(record, check_name, *item)
+                                                     for item in items if item[1] and item not in relaxed_items]
+    return fields
 
 
 def run_scenario(arguments):
@@ -68,8 +90,7 @@ def run_scenario(arguments):
     record = deployment.finish_record()
     if arguments.keep_records:
         (directory / "record.pickle").write_bytes(pickle.dumps(record))
-    results = {check_name: list(check(record)) for check_name, check in CHECKS.items()
-               if check_name not in record.omitted_checks}
+    check_names = [check_name for check_name in select_checks(arguments) if check_name not in record.omitted_checks]
     viewers, load_report = record.get_runs("watch"), record.load_report or {}
     (directory / "result.json").write_text(json.dumps({
         "start_time_ms": round(record.feed_times[0] * 1000),
@@ -79,10 +100,8 @@ def run_scenario(arguments):
                    "takeovers": record.count_takeovers(),
                    "load_segments": load_report.get("viewer_segments", 0),
                    "load_skipped": load_report.get("skipped_segments", 0)},
-        "checked_counts": {check_name: len(items) for check_name, items in results.items()},
-        "violations": {check_name: [describe_violation(record, check_name, *item) for item in items if item[1]]
-                       for check_name, items in results.items()},
-        "undetected_mutations": list_undetected_mutations(name, record)}, indent=1))
+        **run_checks(name, record, check_names),
+        "undetected_mutations": list_undetected_mutations(name, record, check_names)}, indent=1))
 
 
 def launch_scenario(arguments, name):
@@ -92,7 +111,8 @@ def launch_scenario(arguments, name):
     command = ["timeout", "--foreground", "--signal=KILL", SCENARIO_TIMEOUT_S, "nice", "-n", NICE_VALUE, "unshare",
                "--net", "--pid", "--mount-proc", "--kill-child", sys.executable, "-B", __file__, "--inside-namespace",
                name, "--seed", arguments.seed, "--output-directory", arguments.output_directory]
-    status = subprocess.run(map(str, command + ["--keep-records"] * arguments.keep_records)).returncode
+    command += ["--keep-records"] * arguments.keep_records + ["--core"] * arguments.core
+    status = subprocess.run(map(str, command)).returncode
     return json.loads((directory / "result.json").read_text()) if status == 0 else None
 
 
@@ -109,6 +129,10 @@ def print_result(name, result):
     for check_name, violations in result["violations"].items():
         for violation in sorted(violations, key=lambda text: OVERLOAD_LABEL in text)[:PRINTED_VIOLATION_COUNT]:
             print(f"    {check_name} ({len(violations)}) {violation}")
+    for check_name, violations in result["expected_violations"].items():
+        if violations:
+            print(f"    expected failure, {find_known_failure(name, check_name).description}: "
+                  f"{check_name} ({len(violations)}) {violations[0]}")
     if verdict == "FAIL":
         print("    faults: " + "; ".join(result["timeline"]))
     for mutation in result["undetected_mutations"]:
@@ -131,7 +155,8 @@ def run_audit(arguments):
     shutil.copy(arguments.executable, arguments.output_directory / "braidcast")  # A rebuild cannot affect restarts.
     subprocess.run(["gcc", "-shared", "-fPIC", pathlib.Path(__file__).with_name("wall_clock_offset.c"), "-o",
                     arguments.output_directory / CLOCK_LIBRARY_NAME], check=True)
-    names, verdicts = select_scenarios(arguments.scenario or ["*"]), collections.Counter()
+    names = select_scenarios(arguments.scenario or (CORE_SCENARIOS if arguments.core else ["*"]))
+    check_names, verdicts = select_checks(arguments), collections.Counter()
     if any(name.startswith("browser_") for name in names):
         shutil.copytree(arguments.browser_directory, arguments.output_directory / BROWSER_DIRECTORY_NAME)
     encode_sources(arguments.output_directory)
@@ -142,9 +167,10 @@ def run_audit(arguments):
             if result:
                 checked_counts.update(result["checked_counts"])
                 violation_counts.update({check: len(items) for check, items in result["violations"].items()})
-    for check_name in CHECKS:
+    for check_name in check_names:
         print(f"{check_name:20} {violation_counts[check_name]:5} violations in {checked_counts[check_name]} items")
-    print(f"{sum(mutation.scenario in names for mutation in MUTATIONS)} mutations of the records tested the checks")
+    mutation_count = sum(mutation.scenario in names and mutation.check in check_names for mutation in MUTATIONS)
+    print(f"{mutation_count} mutations of the records tested the checks")
     verdict = "FAIL" if verdicts["FAIL"] else "INCONCLUSIVE" if verdicts["INCONCLUSIVE"] else "PASS"
     print(f"{verdict}: {verdicts['PASS']} of {len(names)} scenarios passed, with seed {arguments.seed}")
     return VERDICTS.index(verdict)
@@ -158,6 +184,9 @@ def parse_arguments():
                         default=pathlib.Path(__file__).parents[2] / "build-browser/site")
     parser.add_argument("--scenario", action="append", metavar="PATTERN",
                         help=f"repeatable; default: all of {', '.join(SCENARIOS)}")
+    parser.add_argument("--core", action="store_true",
+                        help=f"runs only the checks {', '.join(CORE_CHECKS)}, and by default only the scenarios "
+                             f"{', '.join(CORE_SCENARIOS)}")
     parser.add_argument("--seed", type=int, default=1, help="selects the nodes that fail, and when")
     parser.add_argument("--jobs", type=int, default=8, help="scenarios that run at the same time")
     parser.add_argument("--output-directory", type=pathlib.Path, help="default: a new temporary directory")

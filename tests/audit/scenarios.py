@@ -253,7 +253,7 @@ def run_pool_stalls(deployment, injector, has_standby=False):
 def run_link_outages(deployment, injector):
     """Home links are down for as long as docs/guarantees.md permits, six times each. No skip is permitted."""
     seeders = start_stream(deployment, viewer_count=0)
-    links = {2.5: "downlink_mbps=100,rtt_ms=40", 1.5: "downlink_mbps=12,rtt_ms=80"}
+    links = {2.5: "downlink_mbps=50,rtt_ms=40", 1.5: "downlink_mbps=12,rtt_ms=80"}
     names = {outage_s: [f"viewer{3 * index + member}" for member in range(3)] for index, outage_s in enumerate(links)}
     for outage_s, link in links.items():
         for name in names[outage_s]:
@@ -307,3 +307,5 @@ SCENARIOS |= {f"browser_{name}": functools.partial(run_with_browsers, scenario=S
               for name in ["takeovers_udp_1s", "takeovers_srt_2s", "publisher_faults", "viewer_faults", "seeder_faults",
                            "half_pool_failure", "rolling_restart", "missed_takeovers", "overload",
                            "end_during_takeover"]}
+CORE_SCENARIOS = ["publisher_faults", "seeder_faults", "standby_takeover", "split_network", "rolling_restart",
+                  "duplicated_media"]

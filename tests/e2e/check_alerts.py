@@ -103,6 +103,7 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         extra_viewers = streams["full"].add_viewers(60)
         time.sleep(SCRAPE_DELAY_S)
         fault_alerts = set(observe_alerts(run_query, FAULT_DURATION_S)) - OPTIONAL_ALERTS
+        final_alerts = set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS
         pool = json.loads(run_braidcast("status", "--json", *streams["full"].make_access_arguments()).stdout)
         for name, stream in streams.items():
             print(name, [fetch_metrics(target)["braidcast_seeder_viewer_connections"] for target in stream.targets[1:]])
@@ -112,4 +113,5 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
         assert {name for name, _ in set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
+        assert final_alerts == fault_alerts
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)

@@ -1,6 +1,7 @@
 // A publisher whose processor is slow recovers by itself in a large pool, because the seeders' control traffic does not
 // grow when it falls behind.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -110,6 +111,12 @@ TEST_F(LargePoolTest, SlowPublisherRecoversFromAPauseWithoutAFloodOfHeartbeats) 
   EXPECT_EQ(count_timely_publications(12s), 8);
   EXPECT_LT(counts_[9], kMaxSteadyCount);
   EXPECT_LT(counts_[19], kMaxSteadyCount);
+}
+
+// Expected failure: the steady state takes about 80% of the publisher, and only the rest drains its queue.
+TEST_F(LargePoolTest, KnownIssuePublisherNearItsCpuLimitStaysBehindAfterAPause) {
+  simulate_pool(R"(faults = [{at_s = 5.4, action = "pause", target = "publisher", duration_s = 5}])", 730us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_timely_publications(12s), 8), "count_timely_publications");
 }
 
 TEST_F(LargePoolTest, SlowPublisherRecoversFromARestart) {

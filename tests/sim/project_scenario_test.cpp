@@ -1,4 +1,6 @@
 // The files in scenarios/, scaled down and shortened, with their own limits.
+#include <filesystem>
+
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -31,9 +33,19 @@ INSTANTIATE_TEST_SUITE_P(
                     ScaledScenario{"match_200k", 0.0006, 105}, ScaledScenario{"mid_segment_death", 0.15, 60},
                     ScaledScenario{"overload", 0.1, 100}, ScaledScenario{"queue_depths", 0.2, 60},
                     ScaledScenario{"repair_storm", 0.12, 105}, ScaledScenario{"shared_bottleneck", 0.25, 90},
-                    ScaledScenario{"small_caps", 1, 70}, ScaledScenario{"wireless", 0.2, 60},
+                    ScaledScenario{"small_caps", 1, 70}, ScaledScenario{"startup", 0.1, 20},
+                    ScaledScenario{"wifi_outages", 0.2, 66}, ScaledScenario{"wireless", 0.2, 60},
                     ScaledScenario{"worst_link", 0.2, 60}),
     testing::PrintToStringParamName());
+
+TEST(ScenarioFileTest, EveryFileLoads) {
+  int file_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(BRAIDCAST_SOURCE_DIRECTORY "/scenarios")) {
+    EXPECT_EQ(load_scenario(entry.path()).name, entry.path().stem());
+    ++file_count;
+  }
+  EXPECT_GT(file_count, 0);
+}
 
 TEST(DeterminismTest, GivesTheSameReportForAnyThreadCount) {
   const World world(load_project_scenario("every_fault", {.scale = 0.2, .duration_s = 125}));

@@ -221,6 +221,15 @@ TEST(GapReportTest, OutageWithoutAStandbyIsReportedWithItsDuration) {
   }
 }
 
+// The checker compares the reports with the gap, whose length depends on the phase.
+TEST(GapReportTest, PauseJustAfterARestartDoesNotShortenTheReport) {
+  for (const double pause_time_s : {9.66, 9.76, 9.86, 9.96}) {
+    const std::string faults =
+        format_fault("kill", "publisher", 9.32, 0.21) + format_fault("pause", "publisher", pause_time_s, 2.17);
+    expect_reported_duration(simulate_faults("", faults), 3s, 5s);
+  }
+}
+
 TEST(GapReportTest, ViewerThatIsCutOffAcrossTwoTakeoversReportsAllThatItMissed) {
   const std::string faults = format_fault("kill", "publisher", 6.5, 2) + format_fault("kill", "standby", 14.5) +
                              R"({action = "partition", target = "home", count = "all", at_s = 6, duration_s = 12})";

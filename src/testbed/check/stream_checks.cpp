@@ -167,15 +167,9 @@ std::vector<PlayedContentRecord> merge_contents(const std::vector<PlayedContentR
 
 void check_played_contents(const RunTimeline& timeline, ViolationLog& violations) {
   SegmentNumber highest_number = 0;
-  std::map<SegmentNumber, SegmentNumber> last_numbers;  // By epoch.
   for (const StreamSegment& segment : timeline.get_segments()) {
     if (!segment.is_published()) continue;
-    // In a split network, the lower epoch may continue with media that the higher one's feed lacks. Only the servers'
-    // records can rule that out.
-    const SegmentNumber last_number = std::exchange(last_numbers[segment.epoch], segment.segment);
-    const bool may_be_split =
-        !timeline.get_config().observes_servers && last_number != 0 && segment.segment > last_number;
-    if (segment.segment <= highest_number && !may_be_split) {
+    if (segment.segment <= highest_number) {
       violations.add_violation(Promise::kIntegrity, segment.publish_time,
                                fmt::format("later media was published as segment {}, which is not above segment {}",
                                            segment.segment, highest_number));

@@ -145,7 +145,7 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, con
     if (segment->media.end_time <= media.get_extent().start_time) continue;
     // The viewer may have played its media, or all but an unmeasurable part, under other numbers.
     const MediaRange gap = media.find_first_gap(segment->media);
-    if (gap.is_empty() || gap.get_duration() < std::min(2 * kGapTolerance, segment->media.get_duration())) continue;
+    if (gap.is_empty() || gap.get_duration() < std::min(kGapTolerance, segment->media.get_duration())) continue;
     const auto entry = reports.find(segment->segment);
     const SkipRecord* report = entry != reports.end() ? entry->second : media.find_report(gap);
     const bool is_reported = report != nullptr;

@@ -78,7 +78,7 @@ TEST_F(LoadCountTest, MediaThatViewersPlayedUnderDifferentNumbersCountsOnce) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
-TEST_F(LoadCountTest, LowerEpochMayContinueBesideAHigherOneButNotBeginAfterIt) {
+TEST_F(LoadCountTest, LaterMediaUnderALowerNumberIsAViolationInAnyEpoch) {
   add_contents(kFirstNumber, 0, 15);
   add_contents(kSecondEpoch, 15, 17);
   add_contents(kFirstNumber + 16, 17, kSegmentCount);
@@ -86,7 +86,7 @@ TEST_F(LoadCountTest, LowerEpochMayContinueBesideAHigherOneButNotBeginAfterIt) {
   for (PlayedContentRecord& content : records.contents) {
     if (content.epoch != kSecondEpoch) content.epoch = kFirstNumber;
   }
-  EXPECT_EQ(count_violations(Promise::kIntegrity), 0);
+  EXPECT_GT(count_violations(Promise::kIntegrity), 0);
 }
 
 TEST_F(LoadCountTest, ViewersCountEvenIfNoneStarts) {

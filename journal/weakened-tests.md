@@ -1,0 +1,51 @@
+# Tests that had been weakened
+
+A review of the history found tests that were changed until they passed, and exemptions in the checkers. A model that wrote
+none of those changes judged each one. **Restored** means that the stricter form is back. **As strict** means that the
+present form misses nothing that the earlier one found. **Laxer** means that it stays weaker, for the reason given.
+
+## The audit
+
+| what had changed | verdict |
+| --- | --- |
+| Duplicated datagrams had moved from plain UDP to RTP, and a loss lasted until it took media. | Restored. The first restoration never duplicated a datagram of null packets; that variant is now `duplicated_media`. |
+| The 2.5 s outage ran at 100 Mbit/s. | Restored to 50. |
+| A browser had 10 s to reconnect. | Restored to 2 s. It fails, so it is an expected failure up to the former 10 s. |
+| `null_packet_feed` permitted three lost segments. | Restored to none. |
+| `file_without_quorum` omitted four checks. | Restored. Only the comparison of ingest times with the feed is left out, because a file has no feed. |
+| The quorum was three during any split or a fault of either publisher. | Restored to that of the seeders on the publisher's side. It stays three within 1 s of that publisher's own isolation or pause. |
+| A browser's play time is its own event's. | As strict: the audit's page takes that time at the decoder's input. |
+| A browser's requests are not checked against the caps. | Laxer: QUIC hides them from the capture. What the seeders send is checked. |
+| `late_publisher_return` always failed, so a new failure did not change the exit status. | An expected failure now relaxes a copy of the record, and whatever that copy still violates fails the audit. |
+| A timing violation near a wait for the CPU is `INCONCLUSIVE`. | As strict: its exit status is not 0. |
+| CI did not run the audit. | It runs six scenarios, without the checks of timing. Those depend on the host and on random loss, and the simulator checks them deterministically. |
+
+## The checker of `sim`, `lab` and `load`
+
+| what had changed | verdict |
+| --- | --- |
+| `load` accepted later media under a lower number. | Restored, so all three have one rule. The other way to get one rule, an exemption for splits in `sim`, would have hidden an open bug. |
+| A missing part under 200 ms needed no timely report. | Restored to the promise's 100 ms. |
+| `max_skip_ratio` omits segments that no publisher received. | As strict: before, no unpublished segment counted at all. The 40 skips of `PacedViewersFetchTheBacklogOfAPausedPublisher` are exactly those. |
+| A segment without a keyframe shares its predecessor's exemption. | As strict: to play it would violate `integrity`. |
+| No restoration is required on a side with under three seeders. | As strict: no protocol can have three holders there. |
+| No report is required for media before a viewer's first segment. | As strict: the promise starts at that segment. |
+| Seeders that lag leave the quorum (new in 0.3.0). | Laxer, because the product changed: a slow seeder may not stop the stream. Three holders are always required. The audit keeps the former rule. |
+
+## Other tests
+
+| what had changed | verdict |
+| --- | --- |
+| The random restoration test has a margin. | Laxer. `RestorationThatNeedsMostOfTheLinkIsLate` checks a case without it, as an expected failure. |
+| `PauseJustAfterARestartDoesNotShortenTheReport` was removed. | Restored, for four phases. The gap is 3 or 5 s, and the checker compares the reports with it. |
+| `ServerCpuTest`, `CpuEstimatorTest` and `LinkRecoveryDetectorTest` expect other values. | As strict: each follows a deliberate change of a tuning rule, and is as exact as before. None of the values is a promise. |
+| A bound on Hellos was loosened before its first commit. | No earlier form is recorded, so there is nothing to compare. |
+| The browsers' worst-link test runs alone. | As strict: its assertions and workload are unchanged. |
+| The IPv6 test advertises its wildcard seeder. | As strict together with `test_addresses.py`, whose wildcard seeders do not. |
+| Tests skip without user namespaces. | As strict where those are permitted, as in CI. |
+| `shared_policer` had no limit for the group that exceeds it. | Restored, as an expected failure. The other groups' limits are enforced. |
+| No test loaded seven scenario files. | Every file is loaded, and `shared_policer`, `startup` and `wifi_outages` run. Laxer for the others: `large_pool` takes a minute at a tenth of its audience, `small_seeders` has as many seeders, and `cpu_overload` scaled down leaves no CPU for replication. `cpu_triggers` has no limit; `cpu_overload_test.cpp` has limits for its triggers. |
+| `near_saturation` exceeds its limit with seed 9201. | It still does, with 101 skips and no violation. That seed draws caps at which utilization reaches 122%, so the limit fits only seeds without an overload. |
+| The fuzzing of the protocol is shallow. | Laxer, and unchanged. docs/testing.md states its limits. |
+
+The expected failures in `known_issue_test.cpp` try up to eight seeds, so none rests on one seed.

@@ -1,0 +1,45 @@
+"""The product's open bugs that the audit shows, as expected failures.
+
+Each relaxes a copy of the record by exactly what its bug costs. A violation is expected only in the bug's scenarios and
+checks, and only if the relaxed record does not have it, so a known failure hides no other.
+"""
+
+import collections
+import dataclasses
+
+from faults import LIVE_DELAY_S
+from record import PermittedGap
+
+BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays.
+BACKLOG_DELIVERY_TIME_S = 2.5  # From the return of the only publisher until every viewer has its backlog.
+
+# None is strict, because each depends on the phase of a fault and on random loss.
+KnownFailure = collections.namedtuple("KnownFailure", "description scenarios checks relax_record")
+
+
+def permit_slow_browser_reconnection(record):
+    gaps = [PermittedGap((run.name,), outage.start - LIVE_DELAY_S,
+                         outage.end + BROWSER_RESUMPTION_TIME_S - LIVE_DELAY_S)
+            for outage in record.partitions for run in record.runs if run.is_browser and run.name in outage.names]
+    return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps,
+                               browser_resumption_time_s=BROWSER_RESUMPTION_TIME_S)
+
+
+def permit_late_backlog(record):
+    viewers = tuple(run.name for run in record.get_runs("watch"))
+    gaps = [PermittedGap(viewers, outage.end - LIVE_DELAY_S, outage.end + BACKLOG_DELIVERY_TIME_S - LIVE_DELAY_S)
+            for outage in record.unreachable if "publisher0" in outage.names]
+    return dataclasses.replace(record, permitted_gaps=record.permitted_gaps + gaps)
+
+
+KNOWN_FAILURES = [
+    KnownFailure("a browser needs over 2 s to reconnect after an outage of its link",
+                 ("browser_viewer_faults", "browser_missed_takeovers"), ("deadline", "continuity"),
+                 permit_slow_browser_reconnection),
+    KnownFailure("viewers skip segments that are due soon after the only publisher returns",
+                 ("late_publisher_return",), ("recovery",), permit_late_backlog)]
+
+
+def find_known_failure(scenario, check_name):
+    return next((failure for failure in KNOWN_FAILURES
+                 if scenario in failure.scenarios and check_name in failure.checks), None)
