@@ -17,6 +17,7 @@ were due before it have confirmed it.
   Holding everything until every PID has confirmed it would have delayed all input that long, so a PID counts as due from
   half of its shortest recent pause.
 - The hold can exceed the 400 ms after which a publisher reports itself idle, so the input announces held media.
+  Its release after a common feed had stopped also looked like new input, and caused two needless takeovers.
 - The property test found duplicates and late datagrams whose counter or alignment fitted by chance and that ended a
   frame. Such a run now waits for the next one.
 - The loss of only null packets was ignored on purpose. An exact PCR shows it, so it is a gap too.

@@ -15,9 +15,20 @@ constexpr Duration kMaxPublicationDelay = 1s;
 
 void Publisher::append_media(TimePoint now, TimePoint ingest_time, ByteView media) {
   if (input_.has_ended) return;
-  if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
-  input_.record_arrival(ingest_time);
+  // Held media whose wait expires after the feed has stopped is no new input, and so no reason to take over.
+  if (ingest_time - held_input_time_ > kMaxFeedOffset || now - ingest_time < kMaxFeedOffset)
+    record_input_arrival(ingest_time);
   append_filler(now, ingest_time, media);
+}
+
+void Publisher::record_held_input(TimePoint arrival_time) {
+  held_input_time_ = arrival_time;
+  record_input_arrival(arrival_time);
+}
+
+void Publisher::record_input_arrival(TimePoint arrival_time) {
+  if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
+  input_.record_arrival(std::max(arrival_time, held_input_time_));
 }
 
 void Publisher::append_filler(TimePoint now, TimePoint ingest_time, ByteView packets) {

@@ -1,9 +1,10 @@
-"""Measures how much of a 4 Mbit/s stream a viewer skips when datagrams are lost at random before the publisher.
+"""Measures how much of a 3.4 Mbit/s stream a viewer skips when datagrams are lost at random before the publisher.
 
 Usage: /usr/bin/python3 tests/e2e/measure_input_loss.py [DURATION_S]
 
 It also checks that each played segment is a later range of the source, and that the skips equal the missing frames.
 """
+import contextlib
 import itertools
 import random
 import socket
@@ -53,7 +54,7 @@ def send_media(media, duration_s, address, transport, path_count, loss_percent):
 def measure_case(directory, duration_s, feed, loss_percent):
     transport, path_count, keyframe_interval_s = feed
     media = (directory / f"{keyframe_interval_s}.ts").read_bytes()
-    with Deployment(Path(tempfile.mkdtemp(dir=directory))) as deployment:
+    with contextlib.redirect_stdout(None), Deployment(Path(tempfile.mkdtemp(dir=directory))) as deployment:
         deployment.start_seeders(3)
         viewer, address = deployment.start_viewer(), allocate_address()
         publisher = deployment.start_publisher(f"{transport}://{address}")

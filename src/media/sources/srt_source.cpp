@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "media/descriptor_wait.h"
 #include "media/sources/network_source.h"
+#include "media/sources/srt_arrival_clock.h"
 #include "media/sources/srt_settings.h"
 #include "runtime/detached_task.h"
 #include "runtime/interface_addresses.h"
@@ -119,7 +120,7 @@ class SrtSource : public NetworkSource {
  private:
   struct Connection {
     std::optional<std::uint32_t> next_sequence_number;
-    bool has_delivery_times = true;
+    SrtArrivalClock arrival_clock;
     TimePoint activity_time{};          // Of its start or its latest message.
     TimePoint drain_end_time = kNever;  // Set once it is broken.
   };
@@ -293,20 +294,21 @@ class SrtSource : public NetworkSource {
   }
 
   std::optional<SenderMessage> read_message(SRTSOCKET socket) {
+    Connection& connection = connections_[socket];
+    const TimePoint start_time = get_context().read_clock();
     Bytes bytes(SRT_LIVE_MAX_PLSIZE);
     SRT_MSGCTRL control = srt_msgctrl_default;
     const int size =
         srt_recvmsg2(socket, reinterpret_cast<char*>(bytes.data()), static_cast<int>(bytes.size()), &control);
-    if (size <= 0) return std::nullopt;
+    if (size <= 0) {
+      connection.arrival_clock.record_empty_read(start_time);
+      return std::nullopt;
+    }
     bytes.resize(size);
-    Connection& connection = connections_[socket];
     connection.activity_time = get_context().read_clock();
-    // srctime is when the packet was due for delivery: its undisturbed arrival plus the latency. It is 0 once the
-    // connection is broken, and counts from 0 if the sender has switched timed delivery off.
-    connection.has_delivery_times &= control.srctime > std::max<std::int64_t>(srt_connection_time(socket), 0);
-    // No connection survives a pause of an hour, so that age stems from a wrap of its 32-bit timestamps.
-    connection.has_delivery_times &= Duration{srt_time_now() - control.srctime} < 1h;
-    const Duration age{connection.has_delivery_times ? std::max<std::int64_t>(srt_time_now() - control.srctime, 0) : 0};
+    const Duration age = connection.arrival_clock.compute_age(
+        connection.activity_time,
+        {Duration{control.srctime}, Duration{srt_connection_time(socket)}, Duration{srt_time_now()}});
     SenderMessage message{.sender = poller_.get_peers().at(socket),
                           .bytes = std::move(bytes),
                           .arrival_time = connection.activity_time - age,

@@ -46,8 +46,8 @@ class StreamMonitor {
 
   InputEventHandler handle_event_;
   Duration keyframe_position_{};
-  int frame_count_since_keyframe_ = 0;
   std::int64_t keyframe_count_ = 0;
+  int frame_count_since_keyframe_ = 0;
   bool may_lack_keyframe_ = false;  // A loss may have taken one since the last.
   bool has_reported_keyframe_interval_ = false;
   std::map<Problem, std::string> problems_;

@@ -288,6 +288,11 @@ TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
   EXPECT_FALSE(is_flagged());
   publisher_.add_input_loss(now_);
   EXPECT_TRUE(is_flagged());
+  advance_time(2s);
+  publisher_.add_input_gap(now_, 2s);
+  ingest_source_segment(1);
+  advance_time(600ms);
+  EXPECT_FALSE(is_flagged()) << "the end of a gap is no new loss";
 }
 
 TEST_F(TakeoverTest, StandbyDeclinesAHandoverForALossThatItShares) {
@@ -320,6 +325,28 @@ TEST_F(TakeoverTest, PublishesTheEndOfAStreamThatEndedDuringTheTakeover) {
   fail_active_publisher();
   EXPECT_EQ(publish_all(), hash_ranges({1000, 2000}));
   EXPECT_TRUE(get_published().at(0).commit.flags.is_end_of_stream);
+}
+
+TEST_F(FiniteInputTest, InputThatIsHeldForItsLossCheckIsNotIdle) {
+  start_pool(3);
+  ingest_source_segment(0);
+  advance_time(500ms);
+  EXPECT_EQ(send_heartbeat(0).activity, PublisherActivity::kIdle);
+  publisher_.record_held_input(now_);
+  EXPECT_EQ(send_heartbeat(0).activity, PublisherActivity::kIngesting);
+}
+
+TEST_F(TakeoverTest, HeldInputThatExpiresAfterACommonStopCausesNoTakeover) {
+  advance_time(3s, true);
+  advance_time(100ms);
+  const TimePoint stop_time = now_;
+  publisher_.record_held_input(stop_time);
+  advance_time(300ms);
+  report_activity(PublisherActivity::kIdle);
+  advance_time(120ms);
+  publisher_.append_media(now_, stop_time + 10ms, media_);
+  advance_time(1s);
+  EXPECT_EQ(get_epoch(), 0);
 }
 
 class DamagedInputTest : public FiniteInputTest {
