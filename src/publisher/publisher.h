@@ -38,9 +38,10 @@ struct PublisherStatistics {
   int live_seeder_count = 0;  // Without those that do not keep up.
   int fed_seeder_count = 0;
   int quorum = 0;
-  int newest_holder_count = 0;  // Live seeders that have acknowledged the newest published segment.
+  // Live seeders that have acknowledged the newest published segment. Seeders acknowledge only the current epoch.
+  std::optional<int> newest_holder_count;
   std::uint64_t published_count = 0;
-  std::uint64_t unpublished_count = 0;  // Segments that had a number and were discarded.
+  std::uint64_t unpublished_count = 0;  // Discarded segments that a later commit has passed over.
   DataRate stream_rate;
   ServerStatistics server;
 };

@@ -38,6 +38,7 @@ void SegmentPipeline::discard_unpublished_segments() {
   pending_segments_.clear();
   if (sealer_) discard_segment(open_commit_.descriptor.segment);
   sealer_.reset();
+  discarded_count_ = 0;
 }
 
 void SegmentPipeline::set_previous_commit(const std::optional<Commit>& commit) {
@@ -102,6 +103,7 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
+  unpublished_count_ += std::exchange(discarded_count_, 0);
   previous_commit_ = pending.commit;
   eviction_times_.emplace_back(pending.commit.descriptor.segment, now + kRetentionDuration);
   output_.emit_event(PublishedEvent{pending.commit, pending.media_sha256, holder_count});
@@ -132,7 +134,7 @@ SegmentNumber SegmentPipeline::get_first_pending_segment() const {
 
 void SegmentPipeline::discard_segment(SegmentNumber segment) {
   window_.remove_segment(segment);
-  ++unpublished_count_;
+  ++discarded_count_;
 }
 
 }  // namespace braidcast

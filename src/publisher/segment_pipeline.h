@@ -82,6 +82,8 @@ class SegmentPipeline {
   Duration mean_segment_duration_ = 1s;
   DataRate peak_rate_;
   std::uint64_t unpublished_count_ = 0;
+  // Since the last commit. Only a later one shows that their media is lost, and not published by a successor.
+  std::uint64_t discarded_count_ = 0;
 };
 
 }  // namespace braidcast

@@ -83,7 +83,7 @@ MonitorSnapshot make_publisher_snapshot(const PublisherStatistics& statistics, c
   snapshot.add_metric("publisher_live_seeders", statistics.live_seeder_count, "Seeders with a recent heartbeat");
   snapshot.add_metric("publisher_fed_seeders", statistics.fed_seeder_count, "Seeders that fetch from the publisher");
   snapshot.add_metric("publisher_quorum", statistics.quorum, "Holders that a segment needs to be published");
-  snapshot.add_metric("publisher_holders", statistics.newest_holder_count,
+  snapshot.add_metric("publisher_holders", std::optional<double>(statistics.newest_holder_count).value_or(std::nan("")),
                       "Live seeders that acknowledged the newest published segment");
   snapshot.add_metric("publisher_published_segments_total", statistics.published_count, "Segments published");
   snapshot.add_metric("publisher_unpublished_segments_total", statistics.unpublished_count,

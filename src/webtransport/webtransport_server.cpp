@@ -154,7 +154,8 @@ class WebTransportServer::Session : private QuicObserver {
       burst_size_ += size;
     } else if (server_.budget_.has_budget(now, traffic_class_)) {
       server_.budget_.consume_budget(now, size, traffic_class_);
-      if (!is_authenticated() && (handshake_size_ += size) > kMaxHandshakeSize) traffic_class_ = TrafficClass::kExcess;
+      handshake_size_ += size;
+      if (!is_authenticated() && handshake_size_ > kMaxHandshakeSize) traffic_class_ = TrafficClass::kExcess;
     } else {
       return;
     }
