@@ -151,7 +151,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   visit_packets(segmented, [&](TsPacket packet) {
     assert_invariant(packet_hashes.contains(hash_bytes(packet.get_bytes())), "each packet is one of the input");
   });
-  hub.wait_for_playlist(0s);
+  hub.format_playlist();
   hub.add_player(StreamHub::StartPoint::kPreviousKeyframe);
   return 0;
 }
