@@ -29,9 +29,11 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
   locate_commits();
-  if (const SegmentNumber segment = find_own_predecessor(now);
-      segment != 0 && segment == record.previous_epoch_last_segment)
+  if (const Commit* own = find_own_predecessor(now);
+      own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {
+    predecessor_ = make_predecessor(now, *own, std::nullopt);
     return;
+  }
   const std::optional<Commit> commit = locator_.select_predecessor(get_min_ingest_time(now), is_held);
   if (!commit) return;
   const Predecessor newest = make_predecessor(now, *commit, clock_offset);
@@ -42,14 +44,13 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   if (!predecessor_ || is_related(newest) || !is_related(*predecessor_)) predecessor_ = newest;
 }
 
-SegmentNumber InputSequencer::find_own_predecessor(TimePoint now) const {
+const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
   const auto is_recent = [&](const Commit& commit) {
     const CommitLocator::Location* location = locator_.find_location(commit.descriptor.segment);
     return location != nullptr && location->ingest_time + commit.duration >= get_min_ingest_time(now);
   };
-  const bool is_preferred =
-      predecessor_ && is_recent(predecessor_->commit) && !is_recent(*locator_.get_newest_commit());
-  return is_preferred ? predecessor_->commit.descriptor.segment : 0;
+  const auto commit = std::ranges::find_if(own_commits_, is_recent);
+  return commit == own_commits_.end() || is_recent(*locator_.get_newest_commit()) ? nullptr : &*commit;
 }
 
 void InputSequencer::end_epoch() {
@@ -93,6 +94,11 @@ void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool ma
 void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
   const CommitLocator::Location location = pending_locations_.extract(commit.descriptor.segment).mapped();
   locator_.add_commit(commit, location);
+  std::erase_if(own_commits_, [&](const Commit& each) {
+    return each.descriptor.epoch != epoch_ ||
+           commit.descriptor.ingest_time - each.descriptor.ingest_time > config_.max_segment_age;
+  });
+  own_commits_.push_back(commit);
   follower_.record_own_timeline(timeline_, position_offset_);
   coverage_.record_commit(commit.descriptor.segment, location.end_offset - commit.media_size, location.end_offset,
                           now - location.ingest_time > config_.max_segment_age);

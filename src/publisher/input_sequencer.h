@@ -30,8 +30,9 @@ class InputSequencer {
   void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
                    std::optional<Duration> clock_offset);
   void end_epoch();
-  // Its own last commit, if the input continues that one but not the newest of all. Otherwise 0.
-  [[nodiscard]] SegmentNumber find_own_predecessor(TimePoint now) const;
+  // The oldest own commit after which the media can still be played, so that the viewers of a stopped epoch get that
+  // media too. Null if there is none, or if the newest commit of all publishers is such a one.
+  [[nodiscard]] const Commit* find_own_predecessor(TimePoint now) const;
   // Compares the input with the commits of other publishers, unless it has resumed.
   void locate_commits();
   void restart_input();
@@ -80,6 +81,7 @@ class InputSequencer {
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
+  std::vector<Commit> own_commits_;         // The latest of its last epoch, oldest first.
   std::optional<Predecessor> predecessor_;  // The own newest commit, once there is one.
   std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.
   std::size_t fed_size_ = 0;                // Of that segment.

@@ -20,7 +20,8 @@ void ProgressMonitor::set_epoch(TimePoint now, SegmentNumber epoch) {
   trial_start_time_ = now;
   published_segments_.clear();
   timely_count_ = 0;
-  is_stalled_ = has_kept_up_ = false;
+  commit_delay_ = stall_timeout_;
+  is_stalled_ = has_kept_up_ = has_replaced_feeds_ = false;
   registry_.reset_progress();
 }
 
@@ -34,12 +35,15 @@ void ProgressMonitor::check_pending_segment(TimePoint now, SegmentNumber segment
   if (!registry_.has_responsive_seeders(now)) wait_start_time_ = std::max(wait_start_time_, now);
   // Peers pass a segment on more slowly than the publisher.
   const bool has_left_publisher = holder_count > 0 && holder_count >= registry_.get_fed_count();
-  if (now - std::max(finish_time, wait_start_time_) < stall_timeout_ * (has_left_publisher ? 2 : 1)) return;
+  const Duration timeout =
+      has_left_publisher ? std::clamp(2 * commit_delay_, stall_timeout_, 2 * stall_timeout_) : stall_timeout_;
+  if (now - std::max(finish_time, wait_start_time_) < timeout) return;
   wait_start_time_ = now;
   const bool has_recent_commit = now - trial_start_time_ < kFeedTrialDuration;
   if (!has_recent_commit) trial_start_time_ = now;
   registry_.reduce_feeds(now, epoch_, segment, has_recent_commit);
-  if (std::exchange(is_stalled_, true)) return;
+  // A standby might feed the same seeders, so it first tries others itself.
+  if ((has_left_publisher && !std::exchange(has_replaced_feeds_, true)) || std::exchange(is_stalled_, true)) return;
   output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                               fmt::format("publication is stalled: under three seeders hold segment {} after {} ms; "
                                           "check the rate and the MTU of this publisher's uplink",
@@ -51,6 +55,8 @@ void ProgressMonitor::record_commit(TimePoint now, const Commit& commit) {
   trial_start_time_ = now;
   published_segments_.push_back({epoch_, segment, pending_segment_.segment == segment ? pending_segment_.time : now});
   timely_count_ = commit.commit_delay < stall_timeout_ ? std::min(timely_count_ + 1, kMinTimelyCount) : 0;
+  commit_delay_ = commit.commit_delay;
+  has_replaced_feeds_ = false;
   has_kept_up_ |= timely_count_ == kMinTimelyCount;
   if (timely_count_ > 0 && std::exchange(is_stalled_, false))
     output_.emit_event(LogEvent{LogEvent::Level::kInfo, "publication has caught up"});

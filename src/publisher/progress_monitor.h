@@ -40,7 +40,9 @@ class ProgressMonitor {
   TimePoint wait_start_time_{};                       // An earlier wait has another cause than a slow link.
   TimePoint trial_start_time_{};  // The latest commit, or the latest replacement of the last fed seeder.
   TimePoint next_lag_warning_time_ = kDistantPast;
+  Duration commit_delay_{};  // Of the latest.
   int timely_count_ = 0;
+  bool has_replaced_feeds_ = false;  // Since the latest commit.
   bool is_stalled_ = false;
   bool has_kept_up_ = false;
 };

@@ -244,7 +244,8 @@ void Publisher::update_epoch(TimePoint now) {
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
   update_input_state(now);
-  input_.own_predecessor = sequencer_.find_own_predecessor(now);
+  const Commit* own_predecessor = sequencer_.find_own_predecessor(now);
+  input_.own_predecessor = own_predecessor == nullptr ? 0 : own_predecessor->descriptor.segment;
   const bool was_on_standby = epoch_controller_.is_on_standby();
   if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
     const auto is_held = [&](const Commit& commit) {
