@@ -58,6 +58,7 @@ bool Publisher::is_ready() const {
 
 PublisherStatistics Publisher::get_statistics() const {
   const Commit* newest_commit = pipeline_.get_window().get_newest_commit();
+  const bool has_holder_count = newest_commit != nullptr && newest_commit->descriptor.epoch == get_epoch();
   return {.epoch = get_epoch(),
           .is_on_standby = epoch_controller_.is_on_standby(),
           .has_input = input_.is_flowing(next_update_time_),
@@ -65,7 +66,8 @@ PublisherStatistics Publisher::get_statistics() const {
           .live_seeder_count = registry_.get_live_count() - registry_.get_lagging_count(),
           .fed_seeder_count = registry_.get_fed_count(),
           .quorum = registry_.get_quorum(),
-          .newest_holder_count = newest_commit == nullptr ? 0 : count_holders(newest_commit->descriptor.segment),
+          .newest_holder_count =
+              has_holder_count ? std::optional(count_holders(newest_commit->descriptor.segment)) : std::nullopt,
           .published_count = published_count_,
           .unpublished_count = pipeline_.get_unpublished_count(),
           .stream_rate = pipeline_.get_stream_rate(),

@@ -23,6 +23,7 @@ TEST_F(PublisherTest, ReportsNeitherLostSegmentsNorHoldersAfterATakeover) {
   seeders_[0].epoch_record = make_epoch_record(get_epoch() + 10'000'000);
   advance_time(500ms);
   EXPECT_EQ(publisher_.get_statistics().unpublished_count, 0);
+  EXPECT_EQ(publisher_.get_statistics().newest_holder_count, std::nullopt);
 }
 
 }  // namespace
