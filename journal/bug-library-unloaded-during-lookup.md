@@ -4,6 +4,7 @@ Found by an independent test of the clients (`library_close_leaves_lookup_thread
 
 **Cause.** A name lookup cannot be canceled, so its thread outlives the viewer and returned into unmapped code.
 
-**Fix.** The library is linked with `-z nodelete`.
+**Fix.** The close waits for the lookup. The library is also linked with `-z nodelete`, for the thread's last
+instructions.
 
 **Test.** `test_services_and_library_deliver_the_stream` checks the flag.

@@ -72,6 +72,7 @@ class EmbeddedViewer {
     } catch (const std::exception& error) {
       queue_.push_event(FinishedEvent{error.what()});
     }
+    if (viewer_) viewer_->wait_for_lookup();
     viewer_.reset();
   }
 

@@ -27,6 +27,10 @@ class HostResolver {
  public:
   HostResolver(EventLoop& loop, HostResolverConfig config);
 
+  void wait_for_lookup() const {
+    if (pending_results_.valid()) pending_results_.wait();
+  }
+
  private:
   using Results = std::vector<std::vector<Endpoint>>;  // For each address.
 

@@ -14,6 +14,8 @@ class HostedViewer : public HostedNode<Viewer> {
         resolver_(loop, {config.bootstrap_addresses, [this] { return get_node().is_isolated(read_clock()); },
                          [this](const auto& endpoints) { get_node().set_bootstrap_seeders(endpoints); }}) {}
 
+  void wait_for_lookup() const { resolver_.wait_for_lookup(); }
+
  private:
   HostResolver resolver_;
 };
