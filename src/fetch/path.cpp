@@ -86,7 +86,7 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
 
 void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential& credential) {
   connection_.emplace(ticket, credential);
-  process_id_ = ticket.process_id;
+  if (std::exchange(process_id_, ticket.process_id) != ticket.process_id) estimates_.clear_delays();
   estimates_.add_rtt(ticket.rtt);
   upload_cap_ = ticket.upload_cap;
   grant_.reset_rates(ticket.available_rate);
@@ -103,6 +103,7 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
   if (!status) return false;
   if (!status->holdings) status->holdings = std::move(status_.holdings);
   if (status->omits_edge) status->edge = status_.edge;
+  const bool answers_new_request = status->request_sequence != status_.request_sequence;
   status_ = std::move(*status);
   liveness_.record_receipt(now);
   grant_.receive_status(status_, upload_cap_);
@@ -110,6 +111,8 @@ bool Path::receive_status(TimePoint now, ByteView payload) {
     liveness_.record_acknowledgment(*request_time);
     status_.request_age = std::min(status_.request_age, now - *request_time);
     if (*request_time >= resume_time_) estimates_.add_rtt(now - *request_time - status_.request_age);
+    const auto time_us = static_cast<std::uint32_t>((*request_time + status_.request_age).time_since_epoch().count());
+    if (answers_new_request) estimates_.add_request_delay(now, status_.send_time_us - time_us);
   }
   if (get_jobs().empty()) estimates_.decay_lateness();
   estimates_.add_acknowledgment(status_.request_sequence, status_.request_mask);
@@ -168,7 +171,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .is_playing = state.is_playing,
                   .report = state.report,
                   .known_segment = state.known_segment,
-                  .session_age = handshaker.get_session_age(now)};
+                  .session_age = handshaker.get_session_age(now),
+                  .viewer_age = handshaker.get_viewer_age(now)};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   if (state.has_exact_timing)

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "fetch/estimate/path_bottleneck_detector.h"
 #include "fetch/estimate/tfrc.h"
 #include "fetch/liveness_monitor.h"
 #include "fetch/pending_job_list.h"
@@ -82,6 +83,8 @@ class Path {
   SenderGrant& get_grant() { return grant_; }
   [[nodiscard]] const SenderReputation& get_reputation() const { return reputation_; }
   SenderReputation& get_reputation() { return reputation_; }
+  [[nodiscard]] const PathBottleneckDetector& get_bottleneck_detector() const { return bottleneck_detector_; }
+  PathBottleneckDetector& get_bottleneck_detector() { return bottleneck_detector_; }
   [[nodiscard]] const TfrcFlow& get_flow() const { return flow_; }
   TfrcFlow& get_flow() { return flow_; }
   [[nodiscard]] const std::vector<PendingJob>& get_jobs() const { return jobs_.get_jobs(); }
@@ -174,6 +177,7 @@ class Path {
   SenderGrant grant_;
   SenderReputation reputation_;
   PathEstimates estimates_;
+  PathBottleneckDetector bottleneck_detector_;
   TfrcFlow flow_;
   RequestBudget budget_;       // All requested packets, which must be within the upload cap.
   RequestBudget rate_budget_;  // Those that may be sent, which must be within the request limit.

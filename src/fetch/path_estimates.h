@@ -1,7 +1,9 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
+#include "fetch/estimate/base_delay.h"
 #include "fetch/estimate/loss_estimator.h"
 #include "protocol/part.h"
 
@@ -12,12 +14,13 @@ struct BurstSample {
   TimePoint send_time{};
   PacketMask requested = 0;
   PacketMask received = 0;
-  int burst_offset = 0;                  // How many packets of other jobs preceded it in the same burst.
-  std::optional<Duration> queue_delay;   // Met by the first packet of the burst.
-  std::optional<DataRate> arrival_rate;  // Of packets that left back to back: the rate of the narrowest link.
-  bool is_train = false;                 // Its packets left one by one, and `queue_delay` is that of the last.
-  bool is_split = false;                 // It left in several bursts.
-  bool is_probe = false;                 // As in PendingJob.
+  int burst_offset = 0;                     // How many packets of other jobs preceded it in the same burst.
+  std::optional<Duration> queue_delay;      // Met by the first packet of the burst.
+  std::optional<DataRate> arrival_rate;     // Of packets that left back to back: the rate of the narrowest link.
+  bool is_train = false;                    // Its packets left one by one, and `queue_delay` is that of the last.
+  bool is_split = false;                    // It left in several bursts.
+  bool is_probe = false;                    // As in PendingJob.
+  int sender_burst_size = kPacketsPerPart;  // The most packets that its sender lets leave back to back.
 };
 
 // What the client has measured of one path.
@@ -32,6 +35,12 @@ class PathEstimates {
   void add_spurious_timeout(TimePoint now);
   // Returns the queueing delay. `one_way_delay_us` includes the unknown offset between the clocks, modulo 2^32.
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
+  // The same for a request.
+  void add_request_delay(TimePoint now, std::uint32_t delay_us) { uplink_delay_.add_sample(now, delay_us); }
+  // For a sender whose clock may have a new offset.
+  void clear_delays();
+  // Returns once when the route became longer, which is known only a second or two later.
+  std::optional<TimePoint> take_route_change_time() { return std::exchange(route_change_time_, std::nullopt); }
   void add_packets(TimePoint now, int packet_count, int lost_count);
   // Discards the loss beyond the ratio `max_loss`.
   void limit_loss(double max_loss) {
@@ -40,6 +49,8 @@ class PathEstimates {
   }
   // The arguments are those of the newest Status.
   void add_acknowledgment(std::uint32_t request_sequence, std::uint32_t request_mask);
+  // Leaves only the recent requests in get_uplink_loss().
+  void restart_uplink_loss();
 
   [[nodiscard]] Duration get_rtt() const { return rtt_; }
   // The round trip without queueing and jitter.
@@ -53,22 +64,27 @@ class PathEstimates {
   [[nodiscard]] const LossEstimator& get_long_term_loss() const { return long_term_loss_; }
   // Of the requests.
   [[nodiscard]] const LossEstimator& get_uplink_loss() const { return uplink_loss_; }
+  [[nodiscard]] const LossEstimator& get_recent_uplink_loss() const { return recent_uplink_loss_; }
   [[nodiscard]] DataRate get_receive_rate(TimePoint now) const;
 
  private:
+  // Returns by how much it has raised the base delay.
+  Duration detect_route_change(TimePoint now);
+
   Duration rtt_ = 100ms;
   Duration base_rtt_ = rtt_;
-  bool has_rtt_ = false;
+  Duration last_rtt_ = rtt_;
+  std::int64_t rtt_sample_count_ = 0;
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;
-  std::optional<std::uint32_t> base_delay_us_;
-  std::int64_t delay_sample_count_ = 0;
-  TimePoint fall_time_ = kDistantPast;  // Of the last sample that was far below the base delay.
-  TimePoint base_delay_time_{};
+  BaseDelay downlink_delay_;
+  BaseDelay uplink_delay_;
+  std::optional<TimePoint> route_change_time_;
   Duration queue_delay_{};
   LossEstimator recent_loss_{120};
   LossEstimator long_term_loss_{2000};
   LossEstimator uplink_loss_{300};
+  LossEstimator recent_uplink_loss_{10};
   std::uint32_t request_sequence_ = 0;
   double received_count_ = 0;
   TimePoint received_count_time_{};

@@ -66,7 +66,10 @@ DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
 }
 
 double compute_weight(const FetchState& state, const Path& path) {
-  if (path.get_reputation().is_distrusted()) return kDistrustedWeight;
+  if (path.get_reputation().is_distrusted() || path.get_bottleneck_detector().has_bottleneck())
+    return kDistrustedWeight;
+  // Only a new sender's bursts can show that the limit is not the home link's.
+  if (state.link.get_link_rate() < compute_wire_rate(state)) return 1;
   const LossEstimator& packets = path.get_estimates().get_long_term_loss();
   const double delivered_count = packets.get_packet_count() * (1 - packets.get_loss());
   return std::clamp(delivered_count * static_cast<double>(state.senders.size()) / state.profile.get_mean_packet_count(),
