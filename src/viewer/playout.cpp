@@ -111,6 +111,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (reporter_.is_between_streams())
       reporter_.begin_next_stream(timeline_.get_stream_entries(), timeline_.get_next_end());
     if (is_first_entry_duplicate(now)) {
+      reporter_.record_duplicate(timeline_.get_entries().front());
       timeline_.remove_first_entry(now);
       continue;
     }
@@ -137,12 +138,10 @@ TimePoint Playout::release_entries(TimePoint now) {
 }
 
 void Playout::end_stream() {
-  const StreamEnd& end = *timeline_.get_next_end();
-  const bool is_empty_stream = reporter_.is_between_streams() && end.position == 0s;
-  reporter_.end_stream(end);
+  const bool is_new_end = reporter_.end_stream(*timeline_.get_next_end());
   if (!outlives_stream_) return;
   timeline_.remove_next_end();
-  if (!is_empty_stream) output_.emit_event(StreamEndedEvent{});
+  if (is_new_end) output_.emit_event(StreamEndedEvent{});
 }
 
 // The first segment sets the player's clock, so each later one that needs its whole deadline would stall the player by
@@ -199,7 +198,7 @@ SkipReason Playout::find_skip_reason() const {
 void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
-  const bool is_contiguous = played_count_ > 0 && commit.continues_segment(reporter_.get_played_commit());
+  const bool is_contiguous = reporter_.is_contiguous(commit);
   if (!keyframe_gate_.can_play(commit.flags, is_contiguous)) return skip_first_entry(now, SkipReason::kNoKeyframe);
   if (reporter_.has_begun() ? reporter_.overlaps_report(entry) : start_selector_.is_premature(now))
     return skip_first_entry(now, SkipReason::kLate);

@@ -11,9 +11,12 @@ namespace {
 constexpr SegmentNumber kMaxAddedEntryCount = 128;
 // Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
 constexpr SegmentNumber kMaxEpochGap = 100'000;
+// A successor publishes up to two segments again. Earlier media under a higher number is from a split network.
+constexpr Duration kMaxRepeatedDuration = 4s;
 
 bool continues_after_end(const SegmentDescriptor& descriptor, const StreamEnd& end) {
-  return descriptor.timeline == end.timeline && descriptor.segment > end.last_segment;
+  return descriptor.timeline == end.timeline && descriptor.segment > end.last_segment &&
+         descriptor.position > end.position - kMaxRepeatedDuration;
 }
 
 }  // namespace

@@ -13,6 +13,7 @@ constexpr Duration kRecordTimeout = 700ms;
 constexpr Duration kMinPauseDuration = 500ms;
 // A number whose duration was estimated is reported again only for a larger error than this.
 constexpr Duration kMaxEstimateError = 80ms;
+constexpr Duration kMaxOriginError = 2s;  // Of an ingest time that is estimated from later segments.
 
 }  // namespace
 
@@ -24,13 +25,14 @@ void SkipReporter::begin_at_origin(const StreamOrigin& origin) {
   event_segment_ = 0;
 }
 
-void SkipReporter::end_stream(const StreamEnd& end) {
-  if (has_begun() && end.timeline >= timeline_) {
+bool SkipReporter::end_stream(const StreamEnd& end) {
+  if (has_begun() && (end.timeline == timeline_ || (end.timeline > timeline_ && end.timeline != duplicate_timeline_))) {
     const Duration rest = end.position - (end.timeline == timeline_ ? position_ : 0s);
     if (end.last_segment > event_segment_ || rest > kMaxEstimateError)
       report_skip(end.last_segment, SkipReason::kLate, rest);
   }
-  ended_timeline_ = end.timeline;
+  end_time_ = ingest_time_;
+  return !std::exchange(ended_timeline_, end.timeline).has_value();
 }
 
 void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
@@ -42,7 +44,10 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
     origin.ingest_time =
         find_ingest_time(*entry).value_or(entry->local_ingest_time) - entry->descriptor.value().position;
   }
-  if (origin.timeline > ended_timeline_) begin_at_origin(origin);
+  // The other side of a split network may have the ended stream on a timeline of its own.
+  const bool follows_end =
+      origin.ingest_time > end_time_ - kMaxOriginError || newest_commit_.history.ended_timeline >= ended_timeline_;
+  if (origin.timeline > ended_timeline_ && follows_end) begin_at_origin(origin);
 }
 
 void SkipReporter::add_commit(const Commit& commit) {
@@ -70,10 +75,20 @@ bool SkipReporter::has_passed(const TimelineEntry& entry) const {
   return position_ + measure_timeline_gap(entry) < min_position_ - kMaxEstimateError;
 }
 
+// The positions of one feed may shift by a few milliseconds when it takes over from another encoder's.
+bool SkipReporter::is_contiguous(const Commit& commit) const {
+  return commit.previous_digest != 0 && commit.previous_digest == played_commit_.digest &&
+         abs(commit.descriptor.position - played_commit_.get_end_position()) <= kMaxEstimateError;
+}
+
+void SkipReporter::record_duplicate(const TimelineEntry& entry) {
+  if (entry.descriptor && entry.descriptor->timeline != timeline_) duplicate_timeline_ = entry.descriptor->timeline;
+}
+
 bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
   const Commit& commit = entry.commit.value();
-  const Duration tolerance = commit.continues_segment(played_commit_) ? 0ms : kMaxEstimateError;
-  return commit.descriptor.timeline == timeline_ && position_ - commit.descriptor.position > tolerance;
+  if (is_contiguous(commit)) return event_segment_ > played_commit_.descriptor.segment;
+  return commit.descriptor.timeline == timeline_ && position_ - commit.descriptor.position > kMaxEstimateError;
 }
 
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
@@ -98,7 +113,8 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
 
 void SkipReporter::report_gap(const TimelineEntry& entry) {
   if (!has_begun() || !can_measure_gap(entry)) return;
-  const Duration gap = measure_gap(entry);
+  Duration gap = measure_gap(entry);
+  if (entry.commit && is_contiguous(*entry.commit)) gap = std::min<Duration>(gap, 0s);
   timeline_ = entry.descriptor->timeline;
   min_position_ = entry.descriptor->position;
   position_ = min_position_ - gap;
@@ -190,9 +206,15 @@ Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
 }
 
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
+  // While the newest epoch has only media that has passed, it may never reach that of an earlier epoch's entries.
+  const auto newest =
+      std::find_if(entries.rbegin(), entries.rend(), [](const auto& each) { return each.learn_time != kNever; });
+  const bool is_newest_behind =
+      newest != entries.rend() && newest->epoch != entries.front().epoch && has_passed(*newest);
   std::optional<Duration> gap;
   for (const TimelineEntry& entry : entries.subspan(1)) {
-    if (can_measure_gap(entry)) gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
+    if (can_measure_gap(entry) && !(is_newest_behind && entry.epoch == newest->epoch))
+      gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
   }
   return gap;
 }

@@ -17,8 +17,8 @@ class SkipReporter {
   // Accounts for the media from `origin` on. Otherwise that begins with the first played segment.
   void begin_at_origin(const StreamOrigin& origin);
   [[nodiscard]] bool has_begun() const { return timeline_.has_value(); }
-  // Reports the rest of the stream.
-  void end_stream(const StreamEnd& end);
+  // Reports the rest of the stream. Returns false if `end` only repeats the previous one.
+  bool end_stream(const StreamEnd& end);
   // Whether nothing was played or reported since end_stream.
   [[nodiscard]] bool is_between_streams() const { return ended_timeline_.has_value(); }
   // Accounts for the stream of `entries` from its first byte. `end` is that stream's, or null.
@@ -47,8 +47,10 @@ class SkipReporter {
   // `entries` are those before `end`, which may be null.
   void report_first_entry(Entries entries, const StreamEnd* end, SkipReason reason);
   void record_played(const TimelineEntry& entry);
-  // The latest.
-  [[nodiscard]] const Commit& get_played_commit() const { return played_commit_; }
+  // For an entry whose media has another number.
+  void record_duplicate(const TimelineEntry& entry);
+  // Whether the bytes of `commit` follow those that were played last.
+  [[nodiscard]] bool is_contiguous(const Commit& commit) const;
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
 
  private:
@@ -76,6 +78,8 @@ class SkipReporter {
   Duration min_position_{};               // Of a segment that may be played. Below `position_` if that is estimated.
   Duration unlocated_duration_{};         // The part of `ingest_time_` that is a gap which may follow the next entries.
   std::optional<SegmentNumber> ended_timeline_;
+  TimePoint end_time_ = kDistantPast;     // `ingest_time_` at that end.
+  SegmentNumber duplicate_timeline_ = 0;  // The latest other timeline that had the same media, in a split network.
   Duration max_segment_duration_{};
   Commit played_commit_;
   Commit timestamp_commit_;  // Relates the positions of `timeline_` to the stream's timestamps.

@@ -63,5 +63,17 @@ TEST(ViewerLimitTest, IgnoresACrashedViewerAndThenEndsTheOldest) {
   EXPECT_GT(result.find_events<FinishedEvent>(oldest).front().first, 20s);
 }
 
+TEST(ViewerLimitTest, KeepsTheLatestOfViewersThatWaitedForTheSeeders) {
+  const SimulationResult result = simulate_scenario(R"(
+    duration_s = 24
+    seeders = [{name = "edge", count = 4, upload_cap_mbps = 100}]
+    viewers = [{name = "early", count = 7, join_s = [1, 4], rtt_ms = 300}, {name = "latest", count = 1, join_s = 5, rtt_ms = 20}]
+    faults = [{at_s = 0.5, action = "partition", target = "edge", count = 4, duration_s = 8}])",
+                                                    share_tokens(/*viewers_per_token=*/8, /*viewer_limit=*/1));
+  const NodeRange viewers = result.world.get_viewers();
+  for (NodeIndex node = viewers.begin; node < viewers.end; ++node)
+    EXPECT_EQ(result.find_events<FinishedEvent>(node).at(0).second.error.empty(), node == viewers.end - 1);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -77,6 +79,32 @@ TEST_F(GapReportTest, UnusedNumberIsUnpublishedAlthoughItWasNeverRequested) {
   fetcher.remove_segment(now, kOldEpoch + 1);
   advance_time(6500ms);
   EXPECT_EQ(output.get_events<SkippedEvent>().at(0).reason, SkipReason::kUnpublished);
+}
+
+TEST_F(GapReportTest, ReportsAReplacedSegmentThatTheNewEpochNeverReaches) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  playout.add_edge(now, describe_segment(1, kOldEpoch + 1));
+  announce_segment(0, kNewEpoch);
+  EXPECT_EQ(sum_reports_until(5100ms), 1s);
+}
+
+// Expected failure: the old numbers give way to a new epoch that is behind them, and are reported only as it catches
+// up.
+TEST_F(GapReportTest, KnownIssueLaggingSideOfASplitDelaysReports) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  announce_segment(3, kOldEpoch + 3);
+  announce_segment(1, kNewEpoch, kOldEpoch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_reports_until(8s), 3s), "sum_reports_until");
+}
+
+TEST_F(GapReportTest, ReportsNothingBetweenConsecutiveBytesWhosePositionsHaveShifted) {
+  const Segment first = seal_at_position(0, 0, 0s);
+  deliver_segment(first);
+  Segment second = seal_at_position(1, kNewEpoch - kOldEpoch, 1005ms);
+  second.commit.previous_digest = first.commit.digest;
+  deliver_segment(second);
+  EXPECT_EQ(sum_reports_until(6s), 0s);
+  EXPECT_FALSE(output.get_events<PlayedEvent>().at(1).follows_gap);
 }
 
 }  // namespace

@@ -60,6 +60,18 @@ TEST_F(TwoStreamTest, IgnoresAnEndThatASecondPublisherRepeats) {
   EXPECT_EQ(count_ends(), 1);
 }
 
+TEST_F(TwoStreamTest, OtherSideOfASplitIsNoNextStream) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  SegmentDescriptor descriptor = describe_segment(2, kNewEpoch + 2);
+  descriptor.timeline = kNewEpoch;
+  Segment copy = seal_segment(descriptor);
+  copy.commit.flags.is_end_of_stream = true;
+  deliver_segment(copy);
+  EXPECT_THAT(list_reports_until(20s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 3);
+  EXPECT_EQ(count_ends(), 1);
+}
+
 class RecorderTest : public TwoStreamTest {
  protected:
   RecorderTest() : TwoStreamTest(15s, false) {}
