@@ -173,9 +173,9 @@ struct HeartbeatReply {
   std::optional<DirectoryUpdate> directory_update;
   Duration directory_interval{};  // Above 0 if changes remain after `directory_update`: when to ask for them.
   std::uint16_t fed_count = 0;    // The seeders that share the publisher's link.
+  bool needs_relays = false;      // Too few seeders reach it directly to begin an epoch.
   Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
-  bool needs_relays = false;  // Too few seeders reach it directly to begin an epoch.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

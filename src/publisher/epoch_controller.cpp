@@ -106,6 +106,8 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
+  // Its feed may have been cut off together with the active publisher, which then still has the stream.
+  if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
   const bool is_takeover_costly = !input.has_same_feed || now - step_down_time_ < kMinEarlyTakeoverInterval;
   if (now - other_active_time_ < kLearningDelay * (has_little_input ? 2 : is_takeover_costly ? 1 : 0)) return false;

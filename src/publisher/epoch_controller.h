@@ -32,6 +32,10 @@ struct InputState {
   }
   // An encoder writes at least once a second, even at the lowest frame rates.
   [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }
+  // Whether a feed that had no stall for 2 s has one now.
+  [[nodiscard]] bool is_interrupted(TimePoint now) const {
+    return !has_ended && now - last_arrival_time > kMaxFeedOffset && last_arrival_time - 2s > resume_time;
+  }
   // After this time the damaged segment has been published, also if it timed out or this feed is the earlier one.
   [[nodiscard]] bool has_recent_loss(TimePoint now) const { return now - last_loss_time <= 2500ms; }
 };

@@ -54,7 +54,8 @@ SeederStatistics Seeder::get_statistics() const {
       .is_registered = now_ > kDistantPast && now_ - publisher_client_.get_registration_time() < kRegistrationTimeout,
       .is_fed = publisher_client_.is_origin_responsive(now_),
       .is_accepting = is_accepting_,
-      .is_cut_off = is_cut_off(now_),
+      // Peers that have nothing newer suggest a failed publisher, and bootstrap records must outlast that.
+      .is_cut_off = is_cut_off(now_) && (!monitor_.has_contacts() || store_.get_stored_count() == 0),
       .is_draining = drain_end_time_ != kNever,
       .epoch = position_.epoch,
       .stored_segment_count = store_.get_stored_count(),

@@ -28,7 +28,7 @@ struct SeederStatistics {
   bool is_registered = false;  // A publisher accepted a heartbeat within the last few seconds.
   bool is_fed = false;         // It fetches from the publisher.
   bool is_accepting = false;   // It has caught up.
-  bool is_cut_off = false;     // It hears no active publisher, and gets no new media from its peers.
+  bool is_cut_off = false;     // It hears no active publisher, and no peer that has segments.
   bool is_draining = false;
   SegmentNumber epoch = 0;
   int stored_segment_count = 0;

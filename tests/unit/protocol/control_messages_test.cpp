@@ -50,7 +50,10 @@ HeartbeatReply make_largest_reply() {
           sample::seal_segment({}).commit,
           DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})},
           12ms,
-          13};
+          13,
+          true,
+          {},
+          15};
 }
 
 TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
@@ -81,7 +84,8 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             kMember.endpoint,
                                             ForwardedReports(kMaxForwardedReportCount, {kMember.endpoint, 14, 0.2F}),
                                             IngestRecord{sample::kDescriptor, {17}},
-                                            18});
+                                            18,
+                                            true});
   expect_authenticated_round_trip(Reminder{{.token_id = 1}, 2, commit, IngestRecord{sample::kDescriptor, {3}}});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());

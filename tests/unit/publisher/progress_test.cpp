@@ -95,5 +95,23 @@ TEST_F(SingleFeedTest, FeedsNoMoreSeedersDuringAStillPicture) {
   EXPECT_EQ(publisher_.get_statistics().fed_seeder_count, 1);
 }
 
+class InterruptedStandbyTest : public PublisherTest {
+ protected:
+  InterruptedStandbyTest() : PublisherTest({.is_standby = true}) {}
+};
+
+TEST_F(InterruptedStandbyTest, WaitsForInputIfItsFeedStopsWithTheActivePublisher) {
+  add_seeders(3);
+  seeders_[0].epoch_record = make_epoch_record(sample::kEpoch);
+  report_activity(PublisherActivity::kIngesting);
+  advance_time(3s, true);
+  advance_time(350ms);
+  report_activity(PublisherActivity::kNone);
+  advance_time(900ms);
+  EXPECT_EQ(get_epoch(), 0);
+  advance_time(100ms, true);
+  EXPECT_NE(get_epoch(), 0);
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -1,0 +1,27 @@
+# A slow server stopped the stream, where a dead one did not
+
+Found by independent tests of the pool: `two_lagging_seeders_block_publication`, `inbound_cut_of_two_seeders_stalls_publication`,
+`slow_publisher_uplink_stops_stream_without_takeover`, `fed_seeder_without_peers_stops_stream` and `isolated_seeder_reports_healthy`.
+`/health` was ok throughout.
+
+**Cause.** The quorum, the feeds, the takeover and the health all followed heartbeats, which a slow link still carries.
+
+**Fix.** They follow acknowledgements; docs/replication.md has the rules. A seeder that hears neither a publisher nor a peer
+with segments is unhealthy, and `status` compares the seeders' newest segments. The first three scripts now skip nothing. The
+fourth plays 17 of 20 segments, where cutting that seeder off costs none.
+
+| what failed | remedy |
+| --- | --- |
+| Distant seeders that had just registered counted as lagging. | They have 1 s more. |
+| A standby took over from a pool that copied slowly from two fed seeders. | A segment that all fed seeders hold first causes other feeds. |
+| Replacing the last fed seeder every second stopped a stream on a link of twice its rate. | It has 5 s. |
+| Yielding while replacing the feed cost five skips in the fourth script. | The publisher yields only if its replacement fails too. |
+
+**Cost.** While seeders lag, a segment may have three or four holders, which tolerates fewer liars. The simulator's checker
+allows that only after a commit has waited 750 ms. If no publisher can commit, there are two takeovers before the backoff applies.
+
+**Open.** A seeder with no path to the publisher cannot be told from a failed one, so waiting for it would stop the stream
+whenever two of six fail. One of 100 scenarios of `--ranges repeated` (seed 36) still publishes with three holders beside five running seeders,
+120 ms after four of them restarted.
+
+**Tests.** `SlowNodeTest`, `ProgressTest`, `SingleFeedTest`, `SeederTest.TakesNoViewersWithoutAPublisherAndWithoutSegments`.
