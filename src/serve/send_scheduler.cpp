@@ -301,7 +301,8 @@ void SendScheduler::charge_burst(TimePoint now, Connection& connection, DataSize
   } else if (connection.role == Claims::Role::kSeeder && replication_bucket_.has_tokens(now, {1})) {
     replication_bucket_.consume_tokens(now, size);
   }
-  if (is_restoration(connection.job_priority) && restoration_bucket_.has_tokens(now, {1})) {
+  if (connection.role == Claims::Role::kSeeder && is_restoration(connection.job_priority) &&
+      restoration_bucket_.has_tokens(now, {1})) {
     restoration_bucket_.consume_tokens(now, size);
   }
 }

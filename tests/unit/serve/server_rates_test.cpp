@@ -273,5 +273,23 @@ TEST(GrantTest, ShrinksGrantsGraduallyWhenCapacityFalls) {
   EXPECT_LE(ledger.get_committed_rate(), DataRate::from_mbps(150 * 0.96));
 }
 
+TEST(ServerReplicationTest, ViewersCannotUseUpThePriorityOfRestoration) {
+  ServerHarness harness(20);
+  harness.add_all_parts();
+  std::array viewers{harness.connect_client(5), harness.connect_client(5), harness.connect_client(5)};
+  TestClient seeder = harness.connect_client(0.1, kSeederClaims);
+  for (int step = 0; step < 50; ++step) {
+    const bool is_restoring = step >= 40;
+    if (!is_restoring) harness.sent.clear();
+    if (is_restoring) request_rate(harness, seeder, DataRate::from_mbps(18), 100ms, 40s, JobPriority::kRequiredCopy);
+    for (TestClient& viewer : viewers) {
+      request_rate(harness, viewer, DataRate::from_mbps(10), 100ms, 200ms,
+                   is_restoring ? JobPriority::kLive : JobPriority::kRequiredCopy);
+    }
+    harness.advance_time(100ms);
+  }
+  EXPECT_GT(sum_sizes(harness.get_bursts(seeder)) / sum_sizes(harness.sent), 0.7);
+}
+
 }  // namespace
 }  // namespace braidcast
