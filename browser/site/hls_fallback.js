@@ -21,7 +21,7 @@ export class HlsFallback {
   #startTime = 0;
   #pauseTime = Infinity;
   #progress = { time: -Infinity, position: 0 };
-  #playlist = { text: '', changeTime: 0 };
+  #playlist = { text: '', changeTime: 0, hasAdvanced: false };
   #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
 
   constructor(video, url) {
@@ -89,9 +89,12 @@ export class HlsFallback {
     if (response.status === 503) return this.#progress.time > 0 ? 'source_stopped' : 'no_playlist';
     if (!response.ok) return 'playlist_refused';
     const text = await response.text();
-    if (text !== this.#playlist.text) this.#playlist = { text, changeTime: performance.now() };
+    if (text !== this.#playlist.text) {
+      this.#playlist = { text, changeTime: performance.now(), hasAdvanced: this.#playlist.text !== '' };
+    }
     if (text.includes('#EXT-X-ENDLIST')) return 'ended';
-    return performance.now() - this.#playlist.changeTime > MAX_PLAYLIST_AGE_MS ? 'source_stopped' : 'playing';
+    if (performance.now() - this.#playlist.changeTime > MAX_PLAYLIST_AGE_MS) return 'source_stopped';
+    return this.#playlist.hasAdvanced ? 'playing' : 'connecting';
   }
 
   #startPlayback() {

@@ -92,7 +92,7 @@ class HttpOutput::Server {
     using enum StreamHub::StartPoint;
     const bool ends_at_discontinuity = request.get_parameter("until") == "discontinuity";
     const StreamHub::StartPoint default_start = ends_at_discontinuity ? kRecentBreak : kNextKeyframe;
-    return serve_player(kTransportStreamType,
+    return serve_player(request, kTransportStreamType,
                         request.get_parameter("start") == "previous" ? kPreviousKeyframe : default_start,
                         [=](const PlayerSegment& segment) {
                           return ends_at_discontinuity && segment.follows_break() ? nullptr : segment.media;
@@ -102,16 +102,20 @@ class HttpOutput::Server {
   HttpResponse serve_page_feed(const HttpRequest& request) {
     const std::vector<std::string> codec_names = absl::StrSplit(request.get_parameter("codecs"), ',');
     return serve_player(
-        "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
+        request, "application/octet-stream", StreamHub::StartPoint::kPreviousKeyframe,
         [this, feed = std::make_shared<BrowserFeed>(codec_names)](const PlayerSegment& segment) {
           return std::make_shared<const Bytes>(feed->make_record(segment, statistics_.get_segment_age()));
         });
   }
 
   // `convert_segment` returns the bytes to send, or null to end the response, after which the player may reconnect.
-  HttpResponse serve_player(const std::string& content_type, StreamHub::StartPoint start_point,
+  HttpResponse serve_player(const HttpRequest& request, const std::string& content_type,
+                            StreamHub::StartPoint start_point,
                             const std::function<SharedBytes(const PlayerSegment&)>& convert_segment) {
-    const std::shared_ptr<PlayerQueue> queue = hub_.add_player(start_point, content_type != kTransportStreamType);
+    const std::string client =
+        fmt::format("{} {} {}", request.client_address, request.query, request.get_header("User-Agent"));
+    const std::shared_ptr<PlayerQueue> queue =
+        hub_.add_player(start_point, content_type != kTransportStreamType, client);
     if (!queue) return make_http_error(503, fmt::format("{} players are connected", StreamHub::kMaxPlayerCount));
     const auto poll_piece = [=, this, is_sending = false]() mutable -> std::optional<SharedBytes> {
       if (std::exchange(is_sending, false)) queue->pop_segment();
@@ -120,7 +124,7 @@ class HttpOutput::Server {
       if (!segment) return std::nullopt;
       is_sending = true;
       SharedBytes bytes = convert_segment(*segment);
-      if (!bytes) hub_.suspend_player(queue);
+      if (!bytes) hub_.suspend_player(queue, client);
       return bytes;
     };
     return {.headers = {{"Content-Type", content_type}}, .poll_piece = poll_piece};

@@ -45,7 +45,12 @@ void HttpConnection::poll_connection() {
   progress_time_ = read_clock();
   // While nothing is sent, only this shows that a player has left.
   pollfd request{.fd = socket_.native_handle(), .events = POLLRDHUP};
-  if (response_->poll_piece && poll(&request, 1, 0) > 0) return close_connection();
+  if (!has_client_closed_ && poll(&request, 1, 0) > 0) {
+    // A client that has closed only its own side may still expect an answer.
+    has_client_closed_ = true;
+    restart_timeout(kCloseTimeout);
+  }
+  if (has_client_closed_ && response_->poll_piece) return close_connection();
   continue_response();
 }
 
@@ -95,6 +100,7 @@ HttpResponse HttpConnection::make_response(std::string_view header) {
     request.headers.emplace("host", url->authority);
     request.path = url->path;
   }
+  request.client_address = socket_.remote_endpoint(error).address().to_string();
   return handle_request_(request);
 }
 

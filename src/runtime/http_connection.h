@@ -20,7 +20,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
   // Whether a response is in progress that is not a refusal.
-  [[nodiscard]] bool is_serving() const { return response_ && response_->status / 100 != 4; }
+  [[nodiscard]] bool is_serving() const { return response_ && response_->status / 100 != 4 && !has_client_closed_; }
   // Since when the connection has waited for its client.
   [[nodiscard]] TimePoint get_progress_time() const { return progress_time_; }
 
@@ -45,6 +45,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   bool is_head_request_ = false;
   bool is_http_10_ = false;
   bool is_persistent_ = false;
+  bool has_client_closed_ = false;
   bool is_writing_ = false;
   TimePoint progress_time_;
   TimePoint deadline_ = kNever;

@@ -18,6 +18,7 @@ struct HttpRequest {
   std::string path;
   std::string query;
   HttpHeaders headers;  // With names in lower case.
+  std::string client_address;
 
   // Both return an empty string for an absent name.
   [[nodiscard]] std::string get_header(const std::string& name) const;

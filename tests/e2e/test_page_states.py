@@ -82,6 +82,9 @@ def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(deployment, site
     encoder.kill()
     browser.wait_for_state("No signal")
     assert "broadcaster" not in browser.read_texts("#message")[0]
+    browser.refresh()
+    browser.wait_for_state("No signal")
+    assert browser.read_video_property("played.length") == 0
 
 
 def test_player_page_says_busy_in_a_sixth_tab_and_forgets_an_old_skip(deployment, publisher, browser):

@@ -109,6 +109,16 @@ Bytes set_recovery_point(ByteView pes, bool is_recovery_point) {
   });
 }
 
+// Returns the bits between the level and the VUI, which both follow the bitrate (ITU-T H.264, Section 7.3.2.1.1).
+Bytes read_h264_picture_format(ByteView unit) {
+  NalBits reader(unit.subspan(1));
+  reader.read_bits(read_h264_sequence(reader).has_fields ? 2 : 1);
+  if (reader.read_flag()) reader.skip_codes(4);  // The cropping.
+  constexpr int kLevelEndIndex = 24;
+  if (!reader.is_valid()) return {unit.begin(), unit.end()};
+  return {reader.bits.begin() + kLevelEndIndex, reader.bits.begin() + reader.position};
+}
+
 Bytes join_pictures(Bytes other_packets, std::uint16_t pid, const std::vector<Bytes>& pictures,
                     bool starts_with_keyframe = true) {
   for (const Bytes& picture : pictures)
@@ -137,17 +147,16 @@ Bytes make_tables(const TrackSelection& selection) {
   return output;
 }
 
-Bytes find_sequence_parameter_set(ByteView media, const ElementaryStream& video) {
+Bytes find_picture_format(ByteView media, const ElementaryStream& video) {
   Bytes pes;
   visit_packets(media, [&](TsPacket packet) {
     if (packet.get_pid() == video.pid && pes.size() < kMaxPictureHeaderSize) append_bytes(pes, packet.get_payload());
   });
   for (ByteView unit : split_nal_units(ByteView(pes).subspan(get_header_size(pes)))) {
     while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);  // Of the next start code.
-    if (video.kind == StreamKind::kH264Video ? has_type(unit, H264NAL_TYPE_SPS)
-                                             : !unit.empty() && unit[0] >> 1 == kHevcSpsType) {
+    if (video.kind == StreamKind::kH264Video && has_type(unit, H264NAL_TYPE_SPS)) return read_h264_picture_format(unit);
+    if (video.kind == StreamKind::kHevcVideo && !unit.empty() && unit[0] >> 1 == kHevcSpsType)
       return {unit.begin(), unit.end()};
-    }
   }
   return {};
 }

@@ -8,7 +8,7 @@ namespace braidcast {
 Bytes make_tables(const TrackSelection& selection);
 
 // Returns the H.264 or HEVC sequence parameter set at the start of `video` in `media`, or nothing.
-Bytes find_sequence_parameter_set(ByteView media, const ElementaryStream& video);
+Bytes find_picture_format(ByteView media, const ElementaryStream& video);
 
 struct KeyframeSegment {
   Bytes media;

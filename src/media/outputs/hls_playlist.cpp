@@ -55,8 +55,8 @@ void HlsPlaylist::end_stream() {
   has_ended_ = true;
 }
 
-std::optional<std::string> HlsPlaylist::format_playlist() const {
-  const auto first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups());
+std::optional<std::string> HlsPlaylist::format_playlist(bool must_be_complete) const {
+  const auto first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups(must_be_complete));
   if (first == groups_.end()) return std::nullopt;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
@@ -115,7 +115,7 @@ void HlsPlaylist::remove_expired_groups() {
   consecutive_count_ = std::min(consecutive_count_, count);
 }
 
-std::size_t HlsPlaylist::count_listed_groups() const {
+std::size_t HlsPlaylist::count_listed_groups(bool must_be_complete) const {
   Duration duration{};
   std::size_t size = 0;
   for (std::size_t count = 1; count <= consecutive_count_; ++count) {
@@ -127,9 +127,7 @@ std::size_t HlsPlaylist::count_listed_groups() const {
     }
   }
   if (!has_ended_ || consecutive_count_ == 0) return 0;
-  // Unless the short list is the whole stream, another viewer has a longer one.
-  return scope_ == Scope::kPrivate || groups_[groups_.size() - consecutive_count_].starts_stream ? consecutive_count_
-                                                                                                 : 0;
+  return !must_be_complete || groups_[groups_.size() - consecutive_count_].starts_stream ? consecutive_count_ : 0;
 }
 
 }  // namespace braidcast

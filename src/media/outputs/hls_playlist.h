@@ -37,8 +37,9 @@ class HlsPlaylist {
   // The next segment starts a new list.
   void end_stream();
 
-  // Returns std::nullopt until the list has its full length.
-  [[nodiscard]] std::optional<std::string> format_playlist() const;
+  // Returns std::nullopt until the list has its full length, or the stream has ended. With `must_be_complete`, a short
+  // list must also begin at the stream's start.
+  [[nodiscard]] std::optional<std::string> format_playlist(bool must_be_complete = false) const;
   // Returns the pieces of the media segment at a path such as "/hls/7.ts", or none if it is not available.
   [[nodiscard]] std::vector<SharedBytes> find_media_segment(std::string_view path) const;
   // Whether no published segment lies between the last appended one and `segment`.
@@ -59,7 +60,7 @@ class HlsPlaylist {
   void close_group();
   void remove_expired_groups();
   // Returns 0 if there are too few groups.
-  [[nodiscard]] std::size_t count_listed_groups() const;
+  [[nodiscard]] std::size_t count_listed_groups(bool must_be_complete) const;
 
   Scope scope_;
   std::deque<Group> groups_;

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMaxPlaylistAge = 1500ms;
 // No origin has a playlist of a stream that began this recently, unless that stream has ended too.
 constexpr Duration kMaxConfirmationAge = 5s;
+// After a skip near the end, players first get the time to load the whole list from another origin. None may have it.
+constexpr Duration kShortListDelay = 2 * HlsPlaylist::kTargetDuration;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ std::optional<std::string> OriginContent::format_playlist(TimePoint now) {
                                     ? std::min(std::max(update_time_, confirmation_time_) + kMaxConfirmationAge,
                                                update_time_ + HlsPlaylist::kRetainedDuration)
                                     : update_time_ + kMaxPlaylistAge;
-  return now <= expiry_time ? playlist_.format_playlist() : std::nullopt;
+  return now <= expiry_time ? playlist_.format_playlist(now - update_time_ < kShortListDelay) : std::nullopt;
 }
 
 std::vector<SharedBytes> OriginContent::find_media_segment(TimePoint now, std::string_view path) {

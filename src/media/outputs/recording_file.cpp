@@ -102,7 +102,9 @@ void RecordingFile::synchronize_until_stopped(const std::stop_token& stop) {
   // The kernel reports an error once.
   while (writeback_error_ == 0 &&
          !stop_condition.wait_for(lock, stop, kSynchronizationInterval, [&] { return stop.stop_requested(); })) {
-    writeback_error_ = synchronize_file(file_);
+    // Unlike fsync, this does not block the appends on a FUSE file system.
+    constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    if (sync_file_range(file_.get(), 0, 0, kFlags) != 0 && errno != ENOSYS) writeback_error_ = errno;
   }
 }
 

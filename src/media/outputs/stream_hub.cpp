@@ -80,17 +80,20 @@ void StreamHub::close_queues() {
   players_.clear();
 }
 
-std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool is_page) {
+std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool is_page, const std::string& client) {
   const SteadyTime now = read_clock_();
   const std::lock_guard lock(mutex_);
   expire_suspended_players(now);
   std::erase_if(players_, [](const Player& player) { return player.queue.expired(); });
-  const bool resumes_player = start_point == StartPoint::kRecentBreak && !suspended_players_.empty();
+  // Of players that look alike, the one that has reached a later break has reconnected faster before.
+  const auto suspended = std::ranges::find(suspended_players_, client, &SuspendedPlayer::client);
+  const bool resumes_player = start_point == StartPoint::kRecentBreak && suspended != suspended_players_.end();
   if (is_closed_ || (players_.size() >= kMaxPlayerCount && !resumes_player)) return nullptr;
   auto queue = std::make_shared<PlayerQueue>();
   players_.push_back({queue, is_page});
   if (resumes_player) {
-    resume_player(players_.back(), now);
+    resume_player(players_.back(), *suspended->queue, now);
+    suspended_players_.erase(suspended);
     return queue;
   }
   const bool is_reconnect = start_point == StartPoint::kRecentBreak && is_keyframe_after_break_;
@@ -102,18 +105,17 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool 
   return queue;
 }
 
-void StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue) {
+void StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client) {
   const std::lock_guard lock(mutex_);
-  suspended_players_.emplace_back(read_clock_(), std::move(queue));
+  suspended_players_.push_front({read_clock_(), std::move(queue), std::move(client)});
 }
 
 void StreamHub::expire_suspended_players(SteadyTime now) {
-  std::erase_if(suspended_players_, [&](const auto& player) { return now - player.first > kReconnectAllowance; });
+  std::erase_if(suspended_players_, [&](const auto& player) { return now - player.time > kReconnectAllowance; });
 }
 
-void StreamHub::resume_player(Player& player, SteadyTime now) {
+void StreamHub::resume_player(Player& player, PlayerQueue& old_queue, SteadyTime now) {
   const std::shared_ptr<PlayerQueue> queue = player.queue.lock();
-  PlayerQueue& old_queue = *suspended_players_.front().second;
   for (; std::optional<PlayerSegment> segment = old_queue.wait_for_segment(0s); old_queue.pop_segment()) {
     if (!player.has_started) {
       if (!segment->flags.starts_with_keyframe) continue;
@@ -123,7 +125,6 @@ void StreamHub::resume_player(Player& player, SteadyTime now) {
     queue->push_segment(now, *segment);
   }
   if (old_queue.is_closed()) queue->close_queue();
-  suspended_players_.pop_front();
 }
 
 std::optional<std::string> StreamHub::format_playlist() {

@@ -30,9 +30,9 @@ class StreamHub {
   void close_hub();
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.
-  std::shared_ptr<PlayerQueue> add_player(StartPoint start_point, bool is_page = false);
-  // Keeps the queue of a player whose response has ended at a break, for the next one that starts at kRecentBreak.
-  void suspend_player(std::shared_ptr<PlayerQueue> queue);
+  std::shared_ptr<PlayerQueue> add_player(StartPoint start_point, bool is_page = false, const std::string& client = {});
+  // Keeps the queue of a player whose response has ended at a break, until `client` starts at kRecentBreak.
+  void suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client = {});
 
   std::optional<std::string> format_playlist();
   std::vector<SharedBytes> find_media_segment(std::string_view path);
@@ -47,17 +47,23 @@ class StreamHub {
     bool has_started = false;
   };
 
+  struct SuspendedPlayer {
+    SteadyTime time;
+    std::shared_ptr<PlayerQueue> queue;
+    std::string client;
+  };
+
   void append_to_playlist(const PlayerSegment& segment, const SharedBytes& tables);
   void close_queues();
   void expire_suspended_players(SteadyTime now);
-  // Passes the segments of the first suspended player to `player`.
-  void resume_player(Player& player, SteadyTime now);
+  // Passes the segments of a suspended player to `player`.
+  void resume_player(Player& player, PlayerQueue& old_queue, SteadyTime now);
   void start_player(Player& player, SteadyTime now);
 
   std::function<SteadyTime()> read_clock_;
   mutable std::mutex mutex_;
   std::list<Player> players_;
-  std::deque<std::pair<SteadyTime, std::shared_ptr<PlayerQueue>>> suspended_players_;  // With the time of suspension.
+  std::deque<SuspendedPlayer> suspended_players_;  // The latest first.
   HlsPlaylist playlist_;
   std::optional<GroupPosition> group_position_;  // Of the latest segment.
   TableCache table_cache_;

@@ -62,6 +62,15 @@ TEST_F(BrowserFeedTest, MarksAnotherSequenceParameterSetAsABreak) {
   }
 }
 
+TEST_F(BrowserFeedTest, AnotherLevelOrVuiIsNoBreak) {
+  for (const std::uint8_t value : {30, 31}) {
+    const Bytes sps{0, 0, 1, 0x67, 0x42, 0xC0, value, 0xDA, 0x05, 0x06, 0x7E, 0x7C, 0x04, value};
+    convert_media(join_bytes(
+        {builder.build_tables(), builder.build_pes(builder.video_pid, 1s, join_bytes({sps, kPps, kIdrSlice}))}));
+  }
+  EXPECT_EQ(description["is_break"], false);
+}
+
 TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {
   feed = BrowserFeed({"H.264"});
   convert_second_with_audio(builder.audio_pid);

@@ -21,10 +21,10 @@ class CdnOriginTest : public testing::Test {
   }
 
   // Returns the path of a listed media segment.
-  std::string write_groups(int count) {
+  std::string write_groups(int count, bool ends_stream = false) {
     for (PlayerSegment segment = make_segment({1}); count > 0; --count, segment.position += 1s) {
       segment.group = advance_group(segment.group, true, false);
-      segment.flags.is_end_of_stream = count == 1;
+      segment.flags.is_end_of_stream = ends_stream && count == 1;
       origin.write_segment(segment, now);
     }
     const std::string playlist = fetch_path("/stream.m3u8").body;
@@ -51,6 +51,7 @@ TEST_F(CdnOriginTest, AllowsCachingOfEverythingButErrors) {
   EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
   EXPECT_EQ(fetch_path("/hls/1.ts").get_header_value("Cache-Control"), "no-store");
   const std::string path = write_groups(8);
+  EXPECT_THAT(path, testing::MatchesRegex("/hls/1[0-9]{20}[.]ts"));
   EXPECT_EQ(fetch_path("/stream.m3u8").get_header_value("Cache-Control"), "public, max-age=1");
   EXPECT_EQ(fetch_path(path).get_header_value("Cache-Control"), "public, max-age=120, immutable");
 }
@@ -59,7 +60,9 @@ TEST_F(CdnOriginTest, RefusesAStalePlaylistUnlessTheStreamHasEnded) {
   write_groups(8);
   now = now.load() + 1600ms;
   EXPECT_EQ(fetch_path("/stream.m3u8").status, 503);
+  write_groups(8, true);
   origin.end_stream();
+  now = now.load() + 1600ms;
   EXPECT_THAT(fetch_path("/stream.m3u8").body, testing::EndsWith("#EXT-X-ENDLIST\n"));
 }
 

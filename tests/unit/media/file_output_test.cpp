@@ -243,15 +243,31 @@ TEST(RecordingFileDeathTest, RemovesTheSegmentThatACrashCutOff) {
             join_bytes({*make_numbered_segment(1, 4).media, *make_numbered_segment(3).media}));
 }
 
+void make_fsync_fail() {
+  std::array<sock_filter, 4> filter{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fsync, 0, 1),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
+  const sock_fprog program{filter.size(), filter.data()};
+  prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+}
+
+// On a FUSE file system, it would block the appends.
+TEST(RecordingFileDeathTest, CallsNoFsyncBeforeTheEnd) {
+  const TemporaryPath file;
+  const auto write_after_an_interval = [&] {
+    make_fsync_fail();
+    const auto target = open_output_target(file.path, "");
+    std::this_thread::sleep_for(1500ms);
+    _exit(target->write_segment(make_numbered_segment(1)));
+  };
+  EXPECT_EXIT(write_after_an_interval(), testing::ExitedWithCode(0), "");
+}
+
 TEST(RecordingFileDeathTest, ReportsAFailedWriteback) {
   const TemporaryPath file;
   const auto write_with_failing_fsync = [&] {
-    std::array<sock_filter, 4> filter{
-        {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fsync, 0, 1),
-         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)}};
-    const sock_fprog program{filter.size(), filter.data()};
-    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-    prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program);
+    make_fsync_fail();
     const auto target = open_output_target(file.path, "");
     target->write_segment(make_numbered_segment(1));
     _exit(target->close_target());

@@ -108,6 +108,15 @@ TEST_F(OriginContentTest, ServesAgainAfterTheGroupNumbersHaveDecreased) {
   EXPECT_EQ(compare_origins(), 2);
 }
 
+TEST_F(OriginContentTest, EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd) {
+  play_seconds(8);
+  advance_stream();
+  play_seconds(3, true);
+  EXPECT_EQ(compare_origins(), 0);
+  now += 4s;
+  EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
+}
+
 TEST_F(OriginContentTest, AnEarlyReleaseDoesNotAdvanceThePlaylist) {
   play_seconds(8);
   const TimePoint release_time = now;

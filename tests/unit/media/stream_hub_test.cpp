@@ -105,6 +105,18 @@ TEST_F(StreamHubTest, ResumesAPlayerAtItsOwnBreakWithinOneSecond) {
   }
 }
 
+TEST_F(StreamHubTest, ResumesEachOfSeveralPlayersAtItsOwnBreak) {
+  constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
+  for (const char* client : {"a", "b", "b"}) {
+    hub.suspend_player(hub.add_player(StreamHub::StartPoint::kNextKeyframe), client);
+    write_seconds("G");
+    now += 200ms;
+  }
+  for (const auto& [client, index] : {std::pair{"a", 0}, {"b", 2}, {"b", 1}}) {
+    EXPECT_EQ(*hub.add_player(kStart, false, client)->wait_for_segment({}).value().media, written_media[index]);
+  }
+}
+
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {
   const Bytes keyframe = builder.build_frame(0s, true);
   const Bytes tables = builder.build_tables();

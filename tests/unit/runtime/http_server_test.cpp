@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <netinet/in.h>
+#include <poll.h>
 #include <sys/syscall.h>
 
 #include <thread>
@@ -45,6 +46,7 @@ class HttpServerTest : public testing::Test {
   }
 
   static HttpResponse handle_request(const HttpRequest& request) {
+    if (request.path == "/wait") return {.poll_response = [] { return std::nullopt; }};
     return make_http_response("text/plain", std::string(request.path == "/large" ? 1 << 20 : 0, ' ') + request.path +
                                                 request.get_parameter("name"));
   }
@@ -69,6 +71,13 @@ TEST_F(HttpServerTest, IncompleteRequestsDisplaceNeitherADownloadNorAnotherAddre
   send(other.get(), "\r\n", 2, MSG_NOSIGNAL);
   EXPECT_THAT(read_text(other), EndsWith("/other"));
   EXPECT_TRUE(read_text(download, 2 << 20).ends_with("/large"));
+}
+
+TEST_F(HttpServerTest, EndsAWaitingRequestWhoseClientHasClosed) {
+  const FileDescriptor client = send_text("GET /wait HTTP/1.0\r\n\r\n");
+  shutdown(client.get(), SHUT_WR);
+  pollfd request{.fd = client.get(), .events = POLLRDHUP};
+  EXPECT_EQ(poll(&request, 1, 25'000), 1);
 }
 
 TEST_F(HttpServerTest, StalledDownloadsDoNotExcludeANewClient) {

@@ -1,0 +1,10 @@
+# No origin ended the playlist after a common skip
+
+Found by an independent test of the fixed outputs (`origins_never_end_playlist_after_late_skip`). The fix for URLs with
+two contents had caused this.
+
+**Cause.** An origin refused a short final list, on the assumption that another had the whole one.
+
+**Fix.** It serves the short list from 4 s after the end, by when players have loaded any whole one.
+
+**Test.** `OriginContentTest.EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd`.
