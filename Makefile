@@ -11,7 +11,7 @@ export JOBS
 
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
 
-.PHONY: build browser demo package test lint test-asan test-tsan fuzz clean
+.PHONY: build browser demo package test lint test-asan test-tsan test-audit fuzz clean
 .PHONY: dependencies compile-release compile-asan compile-tsan compile-fuzz
 
 build:
@@ -47,6 +47,10 @@ test-asan: compile-asan
 test-tsan: compile-tsan
 	$(CTEST) --test-dir build-tsan --label-regex 'capi|media|runtime'
 	$(CTEST) --test-dir build-tsan --label-regex sim --tests-regex 'EngineTest|ThreadCount'
+
+# Network and time namespaces need root. A scenario takes under one core, and at most 2 minutes.
+test-audit: compile-release
+	$(if $(filter 0,$(shell id -u)),,sudo) tests/audit/run_audit.py --core --jobs $(JOBS)
 
 fuzz: compile-fuzz
 	FUZZ_SECONDS=$(FUZZ_SECONDS) ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir build-fuzz

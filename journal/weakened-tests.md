@@ -43,9 +43,14 @@ present form misses nothing that the earlier one found. **Laxer** means that it 
 | The browsers' worst-link test runs alone. | As strict: its assertions and workload are unchanged. |
 | The IPv6 test advertises its wildcard seeder. | As strict together with `test_addresses.py`, whose wildcard seeders do not. |
 | Tests skip without user namespaces. | As strict where those are permitted, as in CI. |
+| `check_alerts.py` accepted an alert that had ended. | Restored, except for `ViewersCutOff`, which by definition ends after a minute. Laxer: `ViewersSkipping` stays optional for two faults, and CI does not run the file, because it needs idle cores. |
 | `shared_policer` had no limit for the group that exceeds it. | Restored, as an expected failure. The other groups' limits are enforced. |
 | No test loaded seven scenario files. | Every file is loaded, and `shared_policer`, `startup` and `wifi_outages` run. Laxer for the others: `large_pool` takes a minute at a tenth of its audience, `small_seeders` has as many seeders, and `cpu_overload` scaled down leaves no CPU for replication. `cpu_triggers` has no limit; `cpu_overload_test.cpp` has limits for its triggers. |
+| Tests that pass only on their pinned seeds. | Laxer. Seven of them ran on seeds 7001 to 7012 at dd673c0: `BacklogDoesNotOverflowANarrowLink` broke `recovery` on two, `AmpleRateFetchesSegmentsWithFewRepairRounds` and `LargeSegmentsSurviveFailuresOfAQuarterOfThePool` on one each, and the others on none. These were not traced. Their conditions, narrow links and small caps, have expected failures. |
 | `near_saturation` exceeds its limit with seed 9201. | It still does, with 101 skips and no violation. That seed draws caps at which utilization reaches 122%, so the limit fits only seeds without an overload. |
 | The fuzzing of the protocol is shallow. | Laxer, and unchanged. docs/testing.md states its limits. |
+
+The audit's core passed three runs in which all of its processes were also stopped six times, for 0.5 to 5 s. The whole audit
+found one new bug: an SRT input published stale and joined media after a long pause of the publisher.
 
 The expected failures in `known_issue_test.cpp` try up to eight seeds, so none rests on one seed.

@@ -35,7 +35,9 @@ class FaultInjector:
 
     def find_active_publisher(self):
         """Returns the publisher whose events file was written last."""
-        paths = [path for path in self.deployment.directory.glob("publisher*.events") if path.stat().st_size]
+        directory = self.deployment.directory
+        while not (paths := [path for path in directory.glob("publisher*.events") if path.stat().st_size]):
+            time.sleep(0.01)
         return max(paths, key=lambda path: path.stat().st_mtime).name.split(".")[0]
 
     @contextlib.contextmanager

@@ -43,8 +43,7 @@ def repeat_media_under_new_number(record):
 
 @register_mutation("integrity")
 def reuse_segment_number(record):
-    publication = get_publication(record)
-    record.get_runs("publish")[0].events.append(publication | {"segment": publication["segment"] + 1})
+    record.get_runs("publish")[0].events.append(get_publication(record) | {"segment": max(record.get_publications())})
 
 
 @register_mutation("deadline")
@@ -166,7 +165,9 @@ def report_gaps_twice(record):
 @register_mutation("gap_reports")
 def report_played_media(record):
     events = get_viewer(record).events
-    events.insert(EVENT_INDEX, events[EVENT_INDEX] | {"event": "skipped", "segment": 1, "duration_s": 0.001})
+    index = next(index for index in range(EVENT_INDEX, len(events))
+                 if events[index - 1]["event"] == events[index]["event"] == "played")
+    events.insert(index, events[index] | {"event": "skipped", "segment": 1, "duration_s": 0.001})
 
 
 @register_mutation("frames", "independent_encoders")

@@ -113,5 +113,6 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
         assert {name for name, _ in set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
-        assert final_alerts == fault_alerts
+        # ViewersCutOff reports the timeouts of the last minute, and the others a state.
+        assert {alert for _, alert in fault_alerts ^ final_alerts} <= {"ViewersCutOff"}
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)
