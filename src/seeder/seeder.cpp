@@ -263,6 +263,7 @@ void Seeder::update_denials(TimePoint now) {
 }
 
 void Seeder::update_currency(TimePoint now) {
+  if (!revocations_.is_current()) revocations_.advance_catch_up(now, *members_.get_members(), publishers_);
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
   // A second of contact with peers has shown whatever they hold.
   const bool has_asked_peers = now - resume_time_ > kPauseThreshold && newest_segment != 0;

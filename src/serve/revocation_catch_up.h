@@ -14,7 +14,7 @@ class RevocationCatchUp {
   [[nodiscard]] bool is_current() const { return is_current_; }
   void restart_catch_up();
 
-  // Returns the servers to query now. Call it about every 100 ms.
+  // Returns the servers to query now. Call it at least every 100 ms.
   std::vector<Endpoint> update_peers(TimePoint now, std::span<const MemberRecord> members,
                                      std::span<const Endpoint> publishers);
   // `needs_transfer` is whether `peer` may have revocations that this seeder lacks.

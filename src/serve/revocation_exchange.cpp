@@ -91,10 +91,15 @@ void RevocationExchange::send_due_messages(TimePoint now, std::span<const Member
     entry->second.queue_retries(now);
     entry = advance_transfer(now, entry->first, entry->second) ? transfers_.erase(entry) : std::next(entry);
   }
-  for (const Endpoint& peer : catch_up_.update_peers(now, members, publishers))
-    send_message(now, peer, {Kind::kQuery}, query_budget_);
+  advance_catch_up(now, members, publishers);
   send_gossip(now, members, publishers);
   unpushed_revocations_.clear();
+}
+
+void RevocationExchange::advance_catch_up(TimePoint now, std::span<const MemberRecord> members,
+                                          std::span<const Endpoint> publishers) {
+  for (const Endpoint& peer : catch_up_.update_peers(now, members, publishers))
+    send_message(now, peer, {Kind::kQuery}, query_budget_);
 }
 
 // A pause of the process counts too. The answers that waited in its socket are old, so their cookies become invalid.

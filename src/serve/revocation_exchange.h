@@ -23,6 +23,8 @@ class RevocationExchange {
   bool receive_datagram(TimePoint now, const Datagram& datagram);
   // Call it about every 100 ms. A node without `members` and `publishers` starts no comparison.
   void send_due_messages(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> publishers);
+  // Asks new members without waiting for that call, since viewers wait for the catch-up.
+  void advance_catch_up(TimePoint now, std::span<const MemberRecord> members, std::span<const Endpoint> publishers);
 
   [[nodiscard]] const RevocationLog& get_log() const { return log_; }
   // Whether the log may decide which viewers are admitted.
