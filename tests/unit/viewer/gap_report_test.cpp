@@ -13,24 +13,25 @@ class GapReportTest : public PlayoutTest {
     descriptor.position = position;
     return seal_segment(descriptor);
   }
-  // The publisher of a file abandons the numbers 1 to 6, and offers their media again.
-  void deliver_retried_segment(Duration delay) {
-    deliver_segment(seal_at_position(0, 0, 0s));
-    deliver_segment(seal_at_position(11, 8, 2s));
-    advance_time(12s + delay);
-    deliver_segment(seal_at_position(10, 7, 1s));
-  }
 };
 
+// The publisher of a file abandons the numbers 1 to 6, and offers their media again.
 TEST_F(GapReportTest, AbandonedNumbersWaitForTheRecordOfTheRetry) {
-  deliver_retried_segment(300ms);
+  deliver_segment(seal_at_position(0, 0, 0s));
+  deliver_segment(seal_at_position(11, 8, 2s));
+  advance_time(12'300ms);
+  deliver_segment(seal_at_position(10, 7, 1s));
   EXPECT_EQ(sum_reports_until(16s), 0s);
   EXPECT_EQ(playout.get_played_count(), 3);
 }
 
 TEST_F(GapReportTest, SkipsASegmentThatAnEstimateHasCovered) {
-  deliver_retried_segment(1s);
-  EXPECT_EQ(sum_reports_until(16s), 1s);
+  for (const int index : {0, 3}) deliver_segment(seal_at_position(index, index, 1s * index));
+  advance_time(5700ms);
+  Segment segment = seal_at_position(2, 2, 1500ms);
+  segment.commit.duration = 1500ms;
+  deliver_segment(segment);
+  EXPECT_EQ(sum_reports_until(8s), 2s);
   EXPECT_EQ(playout.get_played_count(), 2);
 }
 
@@ -61,24 +62,12 @@ TEST_F(GapReportTest, TimestampOfASkippedSegmentRelatesTwoTimelines) {
 
 TEST_F(GapReportTest, GapOfTheInputIsUnpublishedAndCountsByItsDuration) {
   deliver_segment(seal_at_position(0, 0, 0s));
+  advance_time(14'100ms);
+  fetcher.remove_segment(now, kOldEpoch + 1);  // A published segment without a download would be `late`.
   announce_commit(seal_at_position(11, 2, 11s).commit);
-  playout.process_timeouts(now);
-  while (now < kStartTime + 14s) {
-    advance_time(now - kStartTime + 10ms);
-    fetcher.process_timeouts(now);
-  }
   const SkippedEvent event = output.get_events<SkippedEvent>().at(0);
   EXPECT_EQ(event.reason, SkipReason::kUnpublished);
   EXPECT_EQ(event.segment_count, 10);
-}
-
-TEST_F(GapReportTest, UnusedNumberIsUnpublishedAlthoughItWasNeverRequested) {
-  deliver_segment(seal_at_position(0, 0, 0s));
-  announce_commit(seal_at_position(3, 2, 3s).commit);
-  advance_time(4s);
-  fetcher.remove_segment(now, kOldEpoch + 1);
-  advance_time(6500ms);
-  EXPECT_EQ(output.get_events<SkippedEvent>().at(0).reason, SkipReason::kUnpublished);
 }
 
 TEST_F(GapReportTest, ReportsAReplacedSegmentThatTheNewEpochNeverReaches) {
