@@ -45,9 +45,9 @@ bool ClientConnection::accept_challenge(ByteView payload) {
   return true;
 }
 
-bool ClientConnection::is_reset(ByteView payload) const {
+std::optional<Reset> ClientConnection::decode_reset(ByteView payload) const {
   const std::optional<Reset> reset = decode_message<Reset>(payload);
-  return reset && reset->connection_id == ticket_.connection_id;
+  return reset && reset->connection_id == ticket_.connection_id ? reset : std::nullopt;
 }
 
 std::optional<TimePoint> ClientConnection::find_request_time(std::uint32_t sequence) const {

@@ -19,7 +19,8 @@ class ClientConnection {
   [[nodiscard]] std::optional<Status> decode_status(ByteView payload) const;
   // Returns whether `payload` is an authentic Challenge, which the next requests answer.
   bool accept_challenge(ByteView payload);
-  [[nodiscard]] bool is_reset(ByteView payload) const;
+  // Returns the Reset in `payload` if it is for this connection.
+  [[nodiscard]] std::optional<Reset> decode_reset(ByteView payload) const;
 
   [[nodiscard]] bool is_open() const { return status_sequence_ > 0; }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/random.h"
+#include "fetch/backlog_cutoff.h"
 #include "fetch/download.h"
 #include "fetch/estimate/link_model.h"
 #include "fetch/stream_profile.h"
@@ -34,6 +35,7 @@ struct FetchState {
   Downloads downloads;
   StreamProfile profile;
   LinkModel link;
+  BacklogCutoff backlog_cutoff;
 
   double request_ratio = 1;  // Packets requested per packet needed, over the latest complete segments.
   SegmentNumber newest_epoch = 0;

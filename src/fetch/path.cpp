@@ -135,7 +135,9 @@ void Path::receive_challenge(TimePoint now, ByteView payload) {
 }
 
 void Path::receive_reset(ByteView payload) {
-  if (!connection_ || !connection_->is_reset(payload)) return;
+  const std::optional<Reset> reset = connection_ ? connection_->decode_reset(payload) : std::nullopt;
+  if (!reset) return;
+  status_.load.is_cpu_limited |= reset->is_cpu_limited;
   has_failed_opening_ = !is_open();
   connection_.reset();
   grant_.reset_rates({});

@@ -5,6 +5,7 @@
 
 #include "fetch/client_report.h"
 #include "fetch/pool_delay.h"
+#include "fetch/request_repetition.h"
 
 namespace braidcast {
 namespace {
@@ -62,7 +63,10 @@ void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimeP
 }
 
 void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
-  if (const Download* download = find_segment(segment)) state_.record_outcome(now, *download);
+  if (const Download* download = find_segment(segment)) {
+    state_.record_outcome(now, *download);
+    state_.backlog_cutoff.record_outcome(now, state_, *download);
+  }
   Fetcher::remove_segment(now, segment);
 }
 
@@ -150,6 +154,7 @@ void ViewerFetcher::update_jobs(TimePoint now) {
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
   get_job_table().finish_jobs(now, job_monitor_);
   update_senders();
+  state_.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);
   schedule_timeout(scheduler_.schedule_jobs(now));
 }
@@ -168,7 +173,8 @@ void ViewerFetcher::send_requests(TimePoint now) {
   const auto compute_send_time = [&](const Path& path) {
     const bool is_throttled =
         is_stalled && path.has_connection() && path.get_last_send_time() > path.get_last_receive_time();
-    return std::max({path.get_next_send_time(), uplink_idle_time_,
+    const TimePoint repetition_time = is_stalled ? kNever : compute_repetition_time(state_, path);
+    return std::max({std::min(path.get_next_send_time(), repetition_time), uplink_idle_time_,
                      is_throttled ? path.get_last_send_time() + kStalledRequestInterval : kDistantPast});
   };
   absl::InlinedVector<Path*, 12> paths;

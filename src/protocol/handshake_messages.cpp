@@ -115,12 +115,14 @@ void read_message(WireReader& reader, Challenge& challenge) {
 ByteView encode_message(const Reset& reset, MessageBuffer& buffer) {
   WireWriter writer = begin_message(MessageType::kReset, buffer);
   writer.write_u64(reset.connection_id);
+  writer.write_u8(pack_flags(reset.is_cpu_limited));
   return writer.get_written();
 }
 
 void read_message(WireReader& reader, Reset& reset) {
   read_type(reader, MessageType::kReset);
   reset.connection_id = reader.read_u64();
+  reader.read_flags(reset.is_cpu_limited);
 }
 
 }  // namespace braidcast

@@ -220,6 +220,15 @@ struct Edge {
 
 inline constexpr int kStatusJobCount = 8;
 
+// Jobs with more time left than this are served in the order in which they became due. Under strict deadline order, the
+// viewers that fetch earliest, who have the worst links, would do all the waiting. A distant viewer needs this long for
+// a segment and its repairs, so after a takeover or a stall its oldest segment precedes the newer ones of other
+// viewers.
+inline constexpr Duration kUrgencyHorizon = 2s;
+// A job of at most this size that is due on arrival is a repair. It goes ahead of the queue, so that a backlog delays a
+// segment once instead of in every repair round.
+inline constexpr int kMaxRepairPacketCount = 8;
+
 // A server counts as saturated once its upload cap has delayed bursts for this long without a pause. The bursts that
 // one new part releases take less.
 inline constexpr Duration kSaturationDuration = 200ms;
@@ -269,6 +278,7 @@ struct Challenge {
 // Answers a Request for an unknown connection. Only `connection_id` authenticates it.
 struct Reset {
   ConnectionId connection_id = 0;
+  bool is_cpu_limited = false;  // Requests wait for the server, so the client's Hello will too.
 };
 
 // From a viewer that got a corrupt packet from `seeder`, to its other senders. Authenticated with the connection key.

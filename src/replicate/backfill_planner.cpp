@@ -54,6 +54,11 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     if (is_restoration(segment.copied_priority) && has_awaited_origin_) segment.origin_rank = 0;
   }
   if (!segments.empty()) next_update_time_ = now + kMinUpdateInterval;
+  // The first-ranked members and one more never wait, because a required copy may be late.
+  std::erase_if(segments, [&](const BackfillSegment& segment) {
+    return !scope.has_spare_cpu && segment.holder_only_priority == JobPriority::kSpareCopy &&
+           compute_copy_rank(segment.segment, own_endpoint, *members_.get_members()) > kMinHolderCount;
+  });
   fetcher_.set_backfill_segments(now, std::move(segments));
 }
 

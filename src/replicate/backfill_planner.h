@@ -24,6 +24,7 @@ struct BackfillScope {
   SegmentNumber first_pending_segment = UINT64_MAX;
   int fed_count = 0;           // The seeders that the origin feeds, or 0 if that is unknown.
   bool serves_viewers = true;  // Otherwise the newest segments have no priority.
+  bool has_spare_cpu = true;   // Otherwise most spare copies wait, because they would delay its viewers.
 };
 
 class BackfillPlanner {

@@ -28,7 +28,8 @@ void Replicator::handle_new_epoch(TimePoint now) {
   selector_.remove_origin(now);
 }
 
-void Replicator::update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate) {
+void Replicator::update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate,
+                              bool has_spare_cpu) {
   const HeartbeatReply* owner_reply = publishers.owner_reply;
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publishers.is_origin_responsive;
@@ -43,6 +44,7 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
   if (is_spare_only || is_invited) live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
   BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
                       position_.get_newest_published_segment()};
+  scope.has_spare_cpu = has_spare_cpu;
   if (owner_reply != nullptr) {
     scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
     scope.fed_count = owner_reply->fed_count;

@@ -31,7 +31,7 @@ class Replicator {
   void handle_new_epoch(TimePoint now);
   void update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint);
   // `upload_rate` is what this seeder can send.
-  void update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate);
+  void update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate, bool has_spare_cpu);
   // When update_plans must be called again.
   [[nodiscard]] TimePoint get_next_timeout() const { return backfill_planner_.get_next_timeout(); }
 

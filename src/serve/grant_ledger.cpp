@@ -62,13 +62,18 @@ DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) con
     if (accepts_viewers_) rate = std::min(rate, total_capacity_ * kMaxSeederShare - seeder_committed_rate_);
   } else if ((is_playing && cpu_limit_.has_reserve) || cpu_limit_.admits_new_viewers) {
     const bool has_reserve = is_playing && !is_shedding_ && cpu_limit_.has_reserve;
-    const DataRate capacity = has_reserve && !cpu_limit_.is_settled ? capacity_ : get_viewer_capacity();
-    rate = capacity * (has_reserve ? kMaxGrantedUtilization : kNewViewerUtilization) - committed_rate_;
+    const DataRate capacity = cpu_limit_.is_settled ? get_viewer_capacity() : capacity_;
+    rate = (has_reserve ? capacity * kMaxGrantedUtilization : get_admission_limit()) - committed_rate_;
   }
   return rate < kMinPartialRate ? DataRate{} : round_rate(rate);
 }
 
 bool GrantLedger::has_excess() const { return get_utilization() > kCatchUpUtilization; }
+
+DataRate GrantLedger::get_admission_limit() const {
+  const DataRate limit = capacity_ * kNewViewerUtilization;
+  return cpu_limit_.capacity ? std::min(limit, *cpu_limit_.capacity * kNewViewerCpuUtilization) : limit;
+}
 
 DataRate GrantLedger::get_viewer_capacity() const {
   return std::min(capacity_, std::max(cpu_limit_.capacity.value_or(capacity_), kMinPartialRate));

@@ -11,6 +11,8 @@ namespace braidcast {
 
 // New viewers are admitted up to this. The rest of kMaxGrantedUtilization is for viewers whose sender has failed.
 inline constexpr double kNewViewerUtilization = 0.90;
+// The same for the CPU, of which a stall or a restart takes much for messages. Above it, their backlog may not drain.
+inline constexpr double kNewViewerCpuUtilization = 0.85;
 
 struct Grant {
   DataRate committed_rate;
@@ -71,6 +73,8 @@ class GrantLedger {
   [[nodiscard]] double get_utilization() const { return std::min(1.0, committed_rate_ / get_viewer_capacity()); }
   // Whether the committed rates leave too little to work off an overload.
   [[nodiscard]] bool has_excess() const;
+  // The committed rate up to which new viewers are admitted.
+  [[nodiscard]] DataRate get_admission_limit() const;
 
  private:
   [[nodiscard]] DataRate get_viewer_capacity() const;

@@ -6,17 +6,11 @@
 namespace braidcast {
 namespace {
 
-// Jobs with more time left than this are served in the order in which they became due. Under strict deadline order, the
-// viewers that fetch earliest, who have the worst links, would do all the waiting. A distant viewer needs this long for
-// a segment and its repairs, so after a takeover or a stall its oldest segment precedes the newer ones of other
-// viewers.
-constexpr Duration kUrgencyHorizon = 2s;
-// A job of at most this size that is due on arrival is a repair. It goes ahead of the queue, so that a backlog delays a
-// segment once instead of in every repair round.
-constexpr int kMaxRepairPacketCount = 8;
 // Under a backlog, a burst takes only the jobs this close to its most urgent one. The others would overtake other
 // clients' jobs, and leave gaps between bursts that look like a failure.
 constexpr Duration kMaxSortKeyGap = 100ms;
+// While the CPU is the scarcer resource, each further burst lengthens the backlog of all.
+constexpr Duration kMaxCpuBoundSortKeyGap = 500ms;
 // Longer than any deadline delay, so that a job's priority decides before its deadline.
 constexpr Duration kPriorityOffset = 2min;
 
@@ -88,9 +82,10 @@ JobSchedule JobList::update_jobs(TimePoint now, const SegmentWindow& window, std
   return schedule;
 }
 
-BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count) const {
+BurstPlan JobList::plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count,
+                              bool is_cpu_bound) const {
   BurstPlan plan;
-  const TimePoint sort_key_limit = compute_sort_key_limit(now);
+  const TimePoint sort_key_limit = compute_sort_key_limit(now, is_cpu_bound ? kMaxCpuBoundSortKeyGap : kMaxSortKeyGap);
   for (int index = 0; index < std::ssize(jobs_) && plan.job_indexes.size() < kStatusJobCount; ++index) {
     const PendingJob& job = jobs_[index];
     if (get_due_time(job) > now) continue;
@@ -171,7 +166,7 @@ TimePoint JobList::get_sort_key(const PendingJob& job) {
   return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
 }
 
-TimePoint JobList::compute_sort_key_limit(TimePoint now) const {
+TimePoint JobList::compute_sort_key_limit(TimePoint now, Duration max_gap) const {
   TimePoint first_key = kNever;
   bool has_backlog = false;
   for (const PendingJob& job : jobs_) {
@@ -179,7 +174,7 @@ TimePoint JobList::compute_sort_key_limit(TimePoint now) const {
     first_key = std::min(first_key, get_sort_key(job));
     has_backlog |= now - get_due_time(job) > kMaxSortKeyGap;
   }
-  return has_backlog ? first_key + kMaxSortKeyGap : kNever;
+  return has_backlog ? first_key + max_gap : kNever;
 }
 
 void JobList::record_sent_job(JobId id) {

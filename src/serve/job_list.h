@@ -39,7 +39,8 @@ class JobList {
   // arrives. Adds the number of expired jobs to `expired_count`.
   JobSchedule update_jobs(TimePoint now, const SegmentWindow& window, std::uint64_t& expired_count);
   // Requires that update_jobs has just returned a due job for the same arguments, and `max_packet_count` > 0.
-  [[nodiscard]] BurstPlan plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count) const;
+  [[nodiscard]] BurstPlan plan_burst(TimePoint now, const SegmentWindow& window, int max_packet_count,
+                                     bool is_cpu_bound) const;
   // Records that `plan`, the latest result of plan_burst, is sent.
   void complete_burst(TimePoint now, const BurstPlan& plan);
 
@@ -78,7 +79,7 @@ class JobList {
   // Lower is more urgent. Requires a due job.
   [[nodiscard]] static TimePoint get_sort_key(const PendingJob& job);
   // The highest get_sort_key() of a job in the next burst.
-  [[nodiscard]] TimePoint compute_sort_key_limit(TimePoint now) const;
+  [[nodiscard]] TimePoint compute_sort_key_limit(TimePoint now, Duration max_gap) const;
   void record_sent_job(JobId id);
 
   DataRate pacing_rate_;

@@ -274,7 +274,7 @@ void SendScheduler::send_bursts(TimePoint now) {
     Connection& connection = connections_[index];
     const int max_packet_count = static_cast<int>(
         std::min<double>(output_.get_max_burst_packet_count(), get_allowance(now, connection) / kMaxIpPacketSize));
-    const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count);
+    const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count, load_.is_cpu_limited);
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) {
       cpu_backlog_time_ = now - late_call_time_ < kLateCallMemory ? std::min(backlog_time, now) : kNever;

@@ -185,7 +185,8 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
     MessageBuffer buffer;
     cpu_.add_setup_work(kResetCost);
-    output_.send_unauthenticated_reply(now, datagram.source, encode_message(Reset{request->connection_id}, buffer));
+    const Reset reset{request->connection_id, cpu_.has_recent_delay() || now - arrival_time > kMinBacklog};
+    output_.send_unauthenticated_reply(now, datagram.source, encode_message(reset, buffer));
     return;
   }
 

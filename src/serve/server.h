@@ -37,6 +37,9 @@ class Server {
   // For a driver whose wall clock may be corrected. The expiry of open connections follows it too.
   void set_unix_time_offset(TimePoint now, Duration offset);
 
+  // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
+  [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
+
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
 
@@ -89,8 +92,6 @@ class Server {
   void shed_new_sessions(TimePoint now);
   // Ends the first connection of the shedding order. Returns false if there is none.
   bool shed_connection(TimePoint now);
-  // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
-  [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
   [[nodiscard]] ServerLoad get_load(TimePoint now) const;
 
   ProcessId process_id_;

@@ -62,7 +62,7 @@ void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
 void Server::shed_new_sessions(TimePoint now) {
   const DataRate max_rate = cpu_.get_capacity().value_or(upload_cap_) * kMaxAdmissionError;
   if (!cpu_.has_lasting_saturation() || ledger_.get_committed_rate() <= max_rate) return;
-  while (ledger_.get_utilization() > kNewViewerUtilization) {
+  while (ledger_.get_committed_rate() > ledger_.get_admission_limit()) {
     const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
     if (!index || now >= scheduler_.get_established_time(connections_[*index])) return;
     shed_connection(now);

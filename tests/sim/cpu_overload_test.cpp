@@ -1,6 +1,7 @@
 // Seeders whose CPU is far scarcer than their upload caps. bench/overload.py runs the same cases with real processes.
 #include <fmt/core.h>
 
+#include "serve/grant_ledger.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -71,6 +72,7 @@ TEST(CpuOverloadTest, RestartOfAllSeedersCostsNoSkip) {
 
 TEST(CpuOverloadTest, BacklogOfATakeoverDrainsOnLossyLinks) {
   const Report report = simulate_lossy_pool(R"({at_s = 11.8, action = "kill", target = "active_publisher"})");
+  EXPECT_TRUE(check_report(report));
   EXPECT_GT(get_mean_figure(report, 8, "utilization"), 0.75);
   EXPECT_LT(report.total.skipped_segments, 10);
   EXPECT_EQ(get_mean_figure(report, 22, "played_segments_per_s"), 580);
@@ -80,9 +82,25 @@ TEST(CpuOverloadTest, BacklogOfAPauseDrainsOnLossyLinks) {
   for (const auto& [pause_s, max_skipped_count] : {std::pair{1, 20}, std::pair{2, 3 * 580}}) {
     const Report report = simulate_lossy_pool(
         fmt::format(R"({{at_s = 11.3, duration_s = {}, action = "pause", target = "edge", count = "all"}})", pause_s));
+    EXPECT_TRUE(check_report(report)) << pause_s;
     EXPECT_LT(report.total.skipped_segments, max_skipped_count) << pause_s;
     EXPECT_GT(get_mean_figure(report, 22, "played_segments_per_s"), 578) << pause_s;
   }
+}
+
+TEST(CpuOverloadTest, RestartCostsLossyViewersAtMostTwoSegments) {
+  const Report report =
+      simulate_lossy_pool(R"({at_s = 11.3, duration_s = 0.2, action = "kill", target = "edge", count = "all"})");
+  EXPECT_TRUE(check_report(report));
+  EXPECT_LE(report.total.skipped_segments, 2 * 580);
+  EXPECT_EQ(get_mean_figure(report, 17, "played_segments_per_s"), 580);
+}
+
+TEST(CpuOverloadTest, BacklogOfALossEpisodeDrainsOnLossyLinks) {
+  const Report report = simulate_lossy_pool(
+      R"({at_s = 11.3, duration_s = 3, action = "set_link", target = "edge", count = "all", loss_percent = 25})");
+  EXPECT_TRUE(check_report(report));
+  for (const int second : {19, 22}) EXPECT_EQ(get_mean_figure(report, second, "played_segments_per_s"), 580) << second;
 }
 
 TEST(CpuOverloadTest, CrowdStartsThroughOneBootstrapSeeder) {
@@ -106,8 +124,9 @@ TEST(CpuOverloadTest, CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
       viewers = [{name = "early", count = 400, join_s = [0, 2], rtt_ms = [10, 40]},
                  {name = "late", count = 1600, join_s = [7, 9], rtt_ms = [10, 40], expects_refusals = true}])")
                             .report;
+  EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
-  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 890);
+  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 990 * kNewViewerCpuUtilization);
 }
 
 TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {
@@ -125,6 +144,7 @@ TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {
 TEST(CpuOverloadTest, SurgeFillsTheCapacityWithoutHarmingThoseWhoWatch) {
   const Report report = simulate_pool(20, 500, 1000, "[8, 10]", "");
   const double capacity = 500 / get_mean_figure(report, 5, "utilization");
+  EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
   EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 0.85 * capacity);
   EXPECT_LT(get_mean_figure(report, 17, "utilization"), 0.98);
@@ -134,6 +154,7 @@ TEST(CpuOverloadTest, LossOfHalfTheCpuShedsTheLatestViewersUntilItReturns) {
   const Report report = simulate_pool(
       28, 300, 450, "[3, 6]",
       R"({at_s = 10, duration_s = 8, action = "set_cpu", target = "edge", count = "all", cpu_share_percent = 50})");
+  EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
   EXPECT_GT(get_mean_figure(report, 14, "played_segments_per_s"), 350);
   EXPECT_GT(get_mean_figure(report, 25, "played_segments_per_s"), 745);
@@ -145,6 +166,7 @@ TEST(CpuOverloadTest, LoadEvensOutAfterSeedersReturn) {
   const auto get_spread = [&](int second) {
     return get_mean_figure(report, second, "max_utilization") - get_mean_figure(report, second, "min_utilization");
   };
+  EXPECT_TRUE(check_report(report));
   EXPECT_GT(get_spread(5), 0.6);
   for (const int second : {23, 26, 29}) EXPECT_LT(get_spread(second), 0.15) << second;
 }

@@ -43,7 +43,9 @@ void RequestScheduler::abandon_other_segments(const SegmentForecasts& forecasts,
     const SegmentNumber segment = forecast.download->get_segment();
     const bool is_selected = std::ranges::count(selection, forecast.download, &SegmentForecast::download) > 0;
     jobs_.set_abandonment(segment, is_selected ? std::nullopt : std::optional(find_abandonment_reason(state_)));
-    if (!is_selected && has_cpu_backlog(state_) && state_.has_skipped_last) jobs_.cancel_parts(segment, 0);
+    const bool is_dropped = state_.backlog_cutoff.is_dropped(state_, *forecast.download);
+    if (!is_selected && (is_dropped || (has_cpu_backlog(state_) && state_.has_skipped_last)))
+      jobs_.cancel_parts(segment, 0);
     if (!forecast.is_stalled) continue;
     jobs_.cancel_parts(segment, forecast.get_part_count());
     jobs_.cancel_parts(segment + 1, 0);

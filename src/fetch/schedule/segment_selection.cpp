@@ -18,7 +18,6 @@ constexpr double kOneRoundLoss = 0.005;
 constexpr double kTwoRoundLoss = 0.05;
 constexpr Duration kFullPoolReserve = 800ms;  // A full pool's rate is too uncertain for less, however clean the link.
 constexpr Duration kCpuShortageReserve = 1600ms;
-constexpr Duration kMaxCpuBacklogLag = 1500ms;
 // Of the time that a segment has after its ingest, which a short live delay makes less than the reserve.
 constexpr double kMaxReserveFraction = 0.55;
 // A new viewer's rate is still uncertain, so it counts on only this much of its surplus over the stream's.
@@ -94,7 +93,8 @@ class FeasibilityTest {
     const int missing_count = forecast.count_missing_packets();
     const TimePoint end_time =
         start_time_ + compute_duration(missing_count + count_unsent_packets(now_, state_, *forecast.download));
-    if (!leaves_repair_time(forecast, missing_count, end_time) || prolongs_cpu_backlog(forecast) ||
+    if (!leaves_repair_time(forecast, missing_count, end_time) ||
+        state_.backlog_cutoff.is_dropped(state_, *forecast.download) ||
         (!has_started_ && is_backlog(forecast, missing_count) && !can_catch_up(state_, later, end_time, rate_))) {
       omitted_segment_ = forecast.download->get_segment();
       return false;
@@ -121,19 +121,9 @@ class FeasibilityTest {
            !is_negligible(forecast, missing_count);
   }
 
-  // Repairs just before their deadlines cost the most messages, which keeps a pool that far behind. A viewer
-  // that has skipped one anyway returns to the live edge, which frees the CPU time in which the others catch up.
-  [[nodiscard]] bool prolongs_cpu_backlog(const SegmentForecast& forecast) const {
-    if (!has_cpu_backlog(state_) || !state_.has_skipped_last || state_.link.get_loss() <= kOneRoundLoss ||
-        forecast.download->get_segment() != omitted_segment_ + 1)
-      return false;
-    int stored_count = 0;
-    for (const PartDownload& part : forecast.download->get_parts())
-      stored_count += std::popcount(part.get_stored_mask());
-    return now_ - forecast.end_time > kMaxCpuBacklogLag && stored_count < forecast.likely_count * 0.8;
-  }
-
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
+    // Senders serve the jobs near their deadlines first, so a late segment arrives faster than `rate_` predicts.
+    if (state_.backlog_cutoff.is_required(download)) return 0ms;
     // Seeders that lack CPU time take many seconds to drain one second of backlog, so viewers start without one.
     if (state_.pool_delay > 0ms && (!has_started_ || download.get_segment() == omitted_segment_ + 1))
       return kCpuShortageReserve;

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "fetch/fetch_state.h"
+
+namespace braidcast {
+
+// When a viewer repeats the unacknowledged jobs of `path`, or kNever. Senders that are short of CPU time acknowledge a
+// request only with its burst, and job timeouts are then too long to repair a lost one. A repetition duplicates no
+// media.
+[[nodiscard]] TimePoint compute_repetition_time(const FetchState& state, const Path& path);
+
+}  // namespace braidcast
