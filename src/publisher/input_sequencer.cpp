@@ -11,6 +11,8 @@ namespace {
 // with repair time, so the correction is bounded, and shrinks by 500 ppm, which players absorb like a clock's drift.
 constexpr Duration kMaxInputLag = 500ms;
 constexpr int kInverseLagDecay = 2000;
+// A file follows the commits, so it needs less of its past than a live feed.
+constexpr Duration kMaxFileLead = 4s;
 
 }  // namespace
 
@@ -18,7 +20,7 @@ InputSequencer::InputSequencer(const SequencerConfig& config, SegmentPipeline& p
     : config_(config),
       pipeline_(pipeline),
       output_(output),
-      buffer_(config.max_segment_age + kMaxCopyLag),
+      buffer_(config.max_segment_age + (config.can_pause_input ? kMaxFileLead : kMaxCopyLag)),
       locator_(buffer_, config.digest_key) {}
 
 void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
