@@ -10,7 +10,8 @@ once, so six sessions reached the maximum within milliseconds.
 **Fix.** The delay is the age of the outage. Once a session ends and no other has answered since, the page checks its
 link and then tries one seeder at a time. Untried addresses have no backoff, and Firefox, which does not throttle, has
 none at all. Both outages then cost no segment in four runs each, and Firefox found the live address after 3.0, 3.4 and
-12.7 s. Chromium still does not within 30 s, because it doubles its own delay with each failure. That remains a known
-issue.
+12.7 s. Chromium still does not within 30 s, because it doubles its own delay with each failure. That remains a known issue
+(`tests/e2e/test_browser_known_issues.py`). The page adds nothing to it: in 30 s, a bare loop over closed ports and the
+page's session pool each completed 12 handshakes, in three runs each.
 
 **Test.** `tests/e2e/test_handshake_limiter.py`.
