@@ -8,7 +8,7 @@ present form misses nothing that the earlier one found. **Laxer** means that it 
 
 | what had changed | verdict |
 | --- | --- |
-| Duplicated datagrams had moved from plain UDP to RTP, and a loss lasted until it took media. | Restored. The first restoration never duplicated a datagram of null packets; that variant is now `duplicated_media`. |
+| Duplicated datagrams had moved from plain UDP to RTP, and a loss lasted until it took media. | Restored. The original workload never duplicated a datagram of null packets, and is now `duplicated_media`. `duplicated_datagrams` duplicates those too. |
 | The 2.5 s outage ran at 100 Mbit/s. | Restored to 50. |
 | A browser had 10 s to reconnect. | Restored to 2 s. It fails, so it is an expected failure up to the former 10 s. |
 | `null_packet_feed` permitted three lost segments. | Restored to none. |
@@ -51,6 +51,6 @@ present form misses nothing that the earlier one found. **Laxer** means that it 
 | The fuzzing of the protocol is shallow. | Laxer, and unchanged. docs/testing.md states its limits. |
 
 The audit's core passed three runs in which all of its processes were also stopped six times, for 0.5 to 5 s. The whole audit
-found one new bug: an SRT input published stale and joined media after a long pause of the publisher.
+found one new bug: an SRT input published stale and joined media after a long pause of the publisher. 95c22a4 fixed it.
 
 The expected failures in `known_issue_test.cpp` try up to eight seeds, so none rests on one seed.
