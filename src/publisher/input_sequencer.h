@@ -31,7 +31,7 @@ class InputSequencer {
                    std::optional<Duration> clock_offset);
   void end_epoch();
   // The oldest own commit after which the media can still be played, so that the viewers of a stopped epoch get that
-  // media too. Null if there is none, or if the newest commit of all publishers is such a one.
+  // media too. Null if there is none, or if that epoch's newest commit is such a one.
   [[nodiscard]] const Commit* find_own_predecessor(TimePoint now) const;
   // Compares the input with the commits of other publishers, unless it has resumed.
   void locate_commits();
