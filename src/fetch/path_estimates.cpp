@@ -11,7 +11,15 @@ constexpr Duration kMinRtt = 500us;
 constexpr Duration kMaxRtt = 2s;
 constexpr Duration kMinTimeoutMargin = 25ms;
 constexpr Duration kMaxLateness = 400ms;
-constexpr double kLatenessDecay = 0.97;   // Per burst: a peak halves in about 6 s.
+constexpr double kLatenessDecay = 0.97;  // Per burst: a peak halves in about 6 s.
+// A delay that all samples of such a window exceed is a longer route's, or a standing queue's.
+constexpr Duration kRouteWindowDuration = 1500ms;
+constexpr int kRouteWindowBurstCount = 5;
+constexpr int kRouteWindowRequestCount = 3;
+constexpr Duration kMinRouteChange = 4ms;  // Less does not pass for a queue.
+constexpr Duration kMaxBatchDelay = 20ms;  // A sender that drains a backlog can add this for a window, so it takes two.
+// TCP flows whose shares are below a stream's rate lengthen their queue by over 6 ms a second, until they back off.
+constexpr Duration kMaxRouteSpread = 2ms;
 constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
 constexpr Duration kReceiveRateMemory = 2s;
 constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
@@ -20,10 +28,10 @@ constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
 
 void PathEstimates::add_rtt(Duration rtt) {
   rtt = std::clamp(rtt, kMinRtt, kMaxRtt);
-  const bool is_first = ++rtt_sample_count_ == 1;
-  rtt_ = is_first ? rtt : rtt_ + (rtt - rtt_) / 4;
-  base_rtt_ = is_first ? rtt : std::min(rtt, base_rtt_ + (rtt - base_rtt_) / kInverseBaseRttGain);
+  rtt_ = has_rtt_ ? rtt_ + (rtt - rtt_) / 4 : rtt;
+  base_rtt_ = has_rtt_ ? std::min(rtt, base_rtt_ + (rtt - base_rtt_) / kInverseBaseRttGain) : rtt;
   last_rtt_ = rtt;
+  has_rtt_ = true;
 }
 
 void PathEstimates::add_lateness(Duration lateness) {
@@ -41,7 +49,36 @@ Duration PathEstimates::get_timeout_margin() const { return kMinTimeoutMargin + 
 Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us) {
   const Duration queue_delay = downlink_delay_.add_sample(now, one_way_delay_us);
   queue_delay_ += (queue_delay - queue_delay_) / 4;
-  return queue_delay;
+  return queue_delay - detect_route_change(now);
+}
+
+// A download fills only the downlink's queue, whose delay then varies. A lasting delay is therefore the route's if it
+// is constant, or as far as the requests have it too. One beyond the round trip is a step of a clock.
+Duration PathEstimates::detect_route_change(TimePoint now) {
+  const BaseDelay::Window downlink = downlink_delay_.get_window();
+  const BaseDelay::Window uplink = uplink_delay_.get_window();
+  Duration increase{};
+  Duration uplink_increase{};
+  if (downlink.min_excess >= kMinRouteChange) {
+    if (downlink.sample_count < kRouteWindowBurstCount || uplink.sample_count < kRouteWindowRequestCount ||
+        now - downlink.start_time < kRouteWindowDuration * (downlink.min_excess < kMaxBatchDelay ? 2 : 1))
+      return {};
+    const Duration spread = downlink.compute_spread();
+    const bool is_constant = spread < std::min(kMaxRouteSpread, downlink.min_excess / 4);
+    const bool is_shared = downlink.min_excess < 2 * uplink.min_excess;
+    const bool may_be_jitter = downlink.min_excess < 2 * spread;
+    if (!may_be_jitter && (is_constant || is_shared || downlink.min_excess > 2 * rtt_)) {
+      increase = downlink.min_excess;
+      // The rest is evidence for the next window, if this one began with a burst from before the change.
+      uplink_increase = std::min(uplink.min_excess, 2 * increase);
+      queue_delay_ = spread;
+      base_rtt_ = std::min(base_rtt_ + increase + uplink_increase, std::max(base_rtt_, last_rtt_));
+      route_change_time_ = downlink.start_time;
+    }
+  }
+  downlink_delay_.restart_window(increase);
+  uplink_delay_.restart_window(uplink_increase);
+  return increase;
 }
 
 void PathEstimates::clear_delays() {

@@ -74,7 +74,7 @@ class PathEstimates {
   Duration rtt_ = 100ms;
   Duration base_rtt_ = rtt_;
   Duration last_rtt_ = rtt_;
-  std::int64_t rtt_sample_count_ = 0;
+  bool has_rtt_ = false;
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;
   BaseDelay downlink_delay_;

@@ -30,6 +30,14 @@ std::size_t compute_min_sender_count(const FetchState& state) {
   return state.link.is_policed() ? kMaxSenderCount : kMinSenderCount;
 }
 
+// A ticket from before a longer route would outrank the senders, and the bursts of its path would miss their periods.
+void update_outdated_rtts(CandidatePool& pool, const FetchState& state) {
+  for (Candidate& candidate : pool.get_candidates()) {
+    if (candidate.ticket.hello_time < state.link.get_route_change_time())
+      candidate.ticket.rtt = std::max(candidate.ticket.rtt, state.shortest_rtt);
+  }
+}
+
 }  // namespace
 
 SenderSelector::SenderSelector(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output,
@@ -41,6 +49,7 @@ SenderSelector::SenderSelector(CandidatePool pool, ViewerFetcher& fetcher, NodeO
       probes_(senders_, random_),
       admission_(senders_, fetcher, probes_, random_, output),
       evictor_(senders_, random_, output),
+      slow_sender_replacer_(senders_, random_),
       share_rate_(compute_demand(state_) / kMinSenderCount) {}
 
 void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
@@ -63,6 +72,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
     next_timeout_ = now + kUpdateInterval;
     return;
   }
+  update_outdated_rtts(senders_.get_pool(), state_);
   const SenderRanking ranking(state_, share_rate_);
   admission_.detect_shedding(now);
   evictor_.evict_senders(now, ranking);
@@ -78,6 +88,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   if (state_.policy.hysteresis && (has_doubtful_sender || !has_enough_senders || state_.is_pool_saturated())) {
     change_time_ = std::max(change_time_, now + kSettlingDuration);
   }
+  const bool lacks_replacement = slow_sender_replacer_.replace_senders(now, ranking, share_rate_);
   const bool lacks_headroom = senders_.lacks_headroom();
   if (lacks_headroom) replace_smallest_sender(now, ranking);
   if (is_playing && !lacks_headroom) improve_senders(now, ranking, has_enough_senders);
@@ -97,7 +108,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   // The senders may all be cut off from the publisher, which only a newer commit in a Welcome can show.
   const bool is_commit_overdue = is_playing && now > fetcher_.get_commit_due_time();
   const bool is_urgent = !has_enough_senders || lacks_headroom || has_doubtful_sender || is_commit_overdue ||
-                         evictor_.has_pending_eviction();
+                         lacks_replacement || evictor_.has_pending_eviction();
   // The whole audience's Hellos would delay a new epoch's first segment, and no candidate has it any sooner.
   if (!evictor_.is_epoch_spreading(now) || std::ranges::any_of(state_.paths, &Path::is_suspected))
     probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());

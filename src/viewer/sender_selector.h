@@ -2,6 +2,7 @@
 
 #include "viewer/admission_controller.h"
 #include "viewer/sender_evictor.h"
+#include "viewer/slow_sender_replacer.h"
 
 namespace braidcast {
 
@@ -39,6 +40,7 @@ class SenderSelector {
   ProbeScheduler probes_;
   AdmissionController admission_;
   SenderEvictor evictor_;
+  SlowSenderReplacer slow_sender_replacer_;
   DataRate share_rate_;
   TimePoint next_timeout_ = kDistantPast;
   TimePoint change_time_ = kDistantPast;  // Before this, no healthy sender is replaced.

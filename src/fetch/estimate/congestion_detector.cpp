@@ -142,6 +142,13 @@ void CongestionDetector::discard_evidence(TimePoint end_time) {
   last_burst_time_ = kDistantPast;
 }
 
+void CongestionDetector::discard_delay(TimePoint change_time) {
+  mean_delay_ms_ = std::min(mean_delay_ms_, to_milliseconds(common_delay_));
+  if (verdict_time_ < change_time || has_standing_queue()) return;
+  is_contended_ = false;
+  standing_interval_count_ = hold_interval_count_ = 0;
+}
+
 void CongestionDetector::clear_verdict() {
   is_contended_ = false;
   recent_loss_.clear_packets();
@@ -150,6 +157,7 @@ void CongestionDetector::clear_verdict() {
 void CongestionDetector::mark_contended() {
   quiet_interval_count_ = 0;
   if (std::exchange(is_contended_, true)) return;
+  verdict_time_ = last_burst_time_;
   hold_interval_count_ = std::clamp(2 * hold_interval_count_, kMinHoldIntervalCount, kMaxHoldIntervalCount);
 }
 

@@ -32,6 +32,8 @@ class CongestionDetector {
   void clear_baseline() { baseline_loss_.clear_packets(); }
   // Ends the verdict, and discards the loss that led to it.
   void clear_verdict();
+  // Discards the delay since `change_time`, which was a longer route's, and a verdict that began then.
+  void discard_delay(TimePoint change_time);
   // Discards the loss and excuses the queue that the viewer's own bursts may have caused until `end_time`.
   void discard_evidence(TimePoint end_time);
   // Reports a period without traffic, so that a verdict that stops all fetching expires too.
@@ -42,9 +44,12 @@ class CongestionDetector {
   [[nodiscard]] Duration get_queue_delay() const {
     return std::min(from_milliseconds(mean_delay_ms_), 2 * common_delay_);
   }
+  [[nodiscard]] double get_baseline_loss() const { return baseline_loss_.get_loss(1); }
   [[nodiscard]] double get_random_loss() const { return estimate_max_random_loss(1); }
   // Whether the recent loss is clearly above the baseline.
   [[nodiscard]] bool has_unexplained_loss() const;
+  // By how much it is.
+  [[nodiscard]] double get_excess_loss() const { return recent_loss_.get_loss() - estimate_max_random_loss(0); }
   // The probability that a loss is due to congestion.
   [[nodiscard]] double get_congestive_fraction() const;
   // The loss ratio in the last interval beyond the baseline.
@@ -85,6 +90,7 @@ class CongestionDetector {
   TimePoint last_burst_time_ = kDistantPast;
   DataRate delivery_rate_;
   TimePoint own_queue_time_ = kDistantPast;  // Until then, the viewer's oversized bursts arrive.
+  TimePoint verdict_time_ = kDistantPast;
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;

@@ -27,6 +27,10 @@ constexpr int kPolicedIntervalCount = 5;
 constexpr Duration kPlanningHorizon = 200ms;
 constexpr Duration kIdleDuration = 1s;
 
+constexpr Duration kMaxTurnInterval = 1s;  // Another path may show a change of the route this much earlier.
+constexpr double kLossRiseErrorCount = 2;  // A false alarm only shortens the estimates' memory.
+constexpr Duration kLossRiseDelay = 5s;    // The requests show a rise of the random loss within this time.
+
 // Multiples of the stream's rate, for a backlog.
 constexpr double kMaxPacingFactor = 8;
 constexpr double kShallowPacingFactor = 3;
@@ -37,7 +41,8 @@ constexpr int kMinPacedBurstSize = 8;
 
 // A sender up to this multiple of the stream's rate splits bursts, which then lose no tail when they overflow the link.
 constexpr double kSplittingCapFactor = 6;
-constexpr double kHeavyLossErrorCount = 4.5;  // In standard errors of independent loss.
+constexpr Duration kSplitBurstDuration = 6ms;  // Of its cap: the longest burst that PacedOutput sends.
+constexpr double kHeavyLossErrorCount = 4.5;   // In standard errors of independent loss.
 constexpr double kMaxOverflowRunLoss = 0.6;
 constexpr Duration kRecoveryMemory = 5s;  // Segments that are due this soon after a limit has ended began under it.
 
@@ -64,6 +69,13 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   const int packet_count = std::popcount(sample.requested);
   const int received_count = std::popcount(sample.received);
   const int lost_count = packet_count - received_count;
+  if (sample.arrival_rate && !sample.is_train) {
+    // A burst at its sender's cap shows neither a bottleneck nor a higher rate.
+    path.get_bottleneck_detector().add_burst(
+        now, kMaxIpPacketSize * (received_count - 1), std::min(*sample.arrival_rate, path.get_upload_cap()),
+        std::min(get_demand() * PacingRate::kMinRateFactor, path.get_upload_cap()));
+  }
+  if (path.get_bottleneck_detector().has_bottleneck()) return;
   // Bursts pass a policer without delay however many flows share it.
   const bool is_policer_shared = is_policed() && link_rate_ > stream_rate_ * kMinSaturatedRateFactor;
   if (is_limited() && !is_policer_shared && recovery_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
@@ -103,7 +115,9 @@ void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample&
   const bool needed_trains = needs_trains();
   sender_cap_ = path.get_upload_cap();
   const int previous_size = burst_sizer_.get_max_burst_size();
-  burst_sizer_.add_burst(now, sample);
+  BurstSample sized_sample = sample;
+  sized_sample.sender_burst_size = static_cast<int>(sender_cap_ * kSplitBurstDuration / kMaxIpPacketSize);
+  burst_sizer_.add_burst(now, sized_sample);
   if (burst_sizer_.get_max_burst_size() < previous_size) own_loss_time_ = now + path.get_rtt() + kPlanningHorizon;
   // Longer runs of losses than such a burst has packets are a radio link's.
   const bool has_heavy_loss =
@@ -142,10 +156,18 @@ void LinkModel::clear_limits(TimePoint now) {
   link_loss_.clear_packets();
 }
 
+// A bucket that is too empty for single packets drops far more of a burst's tail. Random loss does not.
+bool LinkModel::is_bucket_empty() const {
+  if (burst_sizer_.is_overflowing()) return true;
+  // The expected difference is twice the loss of single packets, or about that of whole bursts. Half of it suffices.
+  return burst_sizer_.get_tail_excess_loss() - burst_sizer_.get_tail_excess_error(get_loss()) >
+         detector_.get_excess_loss() / (needs_trains() ? 1 : 2);
+}
+
 // A policer has no queue, so other flows show only as loss that lasts although the pacing rate has fallen.
 void LinkModel::detect_policer_contention(TimePoint now) {
   if (is_policed()) detector_.clear_baseline();
-  const bool is_policer_shared = is_policed() && detector_.has_unexplained_loss();
+  const bool is_policer_shared = has_policer_loss() && is_bucket_empty();
   policed_interval_count_ = is_policer_shared ? policed_interval_count_ + 1 : 0;
   if (policed_interval_count_ >= kPolicedIntervalCount && !needs_trains() && !detector_.is_contended()) {
     // The viewer's own bursts may collide in the bucket, which single packets do not.
@@ -248,24 +270,78 @@ DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) cons
   return path_count == 0 ? kUnlimitedRate : total_rate * share_count / path_count;
 }
 
+void LinkModel::detect_path_bottlenecks(TimePoint now, Paths& paths) {
+  int slow_path_count = 0;
+  for (auto& path : paths) {
+    PathBottleneckDetector& detector = path->get_bottleneck_detector();
+    if (!detector.is_slow() || detector.has_bottleneck()) continue;
+    for (const auto& other : paths) detector.compare_path(other->get_bottleneck_detector());
+    if (!detector.has_bottleneck()) {
+      slow_path_count += detector.get_rate() < stream_rate_ / 2 ? 1 : 0;
+    } else if (has_slow_paths_ || capacity_.get_median_rate() < get_demand() * PacingRate::kMinRateFactor) {
+      // The model is that of the slow paths.
+      clear_limits(now);
+      burst_sizer_ = {};
+      pacing_search_ = {};
+    }
+  }
+  has_slow_paths_ = slow_path_count > 0 && 2 * slow_path_count >= std::ssize(paths);
+}
+
+// A full downlink drops no request, so if their loss rises too, the link's random loss has, and the baselines are
+// outdated.
+void LinkModel::update_uplink_loss(TimePoint now, Paths& paths) {
+  LossEstimator loss(1);
+  LossEstimator recent_loss(1);
+  for (const auto& path : paths) {
+    loss.merge_packets(path->get_estimates().get_uplink_loss());
+    recent_loss.merge_packets(path->get_estimates().get_recent_uplink_loss());
+  }
+  // One lost request is no evidence, however clean the link was.
+  const auto has_risen_above = [&](double previous_loss) {
+    return detector_.has_unexplained_loss() &&
+           recent_loss.get_loss() - 1 / std::max(recent_loss.get_packet_count(), 1.0) >
+               previous_loss + kLossRiseErrorCount * recent_loss.get_standard_error(previous_loss);
+  };
+  if (has_risen_above(detector_.get_baseline_loss())) {
+    detector_.clear_baseline();
+    pacing_search_.discard_overload(now - kLossRiseDelay);
+  }
+  if (has_risen_above(loss.get_loss())) {
+    for (auto& path : paths) path->get_estimates().restart_uplink_loss();
+  }
+  detector_.set_uplink_loss(loss);
+}
+
+void LinkModel::apply_route_changes(Paths& paths) {
+  for (auto& path : paths) {
+    const std::optional<TimePoint> change_time = path->get_estimates().take_route_change_time();
+    if (!change_time) continue;
+    route_change_time_ = *change_time;
+    pacing_search_.discard_overload(*change_time - kMaxTurnInterval);
+    detector_.discard_delay(*change_time - kMaxTurnInterval);
+  }
+}
+
 void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
+  detect_path_bottlenecks(now, paths);
   absl::InlinedVector<Duration, 12> queue_delays;
-  LossEstimator uplink_loss(1);
   max_common_loss_ = 1;
   for (auto& path : paths) {
     // Senders take turns, so an overflow of the home link hits them unequally.
     if (now < own_loss_time_) path->get_estimates().limit_loss(get_random_loss());
-    uplink_loss.merge_packets(path->get_estimates().get_uplink_loss());
+    if (path->get_bottleneck_detector().has_bottleneck()) continue;
     const LossEstimator& loss = path->get_estimates().get_recent_loss();
     if (loss.get_packet_count() > kPacketsPerPart) max_common_loss_ = std::min(max_common_loss_, loss.get_loss());
     if (loss.get_packet_count() > 0) queue_delays.push_back(path->get_estimates().get_queue_delay());
   }
-  detector_.set_uplink_loss(uplink_loss);
+  update_uplink_loss(now, paths);
   std::ranges::sort(queue_delays);
   if (!queue_delays.empty())
     detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);
+  apply_route_changes(paths);
   update_link_rate(now);
   for (auto& path : paths) path->set_allowed_rate(compute_path_rate(*path, paths));
 }

@@ -36,6 +36,10 @@ class LinkModel {
   }
   // Whether other flows or the home link itself hold the viewer near or below the stream's rate.
   [[nodiscard]] bool is_limited() const;
+  // Whether the link seems too slow for the stream. The latest bursts show that before the capacity does.
+  [[nodiscard]] bool is_slow() const { return has_slow_paths_ || link_rate_ < get_demand(); }
+  // When the route of a path last became longer, or kDistantPast.
+  [[nodiscard]] TimePoint get_route_change_time() const { return route_change_time_; }
   // What the home link carries when no other flow uses it, as far as that is known.
   [[nodiscard]] DataRate get_link_rate() const { return link_rate_; }
   // The rate at which bursts may follow each other. Above 0.
@@ -50,6 +54,8 @@ class LinkModel {
   [[nodiscard]] bool is_policed() const {
     return has_shallow_queue() && capacity_.get_median_rate() > kUnlimitedRate / 2;
   }
+  // Whether there is loss behind it that only bursts can attribute to other flows or to chance.
+  [[nodiscard]] bool needs_loss_probes() const { return has_policer_loss() && !is_bucket_empty(); }
   [[nodiscard]] bool has_shallow_queue() const { return burst_sizer_.is_limited(); }
   // Whether that is so, or the latest bursts suggest it.
   [[nodiscard]] bool may_have_shallow_queue() const { return has_shallow_queue() || burst_sizer_.has_lost_tails(); }
@@ -62,9 +68,14 @@ class LinkModel {
   }
   [[nodiscard]] DataRate get_demand() const { return stream_rate_ / (1 - get_random_loss()); }
   void finish_interval(TimePoint now);
+  [[nodiscard]] bool is_bucket_empty() const;
+  [[nodiscard]] bool has_policer_loss() const { return is_policed() && detector_.has_unexplained_loss(); }
   void detect_policer_contention(TimePoint now);
   void clear_limits(TimePoint now);
   void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
+  void detect_path_bottlenecks(TimePoint now, Paths& paths);
+  void update_uplink_loss(TimePoint now, Paths& paths);
+  void apply_route_changes(Paths& paths);
   void update_link_rate(TimePoint now);
   void relax_idle_flows(TimePoint now, Paths& paths);
   [[nodiscard]] DataRate compute_path_rate(const Path& path, const Paths& paths) const;
@@ -90,8 +101,10 @@ class LinkModel {
   TimePoint activity_time_ = kDistantPast;
   TimePoint relaxation_time_ = kDistantPast;
   TimePoint recovery_time_ = kDistantPast;
+  TimePoint route_change_time_ = kDistantPast;
   double max_common_loss_ = 1;  // That of the cleanest path. More loss on others is their senders'.
   bool is_starting_ = true;     // No part has measured the link yet.
+  bool has_slow_paths_ = false;
   int policed_interval_count_ = 0;
   double flow_count_ = 8;
 };

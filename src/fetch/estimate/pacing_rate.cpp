@@ -16,12 +16,15 @@ constexpr double kMaxRunLoss = 0.7;
 constexpr Duration kOverloadDelay = 30ms;
 constexpr double kLastingDelayRise = 0.002;  // Per second. The viewer's own queue builds up and drains much faster.
 constexpr double kFastGrowth = 1.25;
+// Of the demand. A higher rate may have passed only a policer's full bucket, but a new viewer needs a surplus.
+constexpr double kMaxRestartFactor = 1.5;
 constexpr Duration kHoldDuration = 2s;     // After an overload, the rate does not rise for this long.
 constexpr Duration kOverloadMemory = 30s;  // And it rises slowly for this long.
 
 }  // namespace
 
 void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate demand, double random_loss) {
+  demand_ = demand;
   if (window_.start_time == kNever || sample.send_time < overload_time_) {
     window_ = {now, sample.send_time};
     return;
@@ -59,6 +62,10 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
     if (!was_overloaded && now - overload_time_ > kOverloadMemory) return;
     // At the stream's own rate, the cause is not the backlog's.
     if (kMaxIpPacketSize * window.packet_count / send_duration < demand * 1.2 && !sample.is_train) return;
+    if (now - overload_time_ > kOverloadMemory) {
+      first_overload_time_ = now;
+      previous_rate_ = rate_;
+    }
     rate_ = carried_rate / kGrowth;
     overload_time_ = now;
   } else if (now - overload_time_ > kHoldDuration) {
@@ -67,8 +74,15 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
 }
 
 void PacingRate::restart_search(TimePoint now) {
-  rate_ = {};
-  overload_time_ = now;
+  rate_ = std::min(rate_, demand_ * kMaxRestartFactor);
+  overload_time_ = now - kHoldDuration;  // The bursts were too long, but no rate has failed yet.
+  first_overload_time_ = kDistantPast;
+}
+
+void PacingRate::discard_overload(TimePoint change_time) {
+  if (first_overload_time_ <= change_time) return;
+  rate_ = std::max(rate_, previous_rate_);
+  overload_time_ = first_overload_time_ = kDistantPast;
 }
 
 DataRate PacingRate::get_rate(TimePoint now, DataRate demand, DataRate expected_rate) const {

@@ -15,8 +15,10 @@ class PacingRate {
 
   // `demand` is the rate of the stream and its repairs, and `random_loss` the loss ratio that no rate avoids.
   void add_burst(TimePoint now, const BurstSample& sample, DataRate demand, double random_loss);
-  // Forgets the rate, when bursts turn out to overflow the link.
+  // Forgets a high rate, when bursts turn out to overflow the link.
   void restart_search(TimePoint now);
+  // Takes back an overload since `change_time`, when the link's delay or random loss turns out to have risen then.
+  void discard_overload(TimePoint change_time);
 
   // `expected_rate` is presumed to pass unless the link has recently been overloaded.
   [[nodiscard]] DataRate get_rate(TimePoint now, DataRate demand, DataRate expected_rate) const;
@@ -36,10 +38,13 @@ class PacingRate {
   Window window_;
   LossEstimator run_loss_{200};  // Of packets that follow a lost one. An overflow takes tails, which do not count.
   DataRate rate_;
+  DataRate demand_;
   Duration lasting_delay_{};  // The part of the queueing delay that is other flows', or a longer route's.
   Duration own_delay_{};
   bool is_overloaded_ = false;  // In the last window.
   TimePoint overload_time_ = kDistantPast;
+  TimePoint first_overload_time_ = kDistantPast;  // Of those that are remembered.
+  DataRate previous_rate_;                        // Before that.
 };
 
 }  // namespace braidcast

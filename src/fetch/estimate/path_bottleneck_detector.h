@@ -29,13 +29,14 @@ class PathBottleneckDetector {
     Duration duration{};  // That the bursts took to arrive.
     bool has_bottleneck = false;
   };
-  struct FastBurst {
+  struct Sample {
     TimePoint time = kDistantPast;
     DataRate rate;
   };
 
   SlowRun slow_run_;
-  std::array<FastBurst, 3> fast_bursts_;  // Since the last slow one, newest first. Jitter may compress one or two.
+  std::array<Sample, 3> samples_;  // Newest first. Jitter may compress one or two bursts.
+  TimePoint first_sample_time_ = kNever;
 };
 
 }  // namespace braidcast

@@ -14,6 +14,7 @@ constexpr double kTrainSizeFactor = 0.6;      // Of a burst's size. A train's lo
 constexpr Duration kArrivalTimeError = 20ms;
 // Trains measure nothing, so a burst follows this many of their packets.
 constexpr int kProbeIntervalPacketCount = 100;
+constexpr int kLossProbeIntervalPacketCount = 20;
 
 }  // namespace
 
@@ -33,7 +34,9 @@ std::pair<TimePoint, int> BurstPlanner::find_period(TimePoint earliest_time, Dur
 }
 
 bool BurstPlanner::is_train() const {
-  return state_.link.needs_trains() && train_packet_count_ < kProbeIntervalPacketCount;
+  return state_.link.needs_trains() &&
+         train_packet_count_ <
+             (state_.link.needs_loss_probes() ? kLossProbeIntervalPacketCount : kProbeIntervalPacketCount);
 }
 
 int BurstPlanner::get_max_packet_count() const {

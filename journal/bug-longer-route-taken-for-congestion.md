@@ -1,0 +1,27 @@
+# A longer route, or a seeder's reboot, passed for congestion
+
+**Found by** an independent test of recovery: `link_change_skips_segments`, `rebooted_seeders_look_like_congestion` and
+`changing_links_search`. When loss and round trip rose together, a quarter of the viewers skipped, from 12 s later.
+
+**Cause.** A path's base one-way delay rose by only 0.3 ms a second, and outlived its seeder's process. Any step, also that
+of a rebooted clock, was a standing queue for minutes. No loss baseline is learned behind a queue, so the new random loss went
+into the TCP-friendly equation.
+
+**Fix.** A new process resets the base delay. A delay that all bursts exceed for 1.5 s, or 3 s below 20 ms, is a longer route if it is constant, or
+if the requests have it too; a download's queue is neither. The verdicts since the step are then taken back, and the base
+round trips of paths and tickets follow. If the requests' loss rises with the downlink's, the baseline starts again.
+
+**What failed** (simulated).
+- Raising only the base delay left 60 skips of 600 behind queues of 5 to 15 ms. The verdict outlived it, and new senders had
+  the old round trip from their tickets, so their bursts collided.
+- Trusting a path's first Status over its ticket took a narrow link's queue for the route.
+- Restarting the baseline on the requests' loss alone, and following steps within the jitter, also acted on links that had
+  not changed, and two fault tests failed.
+
+**Cost.** A queue of other flows in both directions at once passes for a route. Only its overflows then show it, as for a
+viewer that joins behind it.
+
+**Open.** More delay and loss in the downlink alone still pass for a queue if the link has jitter: 32 skips of 600 with 230 ms
+more, 10% loss and 30 ms of jitter.
+
+**Tests.** `RouteChangeTest`, `LinkChangeTest.LongerRoute*`, and `bench/search_scenarios.py --ranges links`.

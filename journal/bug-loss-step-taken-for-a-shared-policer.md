@@ -1,0 +1,25 @@
+# A rise of random loss passed for other flows behind a policer
+
+**Found by** an independent test of recovery: `loss_step_skips_behind_short_seeder_queues`.
+
+**Cause.** A seeder's bursts take 6 ms of its cap, so an uplink queue of 3 ms drops their tails. The viewer sees a policer.
+Since 1a72713, which added the rule (found by reading, not by bisection), all loss beyond that of the requests then means other flows, and the requests' loss was
+averaged over a minute. A real policer had the same fault.
+
+**Fix.** The verdict also needs bursts that lose more of their tails than of their heads, as in an empty bucket and never by
+chance. Among trains, bursts are five times as frequent while that is undecided. The requests' loss starts again when it rises.
+
+New viewers of such seeders also lost 30% for 3 s, because a job that leaves in several bursts often keeps its own tail. The
+tail of its first burst now counts too: 40 skips of 73,696 became 11, in 80 simulated starts with 3 ms queues. After an
+overflow, the pacing search keeps up to 1.5 times the demand: 15 skips of 32,477 became 7 on distant, lossy, shallow links.
+
+**What failed** (simulated).
+- Without a margin of one standard error, chance passed the test of the tails within seconds.
+- Frequent bursts also after the verdict raised the overhead behind a policer of 3 Mbit/s from 26 to 40%.
+- Keeping bursts from growing while tails are lost gained nothing. Delaying a lagging start by 3 s in place of 2 removed
+  10 skips, but viewers then played 660 segments fewer.
+
+**Open.** Viewers of seeders with queues of 3 to 5 ms can still skip in their first seconds. With those queues, loss in the
+downlink alone can still pass for other flows: up to 9 skips of 600.
+
+**Tests.** `LinkChangeTest.MoreLossBehind*`, `SplitOverflowTest`.

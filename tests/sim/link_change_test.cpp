@@ -1,0 +1,121 @@
+// Links that change while viewers play, and that still carry the stream afterward.
+#include <fmt/core.h>
+
+#include <map>
+
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+constexpr TrueTime kChangeTime = 12s;
+
+// Affects only the packets to the viewer, which no fault of a scenario does.
+struct DownlinkChange {
+  Duration delay{};
+  double loss = 0;
+  std::optional<DataRate> path_rate;  // Of each path from a seeder that is a sender at kChangeTime.
+};
+
+class ChangedDownlink final : public WrappedNode {
+ public:
+  ChangedDownlink(const NodeContext& context, NodeOutput& output, DownlinkChange change)
+      : WrappedNode(context, output), change_(change), random_(context.index) {}
+
+  void emit_event(Event event) override {
+    if (const auto* sender = std::get_if<SenderEvent>(&event); sender != nullptr && get_true_time() < kChangeTime) {
+      idle_times_.erase(sender->sender);
+      if (sender->is_added) idle_times_[sender->sender] = kDistantPast;
+    }
+    WrappedNode::emit_event(std::move(event));
+  }
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (get_true_time() < kChangeTime) return WrappedNode::receive_datagram(now, datagram);
+    if (random_.draw_bernoulli(change_.loss)) return;
+    TimePoint departure_time = now;
+    if (const auto path = idle_times_.find(datagram.source); change_.path_rate && path != idle_times_.end()) {
+      if (path->second > now + kMaxIpPacketSize * kQueuePacketCount / *change_.path_rate) return;
+      departure_time = std::max(path->second, now) + DataSize{std::ssize(datagram.payload)} / *change_.path_rate;
+      path->second = departure_time;
+    }
+    queue_.emplace(departure_time + change_.delay,
+                   std::pair{datagram.source, Bytes(datagram.payload.begin(), datagram.payload.end())});
+  }
+
+  void process_timeouts(TimePoint now) override {
+    for (; !queue_.empty() && queue_.begin()->first <= now; queue_.erase(queue_.begin())) {
+      const auto& [source, payload] = queue_.begin()->second;
+      WrappedNode::receive_datagram(now, {source, payload});
+    }
+    if (WrappedNode::get_next_timeout() <= now) WrappedNode::process_timeouts(now);
+  }
+
+  [[nodiscard]] TimePoint get_next_timeout() const override {
+    return std::min(WrappedNode::get_next_timeout(), queue_.empty() ? kNever : queue_.begin()->first);
+  }
+
+ private:
+  static constexpr int kQueuePacketCount = 30;
+
+  DownlinkChange change_;
+  Random random_;
+  absl::flat_hash_map<Endpoint, TimePoint> idle_times_;  // Of the slow paths.
+  std::multimap<TimePoint, std::pair<Endpoint, Bytes>> queue_;
+};
+
+// The viewers' links are clean and near at first.
+ViewerMetrics simulate_change(std::string_view seeder_keys, std::string_view viewer_keys, std::string_view fault_keys,
+                              const SimulationOptions& options = {}) {
+  const std::string fault = fmt::format(R"({{action = "set_link", target = "home", count = "all", at_s = {}, {}}})",
+                                        kChangeTime / 1s, fault_keys);
+  const World world(parse_scenario(fmt::format(R"(duration_s = 40
+      seeders = [{{name = "edge", count = 12, upload_cap_mbps = 60, {}}}]
+      viewers = [{{name = "home", join_s = [0, 3], rtt_ms = [20, 60], {}}}]
+      faults = [{}])",
+                                               seeder_keys, viewer_keys, fault_keys.empty() ? "" : fault)));
+  const Report report = run_simulation(world, options);
+  EXPECT_TRUE(check_report(report));
+  return report.total;
+}
+
+ViewerMetrics simulate_downlink_change(const DownlinkChange& change, std::string_view seeder_keys = "queue_ms = 20",
+                                       std::string_view viewer_keys = "count = 10") {
+  return simulate_change(seeder_keys, viewer_keys, "", {.wrap_node = wrap_group<ChangedDownlink>("home", change)});
+}
+
+TEST(LinkChangeTest, LongerRouteWithMoreLossIsNotCongestion) {
+  EXPECT_EQ(simulate_change("queue_ms = 20", "count = 20, jitter_ms = [0, 30]", "loss_percent = 10, rtt_ms = 290")
+                .skipped_segments,
+            0);
+}
+
+TEST(LinkChangeTest, LongerRouteWithMoreLossInOneDirectionIsNotCongestion) {
+  EXPECT_EQ(simulate_downlink_change({.delay = 230ms, .loss = 0.1}).skipped_segments, 0);
+}
+
+TEST(LinkChangeTest, MoreLossBehindShortSeederQueuesIsNotCongestion) {
+  EXPECT_EQ(simulate_change("queue_ms = 3", "count = 20", "loss_percent = 8, rtt_ms = 250").skipped_segments, 0);
+}
+
+TEST(LinkChangeTest, MoreLossBehindAPolicerOrAShortQueueIsNotCongestion) {
+  for (const std::string_view type : {"policer", "drop_tail"}) {
+    const std::string keys = fmt::format("count = 8, downlink_mbps = 12, queue_ms = [5, 20], queue_type = '{}'", type);
+    EXPECT_EQ(simulate_change("queue_ms = 20", keys, "loss_percent = 8, rtt_ms = 250").skipped_segments, 0) << type;
+    EXPECT_EQ(simulate_downlink_change({.delay = 200ms, .loss = 0.08}, "queue_ms = 20", keys).skipped_segments, 0)
+        << type;
+  }
+}
+
+TEST(LinkChangeTest, SendersWithSlowPathsAreReplaced) {
+  for (const double rate_mbps : {0.8, 3.0}) {
+    EXPECT_EQ(simulate_downlink_change({.path_rate = DataRate::from_mbps(rate_mbps)}).skipped_segments, 0) << rate_mbps;
+  }
+}
+
+TEST(LinkChangeTest, TrialsOfOtherSeedersBackOffOnANarrowHomeLink) {
+  EXPECT_LT(simulate_change("queue_ms = 20", "count = 10", "downlink_mbps = 3").sender_changes_per_viewer_s, 0.25);
+}
+
+}  // namespace
+}  // namespace braidcast

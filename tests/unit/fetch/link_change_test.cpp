@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "common/random.h"
+#include "fetch/estimate/burst_sizer.h"
+#include "fetch/path.h"
+
+namespace braidcast {
+namespace {
+
+class RouteChangeTest : public testing::Test {
+ protected:
+  RouteChangeTest() {
+    path.open_connection({}, {.rtt = 40ms}, {});
+    add_delays(20ms, 20ms, 0ms);
+  }
+
+  // Measures the path for 5 s, and returns its queueing delay. Each delay is up to `variation` longer.
+  Duration add_delays(Duration downlink_delay, Duration uplink_delay, Duration variation) {
+    PathEstimates& estimates = path.get_estimates();
+    for (const TimePoint end_time = now + 5s; now < end_time; now += 250ms) {
+      const Duration downlink_sample = downlink_delay + random.draw_between(0us, variation);
+      const Duration uplink_sample = uplink_delay + random.draw_between(0us, variation);
+      estimates.add_rtt(downlink_sample + uplink_sample);
+      estimates.add_request_delay(now, uplink_sample.count());
+      estimates.add_one_way_delay(now, downlink_sample.count());
+    }
+    return estimates.get_queue_delay();
+  }
+
+  Path path{{}, 1, {}, false, {}};
+  TimePoint now{};
+  Random random{1};
+};
+
+TEST_F(RouteChangeTest, ConstantDelayIsTheRoutes) {
+  EXPECT_LT(add_delays(220ms, 20ms, 0ms), 1ms);
+  EXPECT_NEAR(to_milliseconds(path.get_estimates().get_base_rtt()), 240, 2);
+}
+
+TEST_F(RouteChangeTest, VaryingDelayOfBothDirectionsIsTheRoutes) { EXPECT_LT(add_delays(140ms, 140ms, 30ms), 30ms); }
+
+TEST_F(RouteChangeTest, VaryingDelayOfTheDownlinkIsAQueue) { EXPECT_GT(add_delays(140ms, 20ms, 30ms), 120ms); }
+
+TEST_F(RouteChangeTest, DelayBeyondTheRoundTripIsAClockStep) {
+  EXPECT_LT(add_delays(20ms + 5s, 20ms - 5s, 30ms), 30ms);
+}
+
+TEST_F(RouteChangeTest, OnlyANewProcessHasANewClockOffset) {
+  constexpr std::uint32_t kDelayUs = 600'000'000;
+  path.open_connection(now, {}, {});
+  EXPECT_GT(path.get_estimates().add_one_way_delay(now, kDelayUs), 599s);
+  path.open_connection(now, {.process_id = 1}, {});
+  EXPECT_EQ(path.get_estimates().add_one_way_delay(now, kDelayUs), 0s);
+  EXPECT_EQ(path.get_estimates().get_queue_delay(), 0s);
+}
+
+TEST(SplitOverflowTest, LostTailsOfTheSendersFirstBurstsLowerTheLimit) {
+  BurstSizer sizer;
+  const BurstSample sample{.requested = 0xffff, .received = 0xfc3f, .is_split = true, .sender_burst_size = 10};
+  for (int index = 0; index < 7; ++index) sizer.add_burst({}, sample);
+  EXPECT_EQ(sizer.get_max_burst_size(), 6);
+}
+
+class PathBottleneckDetectorTest : public testing::Test {
+ protected:
+  void add_bursts(PathBottleneckDetector& detector, int burst_count, double rate_mbps) {
+    for (int index = 0; index < burst_count; ++index) {
+      detector.add_burst(now += 100ms, kMaxIpPacketSize * 20, DataRate::from_mbps(rate_mbps), DataRate::from_mbps(5));
+      path.compare_path(other_path);
+    }
+  }
+
+  PathBottleneckDetector path;
+  PathBottleneckDetector other_path;
+  TimePoint now{};
+};
+
+TEST_F(PathBottleneckDetectorTest, NeedsThreeFastBurstsBetweenSlowOnes) {
+  add_bursts(path, 2, 1);
+  add_bursts(other_path, 2, 50);
+  add_bursts(path, 1, 1);
+  EXPECT_FALSE(path.has_bottleneck());
+  add_bursts(other_path, 1, 50);
+  add_bursts(path, 1, 1);
+  EXPECT_TRUE(path.has_bottleneck());
+  add_bursts(path, 1, 50);
+  EXPECT_FALSE(path.has_bottleneck());
+}
+
+TEST_F(PathBottleneckDetectorTest, IgnoresChangesOfTheHomeLink) {
+  add_bursts(other_path, 3, 50);
+  add_bursts(path, 3, 1);
+  add_bursts(other_path, 3, 50);
+  EXPECT_FALSE(path.has_bottleneck());
+}
+
+}  // namespace
+}  // namespace braidcast
