@@ -15,6 +15,8 @@ constexpr Duration kRecoveryDuration = 10s;
 // The oldest segment that is kept at the end of a longer fault, and after the skip of a required segment.
 constexpr Duration kMaxResumedAge = 1500ms;
 constexpr Duration kMaxAgeAfterSkip = 2500ms;
+// A viewer that is served first after a fault is on time only until the others arrive, which must not move its cutoff.
+constexpr Duration kMinFaultDuration = 2s;
 
 // The lag, as a fraction of the live delay, up to which a viewer is on time.
 constexpr double kOnTimeLagFraction = 0.2;
@@ -69,7 +71,9 @@ void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePo
   // The handshakes of a restart take over a second of a busy pool's CPU time.
   const bool expects_backlog = utilization_ > kBusyUtilization && has_pool_restarted(state);
   if (!has_cpu_backlog(state) && !expects_backlog) {
-    if (compute_lag_fraction(now, state) > kOnTimeLagFraction) return;
+    const bool is_fault_recent = (reset_time_ != kNever && now < reset_time_ + kMinFaultDuration) ||
+                                 now < cutoff_time_ - kRecoveryIngestLimit + kMinFaultDuration;
+    if (is_fault_recent || compute_lag_fraction(now, state) > kOnTimeLagFraction) return;
     on_time_receipt_time_ = last_packet_time;
     utilization_ = compute_mean_utilization(state.paths);
     has_backlog_ = false;

@@ -47,8 +47,10 @@ TimePoint compute_due_time(const FetchState& state, const Download& download, Ti
 }
 
 // In a long backlog all lossy viewers reach their last rounds, and their copies would take the CPU time that drains it.
-int compute_cpu_copy_limit(const FetchState& state, int round_count) {
-  if (state.pool_delay > kLongPoolDelay) return round_count <= 1 ? kCpuBacklogCopyCount : 1;
+// Few segments after the cutoff come that late, so they are exempt.
+int compute_cpu_copy_limit(const FetchState& state, int round_count, bool is_required) {
+  if (state.pool_delay > kLongPoolDelay && !(is_required && round_count <= 2))
+    return round_count <= 1 ? kCpuBacklogCopyCount : 1;
   if (!has_cpu_backlog(state) || round_count <= 1) return kMaxCopyCount;
   return round_count == 2 ? kCpuBacklogCopyCount : 1;
 }
@@ -135,7 +137,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                  1);
   if (state.link.get_pacing_rate() < state.profile.get_rate() * 2)
     batch.max_copy_count = std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count));
-  batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count));
+  const bool is_required = state.backlog_cutoff.is_required(download);
+  batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
@@ -151,7 +154,8 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
   }
   if (has_cpu_backlog(state)) {
     const TimePoint batched_time = std::min(download.loss_time, now) + kMaxWaitDuration;
-    batch.due_time = std::max(batch.due_time, std::min(batched_time, final_time - state.round_duration * 3 / 2));
+    const Duration reserve = scale_duration(state.round_duration, is_required ? 2.5 : 1.5);
+    batch.due_time = std::max(batch.due_time, std::min(batched_time, final_time - reserve));
   }
   return batch;
 }
