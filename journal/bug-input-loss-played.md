@@ -23,7 +23,8 @@ were due before it have confirmed it.
 - The loss of only null packets was ignored on purpose. An exact PCR shows it, so it is a gap too.
 
 **Cost.** Up to a keyframe interval per loss; docs/encoders.md has the figures. By construction, plain UDP input reaches
-the seeders up to 420 ms later, and typically by half the interval of its audio PES packets. Deadlines do not move.
+the seeders up to 420 ms later, and typically by half the interval of its audio PES packets. Deadlines do not move;
+see [the wait at a segment's end](bug-udp-hold-delays-publication.md).
 
 **What remains.** `udp_loss_of_16_packets_unreported` cannot be fixed in the transport stream: `UndetectableFaultTest`
 builds two sources that give the same datagrams at the same times. The property test, run once with 940 seeds and five

@@ -9,7 +9,9 @@ cannot know whether the video will return, or with which kind of picture.
 video up to a keyframe, as `no_keyframe`. To refuse such entry points for some seconds would only have moved the fault to
 longer pauses.
 
-**Cost.** That viewer also loses the audio of the skipped segments. A player that connects to a running viewer during the
-pause still gets those pictures.
+**Cost.** That viewer also loses the audio of the skipped segments. The queue of an HTTP player or page that
+connects to a running viewer during the pause applies the same rule. An HLS player still gets those pictures, because
+it shares its playlist with players that need them.
 
-**Tests.** `KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.
+**Tests.** `StreamHubTest.PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyframe`,
+`KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.

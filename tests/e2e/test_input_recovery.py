@@ -24,17 +24,41 @@ def check_srt_close(deployment, viewer, path):
     assert compute_frame_checksums(viewer.output_path)[:frame_count] == compute_frame_checksums(path)[:frame_count]
 
 
+def send_clip(address, media, start_s=0, end_s=CLIP_DURATION_S):
+    host, port = address.split(":")
+    interval_s = CLIP_DURATION_S * DATAGRAM_SIZE / len(media)
+    with socket.socket(type=socket.SOCK_DGRAM) as output:
+        for index, offset in enumerate(range(0, len(media), DATAGRAM_SIZE)):
+            if start_s <= index * interval_s < end_s:
+                output.sendto(media[offset:offset + DATAGRAM_SIZE], (host, int(port)))
+                time.sleep(interval_s)
+
+
+def check_srt_reconnection(deployment, viewer, path):
+    """A relay restarts within a group of pictures, so neither connection's sequence numbers show the loss."""
+    srt_address, udp_address = allocate_address(), allocate_address()
+    publisher = start_network_publisher(deployment, f"srt://{srt_address}")
+    for start_s, end_s in ((0, 2.3), (2.7, CLIP_DURATION_S)):
+        relay = deployment.start_process("srt", ["srt-live-transmit", f"udp://{udp_address}",
+                                                 f"srt://{srt_address}?mode=listener"])
+        relay.wait_for_log("Accepted SRT target connection")
+        send_clip(udp_address, path.read_bytes(), start_s, end_s)
+        if start_s == 0:
+            relay.send_signal(signal.SIGKILL)
+            publisher.wait_for_log(r"connection with \S+ closed")
+    publisher.wait_for_log("input has a gap")
+    wait_until(lambda: len(viewer.read_events("played")) >= CLIP_DURATION_S - 1, "playback after the gap")
+    assert viewer.read_events("skipped")
+
+
 def check_srt_sender(deployment, viewer, path, options, outage_s=0):
-    srt_address, (host, port) = allocate_address(), allocate_address().split(":")
+    srt_address, udp_address = allocate_address(), allocate_address()
     publisher = start_network_publisher(deployment, f"srt://{srt_address}?mode=listener")
-    sender = deployment.start_process("srt", ["srt-live-transmit", f"udp://{host}:{port}",
+    sender = deployment.start_process("srt", ["srt-live-transmit", f"udp://{udp_address}",
                                               f"srt://{srt_address}?{options}"])
     sender.wait_for_log("SRT target connected")
     media = path.read_bytes()
-    with socket.socket(type=socket.SOCK_DGRAM) as output:
-        for offset in range(0, len(media), DATAGRAM_SIZE):
-            output.sendto(media[offset:offset + DATAGRAM_SIZE], (host, int(port)))
-            time.sleep(CLIP_DURATION_S * DATAGRAM_SIZE / len(media))
+    send_clip(udp_address, media)
     sender.send_signal(signal.SIGSTOP)
     time.sleep(outage_s)
     sender.send_signal(signal.SIGCONT)
@@ -50,6 +74,7 @@ def test_srt_delivers_what_it_has_received(tmp_path):
                     "-muxrate", "400k", path], check=True)
     checks = {
         "close": lambda *roles: check_srt_close(*roles, path),
+        "reconnection": lambda *roles: check_srt_reconnection(*roles, path),
         "untimed_delivery": lambda *roles: check_srt_sender(*roles, path, "tsbpdmode=0"),
         "outage": lambda *roles: check_srt_sender(*roles, path, "latency=10000&peeridletimeo=30000", outage_s=7),
     }

@@ -5,13 +5,16 @@ namespace braidcast {
 bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   const std::lock_guard lock(mutex_);
   if (segment.media->empty()) return true;
-  segment.follows_gap |= is_dropping_;
+  segment.follows_gap |= has_gap_;
   if (is_dropping_) {
     is_dropping_ = !entries_.empty() || !segment.flags.starts_with_keyframe;
   } else if (!entries_.empty()) {
     is_dropping_ = has_lag(now, kMaxLag) || size_ + segment.media->size() > kMaxSize;
   }
-  if (is_dropping_ || is_closed_) return false;
+  const bool is_video_keyframe = segment.flags.starts_with_keyframe && !segment.flags.is_video_paused;
+  has_references_ = !is_dropping_ && (has_references_ || is_video_keyframe);
+  has_gap_ = is_dropping_ || (!has_references_ && !segment.flags.is_video_paused);
+  if (has_gap_ || is_closed_) return false;
   size_ += segment.media->size();
   entries_.push_back({now, std::move(segment)});
   changed_.notify_one();

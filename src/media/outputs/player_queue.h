@@ -18,8 +18,12 @@ class PlayerQueue {
   static constexpr Duration kMaxLag = 2500ms;
   static constexpr std::size_t kMaxSize = 4 * kMaxSegmentSize;
 
+  // `has_references` means that the player has the pictures before its first segment.
+  explicit PlayerQueue(bool has_references = true) : has_references_(has_references) {}
+
   // Returns false if the segment is dropped: from when the player lags by kMaxLag or kMaxSize until it has read
-  // everything and a segment starts with a keyframe. Playback thus resumes at the live edge.
+  // everything and a segment starts with a keyframe. Playback thus resumes at the live edge. A player that starts or
+  // resumes while the video pauses gets that video from its next keyframe.
   bool push_segment(SteadyTime now, PlayerSegment segment);
   // Returns whether the player lags by over `max_lag`, and then drops all segments but the one that it is reading.
   bool drop_stalled_segments(SteadyTime now, Duration max_lag);
@@ -46,7 +50,9 @@ class PlayerQueue {
   std::condition_variable changed_;
   std::deque<Entry> entries_;
   std::size_t size_ = 0;
+  bool has_references_;
   bool is_dropping_ = false;
+  bool has_gap_ = false;  // The previous segment was dropped.
   bool is_closed_ = false;
 };
 

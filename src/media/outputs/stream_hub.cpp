@@ -89,7 +89,7 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool 
   const auto suspended = std::ranges::find(suspended_players_, client, &SuspendedPlayer::client);
   const bool resumes_player = start_point == StartPoint::kRecentBreak && suspended != suspended_players_.end();
   if (is_closed_ || (players_.size() >= kMaxPlayerCount && !resumes_player)) return nullptr;
-  auto queue = std::make_shared<PlayerQueue>();
+  auto queue = std::make_shared<PlayerQueue>(false);
   players_.push_back({queue, is_page});
   if (resumes_player) {
     resume_player(players_.back(), *suspended->queue, now);

@@ -14,6 +14,7 @@ constexpr std::size_t kMaxSenderCount = 8;
 // A sender of plain MPEG-TS can change to RTP only after a pause this long.
 constexpr Duration kMinRestartDuration = 300ms;
 constexpr Duration kMaxCopyLag = 1s;
+constexpr Duration kMaxCopyJitter = 250ms;
 
 }  // namespace
 
@@ -40,7 +41,7 @@ bool Feed::claim_message(const SenderMessage& message, const std::optional<RtpPa
 
 void Feed::merge_feed(const Feed& copy) {
   senders_.insert(copy.senders_.begin(), copy.senders_.end());
-  if (rtp_) rtp_->expect_copies();
+  if (rtp_ && copy.rtp_) rtp_->merge_receiver(*copy.rtp_);
 }
 
 void Feed::receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet) {
@@ -75,10 +76,12 @@ TimePoint Feed::get_alignment_time() const {
 }
 
 void Feed::continue_from(const Feed& previous) {
-  // An encoder that restarts with the same file sends the same bytes again.
+  // An encoder that restarts with the same file sends the same bytes again. Only the lag tells it from a copy that
+  // starts to arrive after `previous` has stopped, because the start of `previous` may be missing.
+  const Duration max_lag = has_overlap(previous) ? Duration::max() : kMaxCopyLag + kMaxCopyJitter;
   const bool is_replay = !has_overlap(previous) && index_.has_same_start(previous.index_) &&
                          first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
-  const auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_);
+  const auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);
   // Filler that went on after the media is not part of the shared stream.
   const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;
   const std::int64_t end_offset = has_stopped ? previous.index_.get_size() : previous.media_end_offset_;

@@ -30,7 +30,7 @@ class Feed {
   // Returns whether `message` belongs to this feed. Forgets a sender that turns out not to send a copy.
   bool claim_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);
   [[nodiscard]] bool has_received(const RtpPacket& packet) const { return rtp_ && rtp_->has_received(packet); }
-  // Takes over the senders of `copy`, which carries the same RTP stream.
+  // Takes over the senders and the waiting packets of `copy`, which carries the same RTP stream.
   void merge_feed(const Feed& copy);
 
   void receive_message(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet);

@@ -58,6 +58,16 @@ bool RtpReceiver::has_received(const RtpPacket& packet) const {
   return entry != digests_.end() && entry->second == packet.digest;
 }
 
+void RtpReceiver::merge_receiver(const RtpReceiver& copy) {
+  expect_copies();
+  for (const auto& [number, run] : copy.payloads_) {
+    const auto digest = copy.digests_.find(static_cast<std::uint16_t>(number));
+    if (digest == copy.digests_.end()) continue;
+    receive_packet(run.ingest_time,
+                   {.sequence_number = digest->first, .payload = run.packets, .digest = digest->second});
+  }
+}
+
 void RtpReceiver::receive_packet(TimePoint now, const RtpPacket& packet) {
   const std::int64_t number = extend_sequence_number(packet);
   if (is_on_probation_) next_sequence_number_ = std::min(next_sequence_number_, number);

@@ -41,8 +41,8 @@ class RtpReceiver {
   [[nodiscard]] bool has_conflict(const RtpPacket& packet) const {
     return digests_.contains(packet.sequence_number) && !has_received(packet);
   }
-  // Records that a second copy of the stream arrives. Its path may return after an outage of any length.
-  void expect_copies() { merge_end_time_ = kNever; }
+  // Adds the waiting packets of `copy`. They are all that it has received if it is younger than kMergeTimeout.
+  void merge_receiver(const RtpReceiver& copy);
 
   void receive_packet(TimePoint now, const RtpPacket& packet);
   // Returns the next payload, if it is in sequence or has waited until `now` in vain.
@@ -57,6 +57,8 @@ class RtpReceiver {
   }
 
  private:
+  // Records that a second copy of the stream arrives. Its path may return after an outage of any length.
+  void expect_copies() { merge_end_time_ = kNever; }
   [[nodiscard]] std::int64_t extend_sequence_number(const RtpPacket& packet) const;
 
   std::int64_t next_sequence_number_;  // Extended beyond 16 bits.

@@ -200,7 +200,7 @@ class SrtSource : public NetworkSource {
             start_detached_task([url = url_] { return list_listener_hosts(url, list_interface_addresses); });
       }
       if (should_connect) address_ = url_.resolve_address();
-    } catch (const std::exception& error) {  // Also that of a thread that cannot be created.
+    } catch (const std::exception& error) {
       report_problem(Problem::kSocket, error.what());
     }
     if (should_connect) start_connection();

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kDigestLifetime = 1s;
 constexpr std::int64_t kCounterPeriod = 16 * kTsPacketSize;
 constexpr std::int64_t kInfinitePeriod = INT64_MAX / 2;
+constexpr int kMinAdvanceCount = 2;  // A muxer that sends each packet twice reaches 1.
 
 }  // namespace
 
@@ -19,12 +20,36 @@ DuplicateFilter::Verdict DuplicateFilter::read_datagram(TimePoint now, ByteView 
   for (; !expiry_times_.empty() && expiry_times_.front().first <= now; expiry_times_.pop_front()) {
     end_offsets_.erase(expiry_times_.front().second);
   }
-  const auto [entry, is_new] = end_offsets_.try_emplace(hash_bytes(datagram));
-  if (offset_ < entry->second) return Verdict::kDuplicate;
-  if (is_new) expiry_times_.emplace_back(now + kDigestLifetime, entry->first);
-  entry->second = offset_ + compute_min_period(datagram.subspan(std::min(packet_offset, datagram.size())));
+  const std::size_t digest = hash_bytes(datagram);
+  const auto [entry, is_new] = end_offsets_.try_emplace(digest);
+  if (offset_ < entry->second || (!is_new && repeats_counter(datagram, digest))) return Verdict::kDuplicate;
+  if (is_new) expiry_times_.emplace_back(now + kDigestLifetime, digest);
+  const ByteView packets = datagram.subspan(std::min(packet_offset, datagram.size()));
+  record_counters(packets, digest);
+  entry->second = offset_ + compute_min_period(packets);
   offset_ += std::ssize(datagram);
   return is_new ? Verdict::kNew : Verdict::kRepeated;
+}
+
+bool DuplicateFilter::repeats_counter(ByteView datagram, std::size_t digest) const {
+  if (datagram.empty() || datagram.size() % kTsPacketSize != 0 || std::ssize(datagram) >= kCounterPeriod) return false;
+  const TsPacket packet(datagram.data());
+  const auto state = pids_.find(packet.get_pid());
+  // Filler data starts no unit. A muxer that starts again repeats the counter 0, but only after other datagrams.
+  return state != pids_.end() && state->second.digest == digest && state->second.advance_count == kMinAdvanceCount &&
+         packet.starts_unit() && (packet.get_continuity_counter() != 0 || digest == last_digest_);
+}
+
+void DuplicateFilter::record_counters(ByteView packets, std::size_t digest) {
+  last_digest_ = digest;
+  if (!has_sync_bytes(packets)) return;
+  visit_packets(packets, [&](TsPacket packet) {
+    if (packet.get_pid() == kNullPid || packet.get_payload().empty()) return;
+    PidState& state = pids_[packet.get_pid()];
+    const std::uint8_t counter = packet.get_continuity_counter();
+    const bool is_consecutive = !ts_check_discontinuity(counter, state.counter);
+    state = {counter, is_consecutive ? std::min(state.advance_count + 1, kMinAdvanceCount) : 0, digest};
+  });
 }
 
 std::int64_t DuplicateFilter::compute_min_period(ByteView packets) {

@@ -17,6 +17,15 @@ class DuplicateFilter {
   Verdict read_datagram(TimePoint now, ByteView datagram, std::size_t packet_offset);
 
  private:
+  struct PidState {
+    std::uint8_t counter = 0;
+    int advance_count = 0;   // Of the latest packets that had consecutive counters.
+    std::size_t digest = 0;  // Of its latest datagram.
+  };
+
+  // Whether `datagram` repeats the latest one of a PID whose counter otherwise advances.
+  [[nodiscard]] bool repeats_counter(ByteView datagram, std::size_t digest) const;
+  void record_counters(ByteView packets, std::size_t digest);
   // Returns how many bytes after the start of `packets` an intact stream can have them again.
   std::int64_t compute_min_period(ByteView packets);
 
@@ -25,6 +34,8 @@ class DuplicateFilter {
   std::unordered_map<std::size_t, std::int64_t> end_offsets_;
   std::deque<std::pair<TimePoint, std::size_t>> expiry_times_;
   std::int64_t offset_ = 0;
+  std::unordered_map<std::uint16_t, PidState> pids_;
+  std::size_t last_digest_ = 0;
 };
 
 }  // namespace braidcast

@@ -6,7 +6,11 @@
 namespace braidcast {
 namespace {
 
-constexpr std::size_t kPauseCount = 4;
+constexpr std::size_t kPauseCount = 16;
+constexpr int kRecentPauseCount = 4;
+// A muxer sends the other PIDs with a frame, so even a steady pause varies by a frame interval.
+constexpr Duration kMinPauseVariation = 40ms;
+constexpr Duration kPauseJitter = 10ms;
 // A counter counts as evidence from a minimum score on. Each consecutive value adds 1, and each jump that no known loss
 // explains subtracts a penalty. Many muxers are careless with the counters of tables, and few with those of media.
 constexpr int kMaxScore = 32;
@@ -80,6 +84,7 @@ void InputLossDetector::read_packet(TsPacket packet) {
   const std::uint16_t pid = packet.get_pid();
   const LengthChecker::Result lengths = length_checker_.read_packet(packet);
   if (pid == kNullPid) return;
+  has_pat_since_frame_ |= pid == kPatPid;
   PidState& state = pids_[pid];
   const bool is_media = media_detector_.read_packets(packet.get_bytes());
   if (is_media) last_media_time_ = last_ingest_time_;
@@ -110,7 +115,10 @@ void InputLossDetector::check_counter(PidState& state, TsPacket packet, Continui
 
   int& score = state.scores.at(packet.starts_unit() ? 1 : 0);
   if (step == ContinuityCounter::Step::kConsecutive) score = std::min(score + 1, kMaxScore);
-  if (step != ContinuityCounter::Step::kJump) return;
+  // DuplicateFilter passes a repeated datagram of tables that may be the start of a new count.
+  const bool repeats_tables = step == ContinuityCounter::Step::kDuplicate && !is_media &&
+                              entries_.back().run.is_repeated && score >= kMinTableScore;
+  if (step != ContinuityCounter::Step::kJump && !repeats_tables) return;
   // A silence since the previous table is where that counter's loss lies, and confirms a counter that is still new.
   const auto outage = std::ranges::find_if(entries_, [&](const Entry& entry) {
     return !is_media && state.window.contains_entry(entry) &&
@@ -141,6 +149,14 @@ void InputLossDetector::check_frame(const Frame& frame) {
       mark_entry(entry);
     }
   }
+  if (!std::exchange(has_pat_since_frame_, false) && frame.is_keyframe) {
+    for (auto& [pid, state] : pids_) {
+      Window& window = state.window;
+      window.min_delay = std::min(window.min_delay, window.keyframe_delay);
+      window.cut_delay = std::min(window.cut_delay, window.keyframe_delay);
+    }
+  }
+  if (planner_.add_frame(frame, false)) last_cut_index_ = last_index_;
   frame_window_ = open_window();
   frame_window_.is_awaited = frame.interval < kMaxHoldDuration / 2 &&
                              parser_.get_tables().get_program().boundary_stream.kind == StreamKind::kH264Video;
@@ -161,9 +177,15 @@ void InputLossDetector::advance_window(PidState& state, TsPacket packet, bool is
   if (!window.is_complete || state.pauses.empty()) {
     window.is_awaited = true;
   } else {
-    const auto [shortest, longest] = std::ranges::minmax(state.pauses);
-    window.min_delay = shortest / 2;
-    window.is_awaited = longest <= kMaxHoldDuration;
+    const auto recent_pauses =
+        state.pauses.end() - std::min<std::ptrdiff_t>(std::ssize(state.pauses), kRecentPauseCount);
+    const auto [shortest, longest] = std::minmax_element(recent_pauses, state.pauses.end());
+    window.min_delay = *shortest / 2;
+    window.cut_delay = *longest - kMinPauseVariation - kPauseJitter;
+    // A muxer shortens the pause between tables only to put them before a keyframe.
+    Duration& delay = is_media ? window.cut_delay : window.keyframe_delay;
+    delay = std::min(delay, std::ranges::min(state.pauses) - kPauseJitter);
+    window.is_awaited = *longest <= kMaxHoldDuration;
   }
   state.window = window;
 }
@@ -229,7 +251,8 @@ bool InputLossDetector::awaits_evidence(const Entry& entry) const {
   if (entry.condition || (entry.index == last_index_ && entry.may_fit_by_chance)) return true;
   const auto is_open = [&](const Window& window) {
     return window.is_awaited && window.contains_entry(entry) &&
-           entry.previous_time <= window.start_time + kMaxHoldDuration;
+           entry.previous_time <= window.start_time + kMaxHoldDuration &&
+           (entry.index > last_cut_index_ || entry.run.ingest_time >= window.start_time + window.cut_delay);
   };
   return is_open(frame_window_) || std::ranges::any_of(pids_, [&](const auto& pid) {
            return is_open(pid.second.window) || is_open(pid.second.pcr_window);

@@ -3,12 +3,14 @@
 //
 // Evidence comes after the loss: a counter jumps only in the next packet of its PID. A run is therefore held until each
 // PID that was due before it has shown its next packet, so that the mark precedes every byte from behind the loss.
+// Only the wait at a cut delays a segment, so there a PID with a steady interval counts as due much later.
 #pragma once
 
 #include <array>
 #include <deque>
 #include <vector>
 
+#include "media/ts/cut_planner.h"
 #include "media/ts/filler_gate.h"
 #include "media/ts/length_checker.h"
 #include "media/ts/packet_run.h"
@@ -52,7 +54,10 @@ class InputLossDetector {
     std::int64_t confirmed_index = 0;
     std::int64_t loss_index = kNoIndex;  // Of the first known loss after it, which explains a failure of the check.
     TimePoint start_time = kDistantPast;
-    Duration min_delay{};     // From `start_time` to the earliest time at which the next packet is expected.
+    Duration min_delay{};  // From `start_time` to the earliest time at which the next packet is expected.
+    Duration cut_delay{};  // The same if the interval stays steady, which the entries up to a cut assume.
+    // Limits both once a keyframe has arrived without a PAT before it.
+    Duration keyframe_delay = Duration::max();
     bool is_awaited = false;  // The next packet is expected within kMaxHoldDuration.
     bool is_complete = true;  // No PES packet is open.
 
@@ -90,13 +95,16 @@ class InputLossDetector {
   [[nodiscard]] bool awaits_evidence(const Entry& entry) const;
 
   StreamParser parser_;
+  CutPlanner planner_;
   MediaDetector media_detector_;
   LengthChecker length_checker_;
   std::map<std::uint16_t, PidState> pids_;
   Window frame_window_;
   std::uint64_t frame_timestamp_ = 0;
+  bool has_pat_since_frame_ = false;
   std::deque<Entry> entries_;
   std::int64_t last_index_ = 0;
+  std::int64_t last_cut_index_ = 0;
   std::int64_t last_loss_index_ = 0;
   TimePoint last_loss_time_ = kDistantPast;
   TimePoint last_media_time_ = kDistantPast;

@@ -27,7 +27,7 @@ void SpliceIndex::append_packets(TimePoint arrival_time, ByteView packets) {
   });
 }
 
-std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& other) const {
+std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& other, Duration max_lag) const {
   std::unordered_multimap<std::size_t, const Marker*> other_markers;
   for (const Marker& marker : other.markers_) other_markers.emplace(marker.digest, &marker);
   std::optional<std::int64_t> displacement;
@@ -37,7 +37,7 @@ std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& ot
   for (auto marker = markers_.rbegin(); marker != markers_.rend(); ++marker) {
     for (auto [match, end] = other_markers.equal_range(marker->digest); match != end; ++match) {
       const Duration lag = abs(match->second->arrival_time - marker->arrival_time);
-      if (lag + kMaxLagVariation >= min_lag) continue;
+      if (lag > max_lag || lag + kMaxLagVariation >= min_lag) continue;
       min_lag = lag;
       displacement = match->second->offset - marker->offset;
     }

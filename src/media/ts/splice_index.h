@@ -18,8 +18,9 @@ class SpliceIndex {
   [[nodiscard]] bool can_align() const { return markers_.size() >= kMinMarkerCount; }
   // Whether both feeds began with the same PES packet.
   [[nodiscard]] bool has_same_start(const SpliceIndex& other) const { return first_digest_ == other.first_digest_; }
-  // Returns what to add to an offset in this feed to get that of the same byte in `other`, if it is a copy.
-  [[nodiscard]] std::optional<std::int64_t> find_displacement(const SpliceIndex& other) const;
+  // Returns what to add to an offset in this feed to get that of the same byte in `other`, if it is a copy that
+  // arrives at most `max_lag` earlier or later.
+  [[nodiscard]] std::optional<std::int64_t> find_displacement(const SpliceIndex& other, Duration max_lag) const;
 
  private:
   static constexpr std::size_t kMinMarkerCount = 2;

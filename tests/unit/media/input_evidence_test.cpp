@@ -46,12 +46,13 @@ class InputEvidenceTest : public testing::Test {
   void encode_until(Duration end_time) {
     for (; time < end_time; time += 40ms) {
       const bool is_keyframe = time % keyframe_interval == 0s;
-      Bytes packets = is_keyframe || time % 200ms == 0s ? builder.build_tables() : Bytes{};
+      Bytes packets = time % keyframe_interval % table_interval == 0s ? builder.build_tables() : Bytes{};
+      if (separates_tables) send_packets(std::exchange(packets, {}));
       if (time % frame_interval == 0s) {
         append_bytes(packets, builder.build_pes(builder.video_pid, time + clock_offset, encode_picture(is_keyframe)));
       }
       send_packets(packets);
-      if (time % 200ms == 80ms)
+      if (time % audio_interval == 80ms)
         send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
     }
   }
@@ -77,6 +78,15 @@ class InputEvidenceTest : public testing::Test {
     expect_exact_delivery_over_rtp();
   }
 
+  // Checks how long after the end of its media each segment is finished. A timeout finishes the last.
+  void expect_max_cut_delay(Duration max_delay) const {
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    ASSERT_EQ(recorder.segments.size(), time / 1s);
+    for (const RecordedSegment& segment : std::span(recorder.segments).first(recorder.segments.size() - 1)) {
+      EXPECT_LE(segment.end_time - segment.ingest_time - segment.duration, max_delay);
+    }
+  }
+
   // Adds those of `originals` that were sent from `start_time` on, from another sender.
   void add_copy(const Datagrams& originals, Duration start_time, Duration lag) {
     for (const TimedDatagram& original : originals) {
@@ -91,6 +101,9 @@ class InputEvidenceTest : public testing::Test {
   Duration clock_offset = 100s;
   Duration frame_interval = 40ms;
   Duration keyframe_interval = 1s;
+  Duration audio_interval = 200ms;
+  Duration table_interval = 200ms;
+  bool separates_tables = false;  // The PAT and PMT get a datagram of their own.
   std::size_t picture_size = 2000;
   int frame_number = 0;
 };
@@ -256,6 +269,81 @@ TEST_F(IntactInputTest, DuplicatedPlainDatagramsAreDiscarded) {
   expect_exact_delivery(join_datagrams(originals));
 }
 
+TEST_F(IntactInputTest, DuplicatedDatagramOfOnlyTablesIsNeverPlayed) {
+  separates_tables = true;
+  encode_until(5s);
+  const Datagrams originals = datagrams;
+  const SourceStream source(join_datagrams(originals));
+  for (Duration table_time = 400ms; table_time < 4s; table_time += 200ms) {
+    for (const std::ptrdiff_t distance : {1, 2, 9}) {
+      SCOPED_TRACE(testing::Message() << "table_time_ms=" << table_time / 1ms << " distance=" << distance);
+      datagrams = originals;
+      const auto tables = find_datagram(table_time);
+      const bool may_be_restart = distance > 1 && TsPacket(tables->bytes.data()).get_continuity_counter() == 0;
+      datagrams.insert(tables + distance, {tables[distance - 1].time, tables->bytes});
+      EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams)));
+      if (!may_be_restart) expect_exact_delivery(source.bytes);
+    }
+  }
+}
+
+TEST_F(IntactInputTest, DatagramOfOnlyTablesMayRecurWithRestartedOrConstantCounters) {
+  separates_tables = true;
+  keyframe_interval = 3400ms;  // 17 tables, so the first and the last have the counter 0.
+  for (int index = 0; index < 2; ++index) {
+    encode_until(time + keyframe_interval);
+    builder.counters.clear();
+  }
+  while (time < 9s) {
+    builder.counters[kPatPid] = builder.counters[builder.pmt_pid] = 0;
+    encode_until(time + 200ms);
+  }
+  expect_exact_delivery_over_udp_and_rtp();
+}
+
+TEST_F(IntactInputTest, SegmentDoesNotWaitForAudioThatIsNotYetDue) {
+  audio_interval = 360ms;
+  keyframe_interval = 2s;
+  encode_until(12s);
+  expect_max_cut_delay(40ms);
+}
+
+TEST_F(IntactInputTest, SegmentDoesNotWaitForTablesThatHaveJustArrived) {
+  separates_tables = true;
+  table_interval = 120ms;
+  audio_interval = 1h;
+  encode_until(12s);
+  for (TimedDatagram& datagram : datagrams) {
+    if (datagram.time > 0s && TsPacket(datagram.bytes.data()).get_pid() == kPatPid) datagram.time -= 40ms;
+  }
+  expect_max_cut_delay(40ms);  // From the tables to their keyframe.
+}
+
+TEST_F(ProvenLossTest, LostDatagramOfOnlyTablesIsAGapAlsoBeforeAKeyframe) {
+  separates_tables = true;
+  table_interval = 120ms;
+  encode_until(5s);
+  const Datagrams originals = datagrams;
+  const SourceStream source(join_datagrams(originals));
+  for (const Duration table_time : {2840ms, 2960ms, 3000ms, 3120ms}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(table_time));
+    EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))) << "table_time_ms=" << table_time / 1ms;
+  }
+}
+
+TEST_F(ProvenLossTest, LostAudioDatagramIsAGapAtEveryDistanceFromACut) {
+  audio_interval = 360ms;
+  encode_until(12s);
+  const Datagrams originals = datagrams;
+  const SourceStream source(join_datagrams(originals));
+  for (Duration audio_time = 800ms; audio_time < 10s; audio_time += audio_interval) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(audio_time + 40ms) - 1);
+    EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))) << "audio_time_ms=" << audio_time / 1ms;
+  }
+}
+
 TEST_F(IntactInputTest, SourcePortMayChangeWithinAPacket) {
   encode_until(3s);
   const SourceStream source(join_datagrams(datagrams));
@@ -283,6 +371,25 @@ TEST_F(FeedCopyTest, EncoderThatRestartsWithTheSameClipIsNoCopy) {
   const SegmentRecorder recorder = ingest_datagrams(datagrams);
   EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
   EXPECT_THAT(recorder.gaps, ElementsAre(1s));
+}
+
+TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheFirstRunLacksItsStart) {
+  encode_until(2s);
+  const Datagrams clip = datagrams;
+  datagrams.erase(datagrams.begin(), find_datagram(120ms));
+  add_copy(clip, 0s, 2100ms);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+}
+
+TEST_F(FeedCopyTest, LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt) {
+  encode_until(6s);
+  const Datagrams originals = datagrams;
+  for (const auto& [start_time, lag] : {std::pair(0ms, 3000ms), {3200ms, 1100ms}}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(4s), datagrams.end());
+    add_copy(originals, start_time, lag);
+    expect_exact_delivery(join_datagrams(originals));
+  }
 }
 
 TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {
@@ -316,6 +423,17 @@ TEST_F(RtpRecoveryTest, FasterPathMayReturnAfterALongOutage) {
   const Datagrams originals = datagrams;
   datagrams.erase(find_datagram(1s), find_datagram(13'300ms));
   add_copy(originals, 0s, 400ms);
+  expect_exact_delivery(source);
+}
+
+TEST_F(RtpRecoveryTest, NewFasterPathRepairsLossesFromItsFirstPacket) {
+  encode_until(4s);
+  const Bytes source = join_datagrams(datagrams);
+  add_rtp_headers(datagrams);
+  for (TimedDatagram& datagram : datagrams) datagram.time += 400ms;
+  const Datagrams originals = datagrams;
+  for (const Duration loss_time : {2400ms, 2600ms}) datagrams.erase(find_datagram(loss_time));
+  add_copy(originals, 2400ms, -400ms);
   expect_exact_delivery(source);
 }
 
@@ -408,6 +526,72 @@ TEST_F(UndetectableFaultTest, KnownIssueLossOf16PacketsOnPlainUdpIsNotReported) 
   const SourceStream source(join_datagrams(datagrams));
   lose_16_packets();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+// Expected failure: no earlier packet of that PID gives its counter a value to continue.
+TEST_F(UndetectableFaultTest, KnownIssueLossOfTheFirstPacketsOfAPidIsNotReported) {
+  encode_until(2s);
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.erase(find_datagram(120ms) - 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+// Expected failure: both orders of an audio and a video datagram are valid multiplexes.
+TEST_F(UndetectableFaultTest, KnownIssueSwapOfDatagramsWithoutACommonPidIsNotReported) {
+  encode_until(3s);
+  const SourceStream source(join_datagrams(datagrams));
+  std::swap(find_datagram(kFaultTime)[-1].bytes, find_datagram(kFaultTime)->bytes);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+// Expected failure: with constant counters, the muxer itself repeats that datagram.
+TEST_F(UndetectableFaultTest, KnownIssueDuplicateOfTablesWithConstantCountersIsPlayed) {
+  separates_tables = true;
+  while (time < 3s) {
+    builder.counters[kPatPid] = builder.counters[builder.pmt_pid] = 0;
+    encode_until(time + 200ms);
+  }
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.insert(find_datagram(1400ms), *find_datagram(1400ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+// Expected failure: the counter jumps after kMaxHoldDuration, when the segment with the hole is already published.
+TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfALostSubtitle) {
+  for (Duration subtitle_time = 400ms; subtitle_time < 5s; subtitle_time += 1s) {
+    encode_until(subtitle_time);
+    send_packets(builder.build_pes(0x100, time + clock_offset, draw_bytes(100)));
+  }
+  encode_until(6s);
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.erase(find_datagram(2400ms));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_EQ(recorder.gaps.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, recorder)), "no later range");
+}
+
+// Expected failure: the cut at 3 s does not wait for audio whose steady interval makes it due only at 3.08 s.
+TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
+  audio_interval = 1h;
+  for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
+    encode_until(audio_time_ms * 1ms);
+    send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
+  }
+  encode_until(5s);
+  const SourceStream source(join_datagrams(datagrams));
+  datagrams.erase(find_datagram(2920ms));
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_EQ(recorder.gaps.size(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, recorder)), "no later range");
+}
+
+// Expected failure: frame_num and the timestamps skip as they do after a loss of 16 packets.
+TEST_F(IntactInputTest, KnownIssueSpliceWithoutAnIdrPictureIsAGapOnPlainUdp) {
+  encode_until(1200ms);
+  time += 280ms;
+  frame_number += 7;
+  encode_until(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ingest_datagrams(datagrams).gaps, IsEmpty()), "is empty");
 }
 
 }  // namespace

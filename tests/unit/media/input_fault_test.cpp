@@ -89,6 +89,7 @@ TEST_F(InputFaultTest, LossOfTwoFramesIsAGap) {
 }
 
 TEST_F(InputFaultTest, LossInTheBurstAfterAStallIsMeasuredByTimestamps) {
+  plain_udp_gaps = {12s};
   send_video(0s, 2s);
   for (const Duration time : {2s, 3s, 16s, 17s}) {
     if (time == 16s) builder.counters[builder.video_pid] += 5;
@@ -205,8 +206,10 @@ TEST_F(InputFaultTest, ReportsTheSilenceBeforeARestartOnAPipe) {
 
 TEST_F(InputFaultTest, CutsByAudioWhenTheListedVideoIsAbsentOrUnreadable) {
   for (const auto& [size, starts_unit] : {std::pair(0, false), {368, false}, {368, true}}) {
+    TearDown();
     recorder = {};
     input.clear();
+    sent_runs.clear();
     detector = {};
     segmenter = Segmenter(InputKind::kNetwork, recorder.make_handler());
     send_audio(0s, 10s, Bytes(size, 0x55), starts_unit);
@@ -256,6 +259,7 @@ TEST_F(InputFaultTest, NamesKeyframesWithoutParameterSets) {
 }
 
 TEST_F(InputFaultTest, NamesLostAudioUntilTheLossStops) {
+  plain_udp_gaps = {1ms};
   for (Duration time{}; time < 18s; time += 1s) {
     send_video(time, time + 1s);
     const Bytes audio = builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(100));

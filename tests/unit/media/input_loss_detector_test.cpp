@@ -1,6 +1,7 @@
 #include "media/ts/input_loss_detector.h"
 
 #include <bitstream/mpeg/aac.h>
+#include <gtest/gtest-spi.h>
 
 #include "segmenter_fixture.h"
 
@@ -35,6 +36,7 @@ TEST_F(InputLossDetectorTest, OutageThatOnlyALaterPatShowsIsAGap) {
 }
 
 TEST_F(InputLossDetectorTest, OutageBeforeAPipeIsAnnouncedAndAllBytesArePlayed) {
+  plain_udp_gaps = {400ms};
   is_plain_udp = false;
   segmenter = Segmenter(InputKind::kPipe, recorder.make_handler());
   send_frames(0s, 30, 25);
@@ -111,6 +113,12 @@ TEST_F(HiddenLossTest, OneLostReferencePictureIsAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
   EXPECT_THAT(recorder.damaged_indexes, ElementsAre(2));
   EXPECT_THAT(segmenter.get_problem(), HasSubstr("lacks packets"));
+  end_input();
+  Bytes expected;
+  for (const PacketRun& run : sent_runs) {
+    if (run.ingest_time < TimePoint{2200ms} || run.ingest_time >= TimePoint{3s}) append_bytes(expected, run.packets);
+  }
+  EXPECT_TRUE(recorder.join_media() == expected);
 }
 
 TEST_F(HiddenLossTest, FramesThatWereNeverCodedAreNoLoss) {
@@ -137,8 +145,18 @@ TEST_F(HiddenLossTest, AudioTimestampsShowALostPesPacket) {
 
 TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
   send_audio(165);
-  EXPECT_EQ(recorder.damaged_indexes.at(0), 1);
-  EXPECT_GT(recorder.segments.at(2).gap, 0s);
+  end_input();
+  // The loss may lie on either side of the keyframe at 1.92 s, which separates the two PES packets.
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 2));
+  EXPECT_THAT(recorder.gaps, ElementsAre(1ms, 1ms));
+  EXPECT_EQ(recorder.segments.at(1).duration, 920ms);
+  EXPECT_EQ(recorder.segments.at(2).duration, 40ms);
+}
+
+// Expected failure: the audio packets after the loss have matching counters, and are passed on before their PES ends.
+TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleWithinAnInterleavedPesPacket) {
+  send_audio(165);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(recorder.segments.at(1).duration, 810ms), "duration");
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

@@ -11,6 +11,42 @@ namespace braidcast {
 
 class SegmenterTest : public testing::Test {
  protected:
+  // Repeats a test of numbered input as plain UDP, whose loss detection must leave the result unchanged.
+  void TearDown() override {
+    if (is_plain_udp) return;
+    const SegmentRecorder actual = replay_runs(true);
+    if (plain_udp_gaps) {
+      EXPECT_EQ(actual.gaps, *plain_udp_gaps);
+      return;
+    }
+    const SegmentRecorder expected = replay_runs(false);
+    const auto get_fields = [](const RecordedSegment& segment) {
+      return std::tie(segment.ingest_time, segment.media, segment.flags, segment.duration, segment.gap);
+    };
+    EXPECT_TRUE(std::ranges::equal(actual.segments, expected.segments, {}, get_fields, get_fields));
+    EXPECT_EQ(actual.gaps, expected.gaps);
+    EXPECT_EQ(actual.damaged_indexes, expected.damaged_indexes);
+    EXPECT_EQ(actual.log, expected.log);
+  }
+
+  [[nodiscard]] SegmentRecorder replay_runs(bool is_unverified) const {
+    SegmentRecorder result;
+    InputLossDetector replay_detector;
+    Segmenter replay_segmenter(InputKind::kNetwork, result.make_handler());
+    const auto append_runs = [&](TimePoint now) {
+      for (const PacketRun& run : replay_detector.take_runs(now)) {
+        replay_segmenter.append_packets(run.ingest_time, run.packets, run.continuity);
+      }
+    };
+    for (const PacketRun& run : sent_runs) {
+      replay_detector.add_run({run.ingest_time, run.packets, run.continuity, is_unverified});
+      append_runs(run.ingest_time);
+    }
+    append_runs(kNever);
+    replay_segmenter.finish_stream(recorder.now);
+    return result;
+  }
+
   void advance_time(Duration time) {
     while (segmenter.get_next_timeout() <= TimePoint{time}) {
       recorder.now = segmenter.get_next_timeout();
@@ -21,7 +57,8 @@ class SegmenterTest : public testing::Test {
 
   void send_packets(Duration time, ByteView packets, Continuity continuity = Continuity::kContinuous) {
     append_bytes(input, packets);
-    detector.add_run({TimePoint{time}, join_bytes({packets}), continuity, is_plain_udp});
+    sent_runs.push_back({TimePoint{time}, join_bytes({packets}), continuity, is_plain_udp});
+    detector.add_run(sent_runs.back());
     forward_runs(TimePoint{time});
   }
 
@@ -52,6 +89,8 @@ class SegmenterTest : public testing::Test {
   }
 
   bool is_plain_udp = false;
+  std::optional<std::vector<Duration>> plain_udp_gaps;  // For input that shows a loss to plain UDP alone.
+  std::vector<PacketRun> sent_runs;
   InputLossDetector detector;
   StreamBuilder builder;
   SegmentRecorder recorder;

@@ -134,6 +134,7 @@ TEST_F(SegmenterTest, FollowsARestartWithOtherPidsAndAPmtOfSeveralPackets) {
 }
 
 TEST_F(SegmenterTest, TellsAnOutageFromAStaticPicture) {
+  plain_udp_gaps = {3s};
   send_frames(0s, 25, 25);
   send_frames(4s, 25, 25);
   builder.build_frame(5s, false);  // Lost.
@@ -144,6 +145,7 @@ TEST_F(SegmenterTest, TellsAnOutageFromAStaticPicture) {
 }
 
 TEST_F(SegmenterTest, ReportsPacketLossBeforeThePublisher) {
+  plain_udp_gaps = {40ms};
   send_frames(0s, 24, 25);
   builder.build_frame(960ms, false);  // Lost.
   send_frames(1s, 200, 25);
@@ -170,6 +172,7 @@ TEST_F(SegmenterTest, KeepsEveryByteAndItsLimitsOnDamagedInput) {
     }
     send_packets(time, packets);
   }
+  sent_runs.clear();  // On plain UDP, this damage is evidence of losses.
   finish_stream();
   for (const RecordedSegment& segment : recorder.segments) {
     ASSERT_LE(segment.end_time - segment.ingest_time, Segmenter::kSegmentTimeout);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "player_segments.h"
 #include "stream_builder.h"
@@ -13,12 +14,14 @@ using testing::HasSubstr;
 
 class StreamHubTest : public testing::Test {
  protected:
-  // Writes one second for each letter: K starts with a keyframe, G is a K after a gap, and - is neither.
+  // Writes one second for each letter: K starts with a keyframe, G is a K after a gap, P is a K of the audio while the
+  // video pauses, and - is none of these.
   void write_seconds(std::string_view letters) {
     for (const char letter : letters) {
       timestamp += letter == 'G' ? 3s : 1s;
       PlayerSegment segment = make_segment(builder.build_second(timestamp, letter != '-'), {letter != '-'});
       segment.follows_gap = letter == 'G';
+      segment.flags.is_video_paused = letter == 'P';
       EXPECT_TRUE(hub.write_segment(segment));
       written_media.push_back(*segment.media);
     }
@@ -54,6 +57,25 @@ TEST_F(StreamHubTest, ListsWholeGroupsOfPicturesWithDiscontinuities) {
             "#EXT-X-DISCONTINUITY-SEQUENCE:0\n#EXTINF:2.000,\nhls/0.ts\n#EXTINF:1.000,\nhls/1.ts\n"
             "#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\nhls/2.ts\n#EXT-X-ENDLIST\n");
   EXPECT_EQ(get_media_segment(0), join_bytes({written_media[0], written_media[1]}));
+}
+
+TEST_F(StreamHubTest, PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyframe) {
+  const auto early_player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);
+  write_seconds("KP");
+  now += 500ms;
+  const auto late_player = hub.add_player(StreamHub::StartPoint::kNextKeyframe);
+  write_seconds("P--K-");
+  EXPECT_TRUE(drain_queue(*late_player) == join_bytes({written_media[2], written_media[5], written_media[6]}));
+  EXPECT_EQ(drain_queue(*early_player).size(), 7 * written_media[0].size());
+}
+
+// Expected failure: all HLS players share one playlist, and those that began before the pause need these pictures.
+TEST_F(StreamHubTest, KnownIssueHlsPlayerThatStartsDuringAStillPictureGetsPicturesWithoutReferences) {
+  write_seconds("KPPPPPPPPP---");
+  const std::string playlist = hub.format_playlist().value();
+  const auto is_listed = [&](const std::string& name) { return playlist.find(name) != std::string::npos; };
+  ASSERT_TRUE(get_media_segment(10) == join_bytes({written_media[11], written_media[12]}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed("hls/0.ts") || !is_listed("hls/10.ts")), "is_listed");
 }
 
 TEST_F(StreamHubTest, StartsBothSequenceNumbersFromTheStream) {
