@@ -15,7 +15,8 @@ overflow, the pacing search keeps up to 1.5 times the demand: 15 skips of 32,477
 
 **What failed** (simulated).
 - Without a margin of one standard error, chance passed the test of the tails within seconds.
-- Frequent bursts also after the verdict raised the overhead behind a policer of 3 Mbit/s from 26 to 40%.
+- Requiring that margin also to keep a verdict, and above 12% loss, raised the overhead behind a policer of 3 Mbit/s from 26 to
+  37%. I first blamed the additional bursts. It is now 29%.
 - Keeping bursts from growing while tails are lost gained nothing. Delaying a lagging start by 3 s in place of 2 removed
   10 skips, but viewers then played 660 segments fewer.
 

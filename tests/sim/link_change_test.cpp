@@ -1,5 +1,6 @@
 // Links that change while viewers play, and that still carry the stream afterward.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -115,6 +116,28 @@ TEST(LinkChangeTest, SendersWithSlowPathsAreReplaced) {
 
 TEST(LinkChangeTest, TrialsOfOtherSeedersBackOffOnANarrowHomeLink) {
   EXPECT_LT(simulate_change("queue_ms = 20", "count = 10", "downlink_mbps = 3").sender_changes_per_viewer_s, 0.25);
+}
+
+// Expected failure: a varying delay and loss in the downlink alone pass for other flows' queue.
+TEST(KnownIssueTest, LongerRouteWithMoreLossInOneDirectionIsTakenForCongestionUnderJitter) {
+  const ViewerMetrics metrics =
+      simulate_downlink_change({.delay = 230ms, .loss = 0.1}, "queue_ms = 20", "count = 15, jitter_ms = 30");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metrics.skipped_segments, 0), "skipped_segments");
+}
+
+// Expected failure: a seeder's bursts overflow its own queue until its viewers have measured that.
+TEST(KnownIssueTest, NewViewersSkipBehindShortSeederQueues) {
+  std::int64_t skipped_count = 0;
+  for (int seed = 1; seed <= 16 && skipped_count == 0; ++seed) {
+    skipped_count = run_simulation(World(parse_scenario(fmt::format(R"(seed = {}
+        duration_s = 9
+        stream = {{size_variation = 0.2, keyframe_interval_s = 2}}
+        seeders = [{{name = "edge", count = 10, upload_cap_mbps = 30, queue_ms = 3}}]
+        viewers = [{{name = "home", count = 48, join_s = [0, 4], rtt_ms = 290, loss_percent = 10}}])",
+                                                                    seed))))
+                        .total.skipped_segments;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
 }  // namespace

@@ -158,7 +158,9 @@ void LinkModel::clear_limits(TimePoint now) {
 
 // A bucket that is too empty for single packets drops far more of a burst's tail. Random loss does not.
 bool LinkModel::is_bucket_empty() const {
-  if (burst_sizer_.is_overflowing()) return true;
+  if (burst_sizer_.is_overflowing() || link_loss_.get_loss() > kMaxRandomLoss) return true;
+  // Backing off weakens the evidence.
+  if (detector_.is_contended()) return burst_sizer_.get_tail_excess_loss() > 0;
   // The expected difference is twice the loss of single packets, or about that of whole bursts. Half of it suffices.
   return burst_sizer_.get_tail_excess_loss() - burst_sizer_.get_tail_excess_error(get_loss()) >
          detector_.get_excess_loss() / (needs_trains() ? 1 : 2);
