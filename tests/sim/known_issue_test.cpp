@@ -36,6 +36,22 @@ SimulationResult simulate_seed(int seed, std::string_view toml_text, SimulationO
   return result;
 }
 
+// Expected failure: the last shed viewers return several seconds after the CPU does.
+TEST(KnownIssueTest, ViewersKeepSkippingAfterACpuShortageEnds) {
+  expect_known_issue([](int seed) {
+    constexpr std::string_view kScenario = R"(duration_s = 18
+        seeders = [{name = "edge", count = 6, upload_cap_mbps = 2e4, cpu_cores = 0.05, receive_buffer_datagrams = 1000}]
+        viewers = [{name = "home", count = 880, join_s = [0, 5], rtt_ms = [10, 40], expects_refusals = true}]
+        faults = [{at_s = 9, duration_s = 5, action = "set_cpu", target = "edge", count = 6, cpu_share_percent = 50}])";
+    constexpr int kLastExemptDeadlineS = 14 + 1 + 4;
+    const Report report = simulate_seed(seed, kScenario).report;
+    std::int64_t late_count = 0;
+    for (std::size_t second = kLastExemptDeadlineS + 1; second < report.skips_by_second.size(); ++second)
+      late_count += report.skips_by_second[second];
+    return testing::AssertionResult(late_count == 0) << late_count << " late skips";
+  });
+}
+
 struct RecoveryCase {
   std::string name;
   std::string stream_keys;
