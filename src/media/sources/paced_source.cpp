@@ -17,7 +17,7 @@ SourceData PacedSource::read_data(Duration timeout) {
   const bool is_pipe = get_kind() == InputKind::kPipe;
   if (!std::exchange(has_started_, true) && is_pipe) {
     const TimePoint now = context_.read_clock();
-    if (needs_live_edge_ || now - now_ > kMaxStartDelay) probe_.emplace(now);
+    if (needs_live_edge_ || now - now_ > kMaxStartDelay) probe_.emplace(now, needs_live_edge_);
   }
   advance_clock({});
   const Duration wait =

@@ -10,6 +10,9 @@ constexpr Duration kGainTimeout = 500ms;
 constexpr Duration kMaxBacklogDuration = 60s;
 constexpr std::size_t kMaxBacklogSize = 128 << 20;
 constexpr Duration kMaxProbeDuration = 10s;
+// The probed media waits, so a writer below this multiple of real time is probed only briefly.
+constexpr int kMinCatchUpSpeed = 4;
+constexpr Duration kMaxSlowProbeDuration = 1s;
 
 Duration compute_gain(MediaClockReading earlier, MediaClockReading later) {
   return (later.position - earlier.position) - (later.time - earlier.time);
@@ -34,8 +37,10 @@ bool BacklogProbe::append_packets(TimePoint now, ByteView packets) {
   const MediaClockReading reading{now, last_reading_.position};
   if (compute_gain(live_edge_, reading) > 0s || packets_.empty()) live_edge_ = reading;
   is_live_ = detector_.has_caught_up(reading);
+  const Duration duration = now - start_time_;
+  const bool is_slow = !needs_live_edge_ && reading.position < kMinCatchUpSpeed * duration;
   return is_live_ || reading.position > kMaxBacklogDuration || packets_.size() > kMaxBacklogSize ||
-         now - start_time_ > kMaxProbeDuration;
+         duration > (is_slow ? kMaxSlowProbeDuration : kMaxProbeDuration);
 }
 
 }  // namespace braidcast

@@ -26,7 +26,9 @@ class CatchUpDetector {
 // Reads ahead in a pipe until it is known whether the writer is live. Performs no I/O and reads no clock.
 class BacklogProbe {
  public:
-  explicit BacklogProbe(TimePoint now) : start_time_(now), detector_({now, {}}), live_edge_{now, {}} {}
+  // Without `needs_live_edge`, it does not wait for a writer that catches up slowly.
+  explicit BacklogProbe(TimePoint now, bool needs_live_edge = true)
+      : start_time_(now), needs_live_edge_(needs_live_edge), detector_({now, {}}), live_edge_{now, {}} {}
 
   // `packets` holds whole packets, or none. Returns whether the probe is finished.
   bool append_packets(TimePoint now, ByteView packets);
@@ -41,6 +43,7 @@ class BacklogProbe {
 
  private:
   TimePoint start_time_;
+  bool needs_live_edge_;
   CatchUpDetector detector_;
   MediaClockReading live_edge_;
   PacingClock clock_;
