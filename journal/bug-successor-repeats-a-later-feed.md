@@ -20,6 +20,11 @@ of the encoder within a stream's first 12 s, the first segment waits up to 2 s f
 within 12 s of its first byte to a new publisher counts as a copy. A new publisher takes another encoder whose timestamps
 follow the newest commit's, within 12 s of the expected ones, for the same clock: no evidence separates the two.
 
+`restart_on_other_encoder_overstates_gap.py` shows that: 10 s are reported for an interruption of 2 s. With one clip on both
+of its paths, the successor sees the same times and 10 s are missing, so arrival times would hide 8 s. Only a late clock that
+began after the failure counts as a restarted encoder (`RestartTest`). The rest is
+`SuccessionTest.KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap`.
+
 **Tests.** `SuccessionTest.NewPublisherOnALaterFeedRepeatsNothing`, `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished`,
 `GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps`, `RandomPublishersOfOneSourcePlayOrReportEachFrameOnce`, and
 `TakeoverTest.SegmentWithoutAFrameCausesNoGap`.

@@ -25,8 +25,7 @@ NodeHostConfig enable_timestamps(NodeHostConfig config) {
 
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
     : process_(role, kBusyPollInterval),
-      input_location_(input_location),
-      input_(open_input()),
+      input_(std::make_unique<Input>(input_location, read_clock, make_input_handler())),
       publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
                  complete_config(config, input_->get_kind())),
       readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
@@ -38,12 +37,12 @@ bool PublishSession::run_until_finished() {
   return process_.run_until_finished([this] { publisher_.begin_shutdown(); }, [this] { return take_snapshot(); });
 }
 
-std::unique_ptr<Input> PublishSession::open_input() {
-  return std::make_unique<Input>(input_location_, read_clock, [this, count = restart_count_](InputEvent event) {
+InputEventHandler PublishSession::make_input_handler() {
+  return [this, count = restart_count_](InputEvent event) {
     process_.get_loop().post_task([this, count, event = std::move(event)] {
       if (count == restart_count_) handle_input_event(event);
     });
-  });
+  };
 }
 
 void PublishSession::update_reading() {
@@ -62,7 +61,7 @@ void PublishSession::update_file_reading() {
   if (request.needs_restart) {
     ++restart_count_;
     input_duration_ = {};
-    input_ = open_input();
+    input_ = std::make_unique<Input>(*input_, read_clock, make_input_handler());
     return publisher_.get_node().restart_input();
   }
   input_->read_unpaced(input_duration_ + request.unpaced_duration);

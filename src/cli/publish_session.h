@@ -18,14 +18,13 @@ class PublishSession {
   bool run_until_finished();
 
  private:
-  [[nodiscard]] std::unique_ptr<Input> open_input();
+  [[nodiscard]] InputEventHandler make_input_handler();
   void update_reading();
   void update_file_reading();
   void handle_input_event(const InputEvent& event);
   [[nodiscard]] MonitorSnapshot take_snapshot();
 
   RoleProcess process_;
-  std::string input_location_;
   int restart_count_ = 0;  // Of a file. Events from before a restart may still be queued.
   std::unique_ptr<Input> input_;
   Duration input_duration_{};  // Of its segments so far.

@@ -21,11 +21,9 @@ constexpr Duration kHoldReportInterval = 20ms;
 constexpr Duration kStallWarningDelay = 3s;
 constexpr const char* kFillerCause = "the encoder sends only null packets and tables";
 
-std::unique_ptr<Source> open_source(const std::string& location, const SourceContext& context) {
-  const std::optional<InputUrl> url = parse_input_url(location);
-  if (!url) return std::make_unique<PacedSource>(location, context);
-  if (url->scheme == "srt") return open_srt_source(*url, context);
-  return std::make_unique<UdpSource>(*url, context);
+std::unique_ptr<Source> open_network_source(const InputUrl& url, const SourceContext& context) {
+  if (url.scheme == "srt") return open_srt_source(url, context);
+  return std::make_unique<UdpSource>(url, context);
 }
 
 }  // namespace
@@ -33,9 +31,9 @@ std::unique_ptr<Source> open_source(const std::string& location, const SourceCon
 // Connects a source to the segmenter, and reports what keeps media from arriving.
 class Input::Reader {
  public:
-  Reader(const std::string& location, SourceContext context)
+  Reader(std::unique_ptr<Source> source, SourceContext context)
       : context_(std::move(context)),
-        source_(open_source(location, context_)),
+        source_(std::move(source)),
         kind_(source_->get_kind()),
         gate_(kind_ == InputKind::kPipe),
         segmenter_(kind_, [this](InputEvent event) { forward_event(std::move(event)); }),
@@ -181,8 +179,19 @@ class Input::Reader {
   std::jthread thread_;
 };
 
-Input::Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event)
-    : reader_(std::make_unique<Reader>(location, SourceContext{std::move(read_clock), std::move(handle_event)})) {}
+Input::Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event) {
+  const SourceContext context{std::move(read_clock), std::move(handle_event)};
+  const std::optional<InputUrl> url = parse_input_url(location);
+  if (!url) file_ = std::make_shared<FileSource>(location);
+  reader_ = std::make_unique<Reader>(
+      url ? open_network_source(*url, context) : std::make_unique<PacedSource>(*file_, context), context);
+}
+
+Input::Input(const Input& original, std::function<TimePoint()> read_clock, InputEventHandler handle_event)
+    : file_(original.file_) {
+  const SourceContext context{std::move(read_clock), std::move(handle_event)};
+  reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(*file_, context), context);
+}
 
 Input::~Input() = default;
 

@@ -7,6 +7,8 @@
 
 namespace braidcast {
 
+class FileSource;
+
 // Reads MPEG-TS from an encoder on its own thread, and cuts it into segments.
 class Input {
  public:
@@ -14,6 +16,8 @@ class Input {
   // opened, or is a regular file in another format. Both functions are called on the input's thread; `handle_event`
   // should only queue the event for the publisher's thread.
   Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
+  // Reads the regular file of `original` again from its start, even if its path has been deleted or replaced.
+  Input(const Input& original, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
   // Joins the thread, which takes up to 100 ms.
   ~Input();
 
@@ -34,6 +38,7 @@ class Input {
 
  private:
   class Reader;
+  std::shared_ptr<const FileSource> file_;  // At its start. Null for a network input.
   std::unique_ptr<Reader> reader_;
 };
 

@@ -44,7 +44,7 @@ void CommitLocator::locate_commits() {
     const bool is_contiguous = previous != nullptr && commit.continues_segment(*previous);
     const Location* previous_location = is_contiguous ? find_location(previous->descriptor.segment) : nullptr;
     previous = &commit;
-    if (record.location || commit.media_size == 0) continue;
+    if (record.location || commit.media_size == 0 || segment < first_searched_segment_) continue;
     const InputSegment* next =
         previous_location != nullptr ? buffer_.find_segment(previous_location->end_offset) : nullptr;
     if (next != nullptr && match_from_cut(record, *next)) continue;

@@ -36,7 +36,9 @@ class CommitLocator {
   void locate_commits();
   // Restricts the matches to one position offset, or lifts the restriction.
   void set_required_offset(std::optional<Duration> position_offset) { required_offset_ = position_offset; }
-  // Call it when the buffer has been cleared.
+  // Earlier commits are no longer searched for.
+  void ignore_commits_before(SegmentNumber segment) { first_searched_segment_ = segment; }
+  // Forgets all comparisons. Call it when the buffer has been cleared.
   void clear_locations();
 
   [[nodiscard]] const std::map<SegmentNumber, Record>& get_records() const { return records_; }
@@ -77,6 +79,7 @@ class CommitLocator {
   InputBuffer& buffer_;
   MacKey digest_key_;
   std::optional<Duration> required_offset_;
+  SegmentNumber first_searched_segment_ = 0;
   std::map<SegmentNumber, Record> records_;
   std::map<std::pair<InputOffset, std::size_t>, MediaDigest> digests_;  // Of whole segments, by offset and size.
 };

@@ -10,6 +10,13 @@ namespace {
 constexpr Duration kMaxUnpublishedAge = 500ms;
 // Bounds the input that queues for the publisher's thread.
 constexpr Duration kMaxUnpacedDuration = 8s;
+// Beyond this size, the search ends once it has passed the stream's position and timestamp. Reading all of a large
+// unrelated file would delay its start.
+constexpr InputOffset kMinSearchSize = 128 << 20;
+
+bool is_same_offset(std::optional<Duration> first, std::optional<Duration> second) {
+  return first && second && abs(*first - *second) < CommitLocator::kMaxOffsetError;
+}
 
 }  // namespace
 
@@ -23,14 +30,15 @@ void FileFollower::update_search() {
     // After the end of a stream, the same file is the next stream.
     if (!commit->flags.is_end_of_stream) begin_search();
   }
+  if (state_ == State::kSearchingByTimestamp) update_timestamp_offset();
   locator_.set_required_offset(position_offset_);
   if (needs_restart_ || !position_offset_) return;
   locator_.locate_commits();
-  if (const CommitLocator::Record* anchor = locator_.find_anchor(timeline)) {
+  const CommitLocator::Record* anchor = locator_.find_anchor(timeline);
+  if (anchor != nullptr) position_offset_ = anchor->location.value().position_offset;
+  if (anchor != nullptr && (state_ == State::kFollowing || accept_match(*anchor))) {
     state_ = State::kFollowing;
-    position_offset_ = anchor->location.value().position_offset;
-  } else if (buffer_.has_ended() ||
-             buffer_.get_finished_position() >= get_target_position() + CommitLocator::kMaxOffsetError) {
+  } else if (has_search_failed()) {
     end_failed_search(*commit);
     locator_.set_required_offset(position_offset_);
   }
@@ -39,22 +47,58 @@ void FileFollower::update_search() {
 void FileFollower::begin_search() {
   state_ = State::kSearchingByPosition;
   position_offset_ = 0s;
+  early_match_offset_.reset();
   search_start_position_ = buffer_.get_finished_position();
   needs_restart_ = buffer_.get_begin_offset() > 0;
+}
+
+// Each timestamp discontinuity in the file gives another offset to try.
+void FileFollower::update_timestamp_offset() {
+  for (auto entry = locator_.get_records().rbegin(); entry != locator_.get_records().rend(); ++entry) {
+    const std::optional<Duration> offset = buffer_.get_segments().back().compute_timestamp_offset(entry->second.commit);
+    if (!offset) continue;
+    if (!is_same_offset(offset, position_offset_)) locator_.clear_locations();
+    position_offset_ = offset;
+    return;
+  }
+}
+
+bool FileFollower::accept_match(const CommitLocator::Record& anchor) {
+  if (is_before_target()) return false;
+  const Commit& commit = *locator_.get_newest_commit();
+  const auto has_same_clock = [&](const InputSegment& segment) {
+    return is_same_offset(segment.compute_timestamp_offset(commit), position_offset_);
+  };
+  // Another input has replaced this file since the anchor.
+  if (anchor.commit != commit && commit.end_timestamp != 0 &&
+      std::ranges::none_of(buffer_.get_segments(), has_same_clock)) {
+    return false;
+  }
+  if (state_ != State::kSearchingByTimestamp) return true;
+  // The epoch has more segments than the file up to here, so a later repetition of these bytes fits better.
+  if (buffer_.get_segment_and_gap_count() < commit.descriptor.segment - commit.descriptor.epoch)
+    early_match_offset_ = position_offset_;
+  return !is_same_offset(early_match_offset_, position_offset_);
+}
+
+bool FileFollower::has_search_failed() const {
+  if (buffer_.has_ended()) return true;
+  const Duration position = buffer_.get_finished_position() - CommitLocator::kMaxOffsetError;
+  return position >= get_target_position() &&
+         (state_ != State::kSearchingByTimestamp ||
+          (position >= locator_.get_newest_commit()->get_end_position() && buffer_.get_end_offset() >= kMinSearchSize));
 }
 
 void FileFollower::end_failed_search(const Commit& commit) {
   if (state_ == State::kFollowing) return begin_search();
   needs_restart_ = true;
-  const InputSegment* segment = buffer_.find_timestamped_segment();
-  position_offset_ = segment != nullptr ? segment->compute_timestamp_offset(commit) : std::nullopt;
-  if (state_ == State::kSearchingByPosition && position_offset_ &&
-      abs(*position_offset_) >= CommitLocator::kMaxOffsetError && get_target_position() > 0s) {
+  if (state_ == State::kSearchingByPosition) {
     state_ = State::kSearchingByTimestamp;
-  } else {
-    state_ = State::kUnrelated;
-    position_offset_.reset();
+    return;
   }
+  position_offset_ = std::exchange(early_match_offset_, std::nullopt);
+  state_ = position_offset_ ? State::kSeekingEarlyMatch : State::kUnrelated;
+  if (state_ == State::kUnrelated) locator_.ignore_commits_before(commit.descriptor.segment);
 }
 
 void FileFollower::record_own_timeline(SegmentNumber timeline, Duration position_offset) {
@@ -68,10 +112,12 @@ Duration FileFollower::get_target_position() const {
                           : search_start_position_;
 }
 
+bool FileFollower::is_before_target() const {
+  return !buffer_.has_ended() && buffer_.get_finished_position() < get_target_position() - kMinFrameDuration;
+}
+
 bool FileFollower::is_seeking() const {
-  const bool is_searching = state_ == State::kSearchingByPosition || state_ == State::kSearchingByTimestamp;
-  return needs_restart_ || is_searching ||
-         (!buffer_.has_ended() && buffer_.get_finished_position() < get_target_position() - kMinFrameDuration);
+  return needs_restart_ || (state_ != State::kUnrelated && state_ != State::kFollowing) || is_before_target();
 }
 
 ReadRequest FileFollower::get_read_request(TimePoint now) const {

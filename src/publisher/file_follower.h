@@ -35,20 +35,27 @@ class FileFollower {
     kUnrelated,             // The file lacks the stream, and plays like a live feed.
     kSearchingByPosition,   // The timeline may have begun with the file's first byte.
     kSearchingByTimestamp,  // It may have begun within the file, or before it.
+    kSeekingEarlyMatch,     // That search has found no better one.
     kFollowing,
   };
 
   void begin_search();
+  void update_timestamp_offset();
+  // Returns whether the search ends at the offset of `anchor`.
+  bool accept_match(const CommitLocator::Record& anchor);
+  [[nodiscard]] bool has_search_failed() const;
   void end_failed_search(const Commit& commit);
   // The position in the file at which the stream ends, as far as it is known.
   [[nodiscard]] Duration get_target_position() const;
+  [[nodiscard]] bool is_before_target() const;
 
   const InputBuffer& buffer_;
   CommitLocator& locator_;
   State state_ = State::kUnrelated;
   std::optional<SegmentNumber> timeline_;
-  std::optional<Duration> position_offset_;  // The signed position minus that of the file. Absent in kUnrelated.
-  Duration search_start_position_{};         // An unrelated file returns there.
+  std::optional<Duration> position_offset_;     // The signed position minus that of the file. Absent in kUnrelated.
+  std::optional<Duration> early_match_offset_;  // Of the last match that the search by timestamp has passed over.
+  Duration search_start_position_{};            // An unrelated file returns there.
   bool needs_restart_ = false;
   bool has_input_ended_ = false;
 };

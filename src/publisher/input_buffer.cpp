@@ -47,6 +47,7 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
   }
   segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
   segment.end_timestamp = end_timestamp;
+  segment_and_gap_count_ += segment.gap > 0s ? 2 : 1;
   segment.flags = split_duration > 0s ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream} : flags;
   if (!segment.media.empty())
     segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);

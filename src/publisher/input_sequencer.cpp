@@ -13,6 +13,8 @@ constexpr Duration kMaxInputLag = 500ms;
 constexpr int kInverseLagDecay = 2000;
 // A file follows the commits, so it needs less of its past than a live feed.
 constexpr Duration kMaxFileLead = 4s;
+// Input that has waited for the resume point is published at 1.5 times real time.
+constexpr int kInverseBacklogDecay = 3;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_ = record.epoch;
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
+  wait_start_time_ = kNever;
   locate_commits();
   if (const Commit* own = find_own_predecessor(now);
       own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {
@@ -87,6 +90,7 @@ void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool ma
         skip_segment(*segment);
         continue;
       }
+      if (backlog_delay_ > 0s && remove_input_lag(segment->get_ingest_time()) > now) return;
       open_segment(now, *segment);
     }
     pipeline_.append_media(ByteView(segment->media).subspan(std::exchange(fed_size_, segment->media.size())));
@@ -131,6 +135,12 @@ bool InputSequencer::has_unfed_input() const {
   return !predecessor_ || !predecessor_->commit.flags.is_end_of_stream;
 }
 
+bool InputSequencer::has_publishable_input(TimePoint now) const {
+  return config_.can_pause_input || std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
+           return segment.is_finished() && segment.get_ingest_time() >= get_min_ingest_time(now);
+         });
+}
+
 void InputSequencer::withdraw_all_segments() {
   pipeline_.discard_unpublished_segments();
   pending_locations_.clear();
@@ -149,6 +159,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   if (is_seeking()) return false;
   const std::optional<ResumePoint> point =
       find_resume_point({buffer_, locator_, config_.can_pause_input, now}, predecessor_);
+  if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   // The input has ended with nothing to add, and the viewers must still learn of the end.
   if (buffer_.find_segment(point->offset) == nullptr) buffer_.detach_end_marker();
@@ -164,6 +175,14 @@ bool InputSequencer::resume_stream(TimePoint now) {
   is_contiguous_ = point->is_contiguous;
   const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
+  // A feed that turns out to be no copy must not lose the media that has waited for that comparison.
+  const TimePoint arrival_time = buffer_.find_segment(point->offset)->get_ingest_time();
+  wait_start_time_ = std::max(wait_start_time_, arrival_time);
+  const bool is_overdue = !config_.can_pause_input && arrival_time < get_min_ingest_time(now);
+  backlog_delay_ = is_overdue ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
+  // Viewers play in order, so they would skip a segment that is due before its predecessor.
+  if (predecessor_ && predecessor_->ingest_time && point->input_lag < -kMaxInputLag)
+    ingest_time_ = std::max(ingest_time_, std::min(*predecessor_->ingest_time, now));
   const bool has_previous = commit != nullptr && (point->position || commit->flags.is_end_of_stream);
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);
   if (continues_timeline && !is_retrying_) {
@@ -204,8 +223,13 @@ void InputSequencer::skip_segment(const InputSegment& segment) {
   is_contiguous_ = false;
 }
 
+Duration InputSequencer::compute_backlog_delay(TimePoint time) const {
+  return std::clamp<Duration>(backlog_delay_ - (time - wait_start_time_) / kInverseBacklogDecay, 0s, backlog_delay_);
+}
+
 TimePoint InputSequencer::remove_input_lag(TimePoint time) const {
-  return time - std::clamp<Duration>(input_lag_ - (time - epoch_start_time_) / kInverseLagDecay, 0s, input_lag_);
+  return time + compute_backlog_delay(time) -
+         std::clamp<Duration>(input_lag_ - (time - epoch_start_time_) / kInverseLagDecay, 0s, input_lag_);
 }
 
 }  // namespace braidcast

@@ -50,6 +50,8 @@ class InputSequencer {
   [[nodiscard]] bool is_retrying() const { return is_retrying_; }
   // Within an epoch: whether the pipeline has yet to get a segment, or the end of the stream.
   [[nodiscard]] bool has_unfed_input() const;
+  // Whether the last finished segment of the input could still meet its deadline.
+  [[nodiscard]] bool has_publishable_input(TimePoint now) const;
   // Whether a file is being read up to the end of the stream.
   [[nodiscard]] bool is_seeking() const { return config_.can_pause_input && !has_resumed() && follower_.is_seeking(); }
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const {
@@ -68,6 +70,8 @@ class InputSequencer {
   void skip_segment(const InputSegment& segment);
   // The oldest ingest time that leaves viewers the time to fetch a segment.
   [[nodiscard]] TimePoint get_min_ingest_time(TimePoint now) const { return now - config_.max_segment_age * 3 / 4; }
+  // How long after its arrival at `time` input is due, because of the wait for the resume point.
+  [[nodiscard]] Duration compute_backlog_delay(TimePoint time) const;
   // Converts a time of arrival to the time that is signed.
   [[nodiscard]] TimePoint remove_input_lag(TimePoint time) const;
 
@@ -89,6 +93,8 @@ class InputSequencer {
   Duration position_offset_{};  // The signed position minus that of the input.
   bool is_contiguous_ = false;
   Duration input_lag_{};
+  TimePoint wait_start_time_ = kNever;    // Since when the input has waited for the resume point.
+  Duration backlog_delay_{};              // The duration of that wait, if it has cost a deadline.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   bool is_retrying_ = false;
   // Of the segments that await their quorum, with the signed ingest times.

@@ -70,7 +70,11 @@ ReadRequest Publisher::get_read_request(TimePoint now) const {
 
 void Publisher::update_input_state(TimePoint now) {
   const CommitLocator& locator = sequencer_.get_locator();
-  const bool has_lead = input_.has_ended ? locator.has_reached_stream() : locator.has_passed_stream();
+  // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.
+  const bool may_skip_to_end =
+      input_.has_ended && now - handover_.get_input_end_time() > kMaxCopyLag + 2 * kMaxPublicationDelay;
+  const bool has_lead = locator.has_passed_stream() ? sequencer_.has_publishable_input(now) || may_skip_to_end
+                                                    : input_.has_ended && locator.has_reached_stream();
   lead_start_time_ =
       has_lead && !locator.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
   // Input that waits to be published counts as arriving, so that it takes over from an idle publisher.

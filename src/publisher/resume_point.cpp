@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/media_timestamp.h"
+
 namespace braidcast {
 namespace {
 
@@ -53,8 +55,16 @@ FeedRelation relate_by_timestamps(const ResumeContext& context, const Predecesso
   // The search of a file would have found the stream at these timestamps.
   if (!is_confirmed && context.is_file && segment->position + offset < commit.get_end_position() - kCutTolerance)
     return {};
-  if (context.buffer.get_finished_position() + offset > commit.get_end_position() - kCutTolerance)
+  if (context.buffer.get_finished_position() + offset > commit.get_end_position() - kCutTolerance) {
+    // A clock that is late, and that was at 0 after the predecessor's end, is that of a restarted encoder.
+    const Duration interruption = segment->get_ingest_time() - ingest_time - commit.duration;
+    const Duration clock_age = subtract_media_timestamps(segment->end_timestamp, 0) - segment->duration;
+    const bool follows_commit = segment->position + offset > commit.get_end_position() + kCutTolerance;
+    if (!is_confirmed && follows_commit && lag > CommitLocator::kMaxOffsetError && clock_age >= 0s &&
+        clock_age < interruption)
+      return {};
     return {Kind::kSameClock, offset};
+  }
   // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
   const bool can_wait = !context.buffer.has_ended() && context.now < predecessor.max_end_time + kMaxCopyLag;
   return {can_wait ? Kind::kUndecided : Kind::kDifferent};

@@ -73,7 +73,8 @@ class ScriptedInput {
   void finish_segment(TimePoint now, Publisher& publisher) {
     const Duration position = std::exchange(segment_position_, std::nullopt).value();
     const Duration duration = position_ - position;
-    const Duration timestamp = kFirstTimestamp + position % plan_.loop_duration + duration;
+    const Duration clock_origin = position < plan_.timestamp_reset_position ? 0s : plan_.timestamp_reset_position;
+    const Duration timestamp = kFirstTimestamp + (position - clock_origin) % plan_.loop_duration + duration;
     publisher.finish_segment(
         now, {.starts_with_keyframe = position % keyframe_interval_ == 0s, .is_end_of_stream = has_ended()}, duration,
         static_cast<MediaTimestamp>(timestamp * 90 / 1ms));
@@ -109,11 +110,11 @@ class SuccessionNetwork {
       for (std::size_t index = 0; index < plan_.publishers.size(); ++index) update_publisher(hosts_[index]);
       for (std::size_t index = 0; index < kSeederCount; ++index) update_seeder(hosts_[plan_.publishers.size() + index]);
       for (const Packet& packet : std::exchange(in_flight_, {})) {
-        if (Node* node = hosts_.at(packet.destination.port - 1).node.get())
-          node->receive_datagram(now, {packet.source, packet.payload, nullptr, now});
+        if (const Host& host = hosts_.at(packet.destination.port - 1); host.node && !host.is_paused)
+          host.node->receive_datagram(now, {packet.source, packet.payload, nullptr, now});
       }
       for (Host& host : hosts_) {
-        if (host.node && host.node->get_next_timeout() <= now) host.node->process_timeouts(now);
+        if (host.node && !host.is_paused && host.node->get_next_timeout() <= now) host.node->process_timeouts(now);
         if (host.has_finished) host.node.reset();
       }
     }
@@ -147,6 +148,7 @@ class SuccessionNetwork {
     std::unique_ptr<Node> node;
     std::optional<ScriptedInput> input;
     bool has_finished = false;
+    bool is_paused = false;
   };
 
   static Endpoint make_endpoint(std::size_t index) { return Endpoint::from_ipv4(0x0A000001, index + 1); }
@@ -171,6 +173,10 @@ class SuccessionNetwork {
   }
 
   void update_seeder(Host& host) {
+    if (plan_.is_outage_pause && host.node) {
+      host.is_paused = time_ >= plan_.outage_start_time && time_ < plan_.outage_end_time;
+      return;
+    }
     if (is_due(plan_.outage_start_time)) host.node.reset();
     if (!is_due(kStartTime) && !is_due(plan_.outage_end_time)) return;
     std::vector<Endpoint> publishers;

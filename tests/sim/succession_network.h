@@ -22,8 +22,9 @@ struct PublisherPlan {
   Duration kill_time = kNoTime;
   Duration shutdown_time = kNoTime;
   Duration input_duration = 12s;
-  std::uint32_t encoder = 0;    // All encoders have the same timestamps.
-  Duration loop_duration = 1h;  // The bytes and timestamps repeat after it.
+  std::uint32_t encoder = 0;               // All encoders have the same timestamps.
+  Duration loop_duration = 1h;             // The bytes and timestamps repeat after it.
+  Duration timestamp_reset_position = 1h;  // Only the timestamps begin again there.
   bool is_standby = false;
 };
 
@@ -33,6 +34,7 @@ struct SuccessionPlan {
   Duration keyframe_interval = 1s;
   Duration outage_start_time = kNoTime;  // All seeders are killed then, and restart at the next time.
   Duration outage_end_time = kNoTime;
+  bool is_outage_pause = false;  // The seeders keep their state instead.
 };
 
 struct SourceFrame {

@@ -77,6 +77,44 @@ TEST(SuccessionTest, RestartContinuesTheSameFileAndPlaysAnotherFromItsStart) {
   }
 }
 
+// The timeline begins with 3 s of another encoder. `file` follows, and its publisher is replaced after 15 s.
+void expect_file_is_played_once(PublisherPlan file) {
+  file.kind = kFile;
+  file.input_duration = 21s;
+  for (const Duration start_time : {16s, 20s}) {
+    SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 45s};
+    plan.publishers[1].start_time = 4s;
+    plan.publishers[1].kill_time = 19800ms;
+    plan.publishers[2].start_time = start_time;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 0), file.input_duration) << result.log;
+    expect_clean_end(result, 1);
+    EXPECT_LT(result.exits.at(2).time, 29s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream) {
+  for (const Duration position : {3s, 10s, 14s, 15s, 18s})
+    expect_file_is_played_once({.timestamp_reset_position = position});
+}
+
+TEST(SuccessionTest, LoopedFileContinuesInTheSameIterationAfterAnEarlierStream) {
+  expect_file_is_played_once({.loop_duration = 7s});
+}
+
+TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
+  for (const Duration kill_time : {8s, 9s, 12s}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kFile, .start_time = 0s, .kill_time = 5800ms},
+                              {.kind = kFile, .start_time = 6s, .kill_time = kill_time, .encoder = 1},
+                              {.kind = kFile, .start_time = kill_time}},
+                             32s});
+    EXPECT_GT(sum_played_duration(result, 1), 0s);
+    EXPECT_EQ(sum_played_duration(result, 0), 5s + 12s) << result.log;
+    expect_clean_end(result, 1);
+  }
+}
+
 TEST(SuccessionTest, FileIsPublishedAgainAfterItsStreamHasEnded) {
   for (const bool is_standby : {false, true}) {
     const SuccessionResult result =
@@ -125,6 +163,41 @@ TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
   for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
 }
 
+TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
+  for (const Duration duration : {5s, 24s}) {
+    const SuccessionResult result = simulate_succession(
+        {.publishers =
+             {{.kill_time = 6500ms},
+              {.kind = kPipe, .start_time = 9500ms, .lag = 10500ms, .input_duration = duration, .encoder = 1}},
+         .duration = 40s,
+         .outage_start_time = 6500ms,
+         .outage_end_time = 7s});
+    EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
+    expect_clean_end(result, 1);
+    EXPECT_LT(result.exits.at(1).time, 36s) << "the wait must not remain as delay";
+  }
+}
+
+TEST(SuccessionTest, InputThatIsPastItsDeadlineCausesNoTakeover) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.input_duration = 12600ms}, {.input_duration = 12600ms, .is_standby = true}},
+                           .duration = 30s,
+                           .outage_start_time = 11500ms,
+                           .outage_end_time = 17500ms,
+                           .is_outage_pause = true});
+  EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+}
+
+TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePublisher) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    for (const Duration lag : {2000ms, 2200ms, 2400ms, 2600ms, 5000ms}) {
+      SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
+      const PublisherPlan standby{.kind = kind, .start_time = 6s, .input_duration = 12200ms, .is_standby = true};
+      expect_whole_source(simulate_succession({{{.lag = lag, .input_duration = 12200ms}, standby}, 25s}), 12200ms);
+    }
+  }
+}
+
 // Expected failure: the publisher begins a new timeline before any viewer has reminded the seeders.
 TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersRepeatsAFile) {
   const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
@@ -138,6 +211,13 @@ TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
     expect_exact_reports(result);
     EXPECT_EQ(result.skipped_duration, 4s);
   }
+}
+
+// Expected failure: without common bytes, the successor sees the same as on the earlier copy in the previous test.
+TEST(SuccessionTest, KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap) {
+  const SuccessionResult result =
+      simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
 }
 
 TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "common/file_descriptor.h"
 #include "media/input_event.h"
 
@@ -11,6 +13,7 @@ struct FileData {
 };
 
 // A regular file, whose format is checked at construction, or a pipe, whose format is checked when data arrives.
+// Copies read one regular file independently.
 class FileSource {
  public:
   // `path` is "-" for standard input.
@@ -22,7 +25,7 @@ class FileSource {
 
  private:
   std::string name_;
-  FileDescriptor file_;
+  std::shared_ptr<const FileDescriptor> file_;
   InputKind kind_ = InputKind::kPipe;
   off_t file_offset_ = 0;         // That of the descriptor does not move, so that standard input can be read again.
   Bytes buffer_ = Bytes(65'536);  // The capacity of a pipe.

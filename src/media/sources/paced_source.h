@@ -11,8 +11,9 @@ namespace braidcast {
 // encoder gets the ingest times that it would have had without the pause.
 class PacedSource : public Source {
  public:
-  PacedSource(const std::string& path, SourceContext context)
-      : context_(std::move(context)), file_(path), pacer_(file_.get_kind() == InputKind::kPipe) {}
+  PacedSource(const std::string& path, SourceContext context) : PacedSource(FileSource(path), std::move(context)) {}
+  PacedSource(FileSource file, SourceContext context)
+      : context_(std::move(context)), file_(std::move(file)), pacer_(file_.get_kind() == InputKind::kPipe) {}
 
   [[nodiscard]] InputKind get_kind() const override { return file_.get_kind(); }
   SourceData read_data(Duration timeout) override;

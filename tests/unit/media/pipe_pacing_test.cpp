@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <filesystem>
 #include <future>
 
 #include "media/input.h"
@@ -56,6 +57,16 @@ TEST_F(PipePacingTest, BacklogOfTheWaitForSeedersIsDatedBack) {
   const std::vector<Duration> times = pace_stream(12s, std::identity{}, 6s);
   for (std::size_t index = 0; index < times.size(); ++index)
     ASSERT_LE(abs(times[index] - kFrameInterval * static_cast<int>(index)), 50ms);
+}
+
+TEST_F(PipePacingTest, WriterThatCatchesUpSlowlyIsNeitherHeldNorDatedBack) {
+  const auto get_fast_time = [](Duration position) { return 2s + position * 10 / 13; };
+  EXPECT_LE(pace_stream(20s, get_fast_time, 2s).at(0), 3100ms);
+  const auto times = pace_stream(
+      20s, [&](Duration position) { return std::max<Duration>(position, get_fast_time(position)); }, 2s);
+  EXPECT_GE(times.at(0), 2s);
+  EXPECT_LE(times.at(0), 3100ms);
+  EXPECT_EQ(times.back(), 20s - kFrameInterval);
 }
 
 TEST_F(PipePacingTest, LeadOfALiveWriterIsReleasedAtABoundedRate) {
@@ -145,13 +156,13 @@ TEST(FillerGateTest, KeepsTheFillerOfASlideShowAndAllFillerOfAPipe) {
   EXPECT_EQ(count_discarded_filler(FillerGate(true), 60s), 0);
 }
 
-// Reads `path` to its end, without pacing if it is a file.
-Bytes read_whole_input(const std::string& path) {
+// Reads `source`, a path or an Input, to its end, without pacing if it is a file.
+Bytes read_whole_input(const auto& source) {
   Bytes media;
   std::promise<void> end;
   // The clock stands still, so paced input would never become due.
   Input input(
-      path, [] { return TimePoint{}; },
+      source, [] { return TimePoint{}; },
       [&](const InputEvent& event) {
         if (const auto* chunk = std::get_if<MediaChunk>(&event)) append_bytes(media, chunk->media);
         if (const auto* last = std::get_if<SegmentEnd>(&event); last != nullptr && last->flags.is_end_of_stream)
@@ -161,6 +172,17 @@ Bytes read_whole_input(const std::string& path) {
   input.set_reading(true);
   const bool has_ended = end.get_future().wait_for(60s) == std::future_status::ready;
   return has_ended ? media : Bytes{};
+}
+
+TEST(UnpacedInputTest, ReadsADeletedFileAgain) {
+  const TemporaryPath file;
+  const std::string& path = file.path;
+  std::filesystem::copy_file(get_sample_path("gop_1s.ts"), path);
+  const Bytes expected = read_file_bytes(path);
+  const Input original(
+      path, [] { return TimePoint{}; }, [](const InputEvent&) {});
+  std::filesystem::remove(path);
+  for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(read_whole_input(original) == expected);
 }
 
 TEST(UnpacedInputTest, DeliversAWholeFileAndTheTrailingFillerOfAPipe) {

@@ -123,11 +123,11 @@ TEST_F(RestartTest, ContinuesTheTimelineIfOnlyTheWallClockDatesTheCommit) {
 }
 
 TEST_F(RestartTest, BeginsATimelineIfTheTimestampsContradictTheWallClock) {
-  EXPECT_EQ(resume_at_timestamp(20'000 * 90, false), 0s);
+  EXPECT_EQ(resume_at_timestamp(1400 * 90, false), 0s);
 }
 
 TEST_F(RestartTest, MeasuresTheGapByArrivalTimesIfTheEncoderHasRestartedToo) {
-  EXPECT_EQ(resume_at_timestamp(-100'000 * 90), 106'400ms);
+  EXPECT_EQ(resume_at_timestamp(1400 * 90), 106'400ms);
 }
 
 // Another publisher is active, on a timeline that is 100 s older than this input.

@@ -1,0 +1,23 @@
+# A successor repeated a file of joined clips
+
+Found by an independent test of the takeover fixes: `successor_repeats_concatenated_file.py`, and two of its leads.
+
+**Symptom.** After an earlier stream without an end, a successor on a file with a timestamp discontinuity played 38 s again,
+or stopped the stream for 15 s. After file A and file B, A resumed at 9 s, and its 4 s before that were never played.
+
+**Cause.** The search by timestamp took one offset for the whole file. A match of any old commit ended a search, even if
+another input had followed it. A file that counted as unrelated could still match old commits while it played. Each search
+also opened the path again, which fails for a deleted file.
+
+**Fix.** The search takes the offset from each segment that it reads, and ends only at the stream's newest media. In a looped
+file, it passes over matches that follow fewer segments than the epoch has published. An unrelated file ignores older commits.
+Every pass reads the descriptor that was opened at the start.
+
+**Cost.** An unrelated file is read for 128 MiB, or up to the stream's position and timestamp, before it starts. Reading all of
+it was rejected, because that would delay every large file after an unfinished stream. A that follows B plays from its start. A
+looped file can still continue in the wrong iteration if its timeline began before it and it has changed publishers already,
+or if the earlier media lasted a whole number of iterations, to within 1 s.
+
+**Tests.** `SuccessionTest.FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream`,
+`LoopedFileContinuesInTheSameIterationAfterAnEarlierStream`, `FileThatAnotherHasReplacedPlaysFromItsStart`, and
+`UnpacedInputTest.ReadsADeletedFileAgain`.
