@@ -102,6 +102,17 @@ TEST(SuccessionTest, LoopedFileContinuesInTheSameIterationAfterAnEarlierStream) 
   expect_file_is_played_once({.loop_duration = 7s});
 }
 
+// Expected failure: neither the position nor the newest epoch's length tells the iteration to the second successor.
+TEST(SuccessionTest, KnownIssueSecondSuccessorRepeatsALoopedFileAfterAnEarlierStream) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 21s, .loop_duration = 7s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file, file}, 45s};
+  plan.publishers[1].start_time = 4s;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 14s;
+  plan.publishers[2].kill_time = plan.publishers[3].start_time = 18s;
+  const Duration played_duration = sum_played_duration(simulate_succession(plan), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 21s), "played_duration");
+}
+
 TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
   for (const Duration kill_time : {8s, 9s, 12s}) {
     const SuccessionResult result =
