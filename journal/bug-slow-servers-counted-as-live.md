@@ -7,8 +7,7 @@ Found by independent tests of the pool: `two_lagging_seeders_block_publication`,
 **Cause.** The quorum, the feeds, the takeover and the health all followed heartbeats, which a slow link still carries.
 
 **Fix.** They follow acknowledgements; docs/replication.md has the rules. A seeder that hears neither a publisher nor a peer
-with segments is unhealthy, and `status` compares the seeders' newest segments. The first three scripts now skip nothing. The
-fourth plays 17 of 20 segments, where cutting that seeder off costs none.
+with segments is unhealthy, and `status` compares the seeders' newest segments. All five scripts pass.
 
 | what failed | remedy |
 | --- | --- |
@@ -16,6 +15,7 @@ fourth plays 17 of 20 segments, where cutting that seeder off costs none.
 | A standby took over from a pool that copied slowly from two fed seeders. | A segment that all fed seeders hold first causes other feeds. |
 | Replacing the last fed seeder every second stopped a stream on a link of twice its rate. | It has 5 s. |
 | Yielding while replacing the feed cost five skips in the fourth script. | The publisher yields only if its replacement fails too. |
+| It still yielded while the new fed seeder caught up, at three skips in 4 of 12 runs. Tolerating any backlog that grew slowly hid a slow uplink. | The timeout doubles for 10 s after a replacement. |
 
 **Cost.** While seeders lag, a segment may have three or four holders, which tolerates fewer liars. The simulator's checker
 allows that only after a commit has waited 750 ms. If no publisher can commit, there are two takeovers before the backoff applies.

@@ -8,6 +8,7 @@ namespace {
 // A successor's seeders first connect to it, and then fetch two segments at once.
 constexpr Duration kEpochStartDelay = 1s;
 constexpr Duration kFeedTrialDuration = 5s;
+constexpr Duration kCatchUpDuration = 10s;  // New fed seeders have a backlog, which a small cap sends slowly.
 constexpr int kMinTimelyCount = 5;
 constexpr Duration kWarningInterval = 30s;
 constexpr std::size_t kMaxNamedSeederCount = 8;
@@ -37,13 +38,17 @@ void ProgressMonitor::check_pending_segment(TimePoint now, SegmentNumber segment
   const bool has_left_publisher = holder_count > 0 && holder_count >= registry_.get_fed_count();
   const Duration timeout =
       has_left_publisher ? std::clamp(2 * commit_delay_, stall_timeout_, 2 * stall_timeout_) : stall_timeout_;
-  if (now - std::max(finish_time, wait_start_time_) < timeout) return;
+  if (now - std::max(finish_time, wait_start_time_) < (now < catch_up_end_time_ ? 2 * stall_timeout_ : timeout)) return;
   wait_start_time_ = now;
   const bool has_recent_commit = now - trial_start_time_ < kFeedTrialDuration;
   if (!has_recent_commit) trial_start_time_ = now;
   registry_.reduce_feeds(now, epoch_, segment, has_recent_commit);
   // A standby might feed the same seeders, so it first tries others itself.
-  if ((has_left_publisher && !std::exchange(has_replaced_feeds_, true)) || std::exchange(is_stalled_, true)) return;
+  if (has_left_publisher && !std::exchange(has_replaced_feeds_, true)) {
+    catch_up_end_time_ = now + kCatchUpDuration;
+    return;
+  }
+  if (std::exchange(is_stalled_, true)) return;
   output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                               fmt::format("publication is stalled: under three seeders hold segment {} after {} ms; "
                                           "check the rate and the MTU of this publisher's uplink",

@@ -113,5 +113,16 @@ TEST_F(InterruptedStandbyTest, WaitsForInputIfItsFeedStopsWithTheActivePublisher
   EXPECT_NE(get_epoch(), 0);
 }
 
+TEST_F(SingleFeedTest, DoesNotYieldWhileANewFedSeederCatchesUp) {
+  acknowledge_segment(0, ingest_segment());
+  advance_time(2500ms);
+  acknowledge_by_all(get_epoch());
+  ingest_segment();
+  advance_time(1500ms);
+  EXPECT_FALSE(publisher_.get_statistics().is_stalled);
+  advance_time(600ms);
+  EXPECT_TRUE(publisher_.get_statistics().is_stalled);
+}
+
 }  // namespace
 }  // namespace braidcast
