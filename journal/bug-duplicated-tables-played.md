@@ -11,8 +11,11 @@ exempts muxers with constant counters and those that send every table twice. A m
 repeats the counter 0 after 17 tables, so a repeat of 0 is discarded only if it follows at once. Otherwise it is a gap,
 unless a keyframe follows as it does at the start of a chunk.
 
+**What failed on the way.** The filter first looked only at a datagram's first packet. Tables after null packets then
+became a gap, although the PCR had repaired them before. The audit's `duplicated_datagrams` showed it.
+
 **What remains.** A duplicate of the first tables, of tables with constant counters, or of the counter 0 with a keyframe
 after it equals an intact stream.
 
-**Tests.** `IntactInputTest.DuplicatedDatagramOfOnlyTablesIsNeverPlayed` and
+**Tests.** `IntactInputTest.DuplicatedDatagramOfOnlyTablesIsNeverPlayed`, `DuplicatedTablesAfterANullPacketAreDiscarded` and
 `DatagramOfOnlyTablesMayRecurWithRestartedOrConstantCounters`.

@@ -32,12 +32,16 @@ DuplicateFilter::Verdict DuplicateFilter::read_datagram(TimePoint now, ByteView 
 }
 
 bool DuplicateFilter::repeats_counter(ByteView datagram, std::size_t digest) const {
-  if (datagram.empty() || datagram.size() % kTsPacketSize != 0 || std::ssize(datagram) >= kCounterPeriod) return false;
-  const TsPacket packet(datagram.data());
-  const auto state = pids_.find(packet.get_pid());
-  // Filler data starts no unit. A muxer that starts again repeats the counter 0, but only after other datagrams.
-  return state != pids_.end() && state->second.digest == digest && state->second.advance_count == kMinAdvanceCount &&
-         packet.starts_unit() && (packet.get_continuity_counter() != 0 || digest == last_digest_);
+  if (datagram.size() % kTsPacketSize != 0 || std::ssize(datagram) >= kCounterPeriod) return false;
+  bool is_repeated = false;
+  visit_packets(datagram, [&](TsPacket packet) {
+    const auto state = pids_.find(packet.get_pid());
+    if (state == pids_.end() || state->second.digest != digest || state->second.advance_count < kMinAdvanceCount)
+      return;
+    // Filler data starts no unit. A muxer that starts again repeats the counter 0, but only after other datagrams.
+    is_repeated |= packet.starts_unit() && (packet.get_continuity_counter() != 0 || digest == last_digest_);
+  });
+  return is_repeated;
 }
 
 void DuplicateFilter::record_counters(ByteView packets, std::size_t digest) {

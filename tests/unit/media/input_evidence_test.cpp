@@ -78,6 +78,14 @@ class InputEvidenceTest : public testing::Test {
     expect_exact_delivery_over_rtp();
   }
 
+  void expect_gap_for_lost_datagram(Duration send_time) {
+    const SourceStream source(join_datagrams(datagrams));
+    datagrams.erase(find_datagram(send_time));
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_EQ(recorder.gaps.size(), 1);
+    EXPECT_TRUE(check_playback(source, recorder));
+  }
+
   // Checks how long after the end of its media each segment is finished. A timeout finishes the last.
   void expect_max_cut_delay(Duration max_delay) const {
     const SegmentRecorder recorder = ingest_datagrams(datagrams);
@@ -285,6 +293,20 @@ TEST_F(IntactInputTest, DuplicatedDatagramOfOnlyTablesIsNeverPlayed) {
       if (!may_be_restart) expect_exact_delivery(source.bytes);
     }
   }
+}
+
+TEST_F(IntactInputTest, DuplicatedTablesAfterANullPacketAreDiscarded) {
+  separates_tables = true;
+  encode_until(5s);
+  Bytes source;
+  for (TimedDatagram& datagram : std::exchange(datagrams, {})) {
+    const bool is_duplicated = datagram.time >= 1s && TsPacket(datagram.bytes.data()).get_pid() == kPatPid;
+    if (is_duplicated)
+      datagram.bytes = join_bytes({builder.build_packets(kNullPid, Bytes(184), false), datagram.bytes});
+    append_bytes(source, datagram.bytes);
+    datagrams.insert(datagrams.end(), is_duplicated ? 2 : 1, datagram);
+  }
+  expect_exact_delivery(source);
 }
 
 TEST_F(IntactInputTest, DatagramOfOnlyTablesMayRecurWithRestartedOrConstantCounters) {
@@ -563,11 +585,7 @@ TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfALostSubtitle) {
     send_packets(builder.build_pes(0x100, time + clock_offset, draw_bytes(100)));
   }
   encode_until(6s);
-  const SourceStream source(join_datagrams(datagrams));
-  datagrams.erase(find_datagram(2400ms));
-  const SegmentRecorder recorder = ingest_datagrams(datagrams);
-  EXPECT_EQ(recorder.gaps.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, recorder)), "no later range");
+  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2400ms), "no later range");
 }
 
 // Expected failure: the cut at 3 s does not wait for audio whose steady interval makes it due only at 3.08 s.
@@ -578,11 +596,7 @@ TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
     send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
   }
   encode_until(5s);
-  const SourceStream source(join_datagrams(datagrams));
-  datagrams.erase(find_datagram(2920ms));
-  const SegmentRecorder recorder = ingest_datagrams(datagrams);
-  EXPECT_EQ(recorder.gaps.size(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, recorder)), "no later range");
+  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
 }
 
 // Expected failure: frame_num and the timestamps skip as they do after a loss of 16 packets.
