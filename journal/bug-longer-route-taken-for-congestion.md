@@ -18,6 +18,12 @@ round trips of paths and tickets follow. If the requests' loss rises with the do
 - Restarting the baseline on the requests' loss alone, and following steps within the jitter, also acted on links that had
   not changed, and two fault tests failed.
 
+**Result**, with the fixes for [policers](bug-loss-step-taken-for-a-shared-policer.md) and [slow senders](bug-slow-senders-kept.md).
+Seeds 6001 to 6600 of `changing_links_search` skip 13 of 2,328,105 simulated segments and break no promise. All 13 are before the
+first change, behind seeders' queues of 3 ms. Seeds 1 to 600 had skipped 2,046, and three broke `recovery`. Of those three, seed 127
+skips nothing on real processes. Seed 504 skipped 4 of 4,944 and broke `recovery` twice on a saturated machine, and skipped nothing
+in a second run; the first was not traced.
+
 **Cost.** A queue of other flows in both directions at once passes for a route. Only its overflows then show it, as for a
 viewer that joins behind it.
 
