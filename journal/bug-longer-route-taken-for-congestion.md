@@ -19,8 +19,8 @@ round trips of paths and tickets follow. If the requests' loss rises with the do
   not changed, and two fault tests failed.
 
 **Result**, with the fixes for [policers](bug-loss-step-taken-for-a-shared-policer.md) and [slow senders](bug-slow-senders-kept.md).
-Seeds 6001 to 6600 of `changing_links_search` skip 13 of 2,328,105 simulated segments and break no promise. All 13 are before the
-first change, behind seeders' queues of 3 ms. Seeds 1 to 600 had skipped 2,046, and three broke `recovery`. Of those three, seed 127
+Seeds 6001 to 6600 of `changing_links_search` skip 13 of 2,328,105 simulated segments and break no promise. All are behind seeders'
+queues of 3 ms, and 12 precede the first fault. Seeds 1 to 600 had skipped 2,046, and three broke `recovery`. Of those three, seed 127
 skips nothing on real processes. Seed 504 skipped 4 of 4,944 and broke `recovery` twice on a saturated machine, and skipped nothing
 in a second run; the first was not traced.
 
