@@ -38,7 +38,8 @@ class ProgressMonitor {
   ReplicatedSegment pending_segment_;
   std::deque<ReplicatedSegment> published_segments_;  // Whose late seeders are not known yet.
   TimePoint wait_start_time_{};                       // An earlier wait has another cause than a slow link.
-  TimePoint trial_start_time_{};  // The latest commit, or the latest replacement of the last fed seeder.
+  TimePoint trial_start_time_{};        // The latest commit, or the latest replacement of the last fed seeder.
+  TimePoint copy_start_time_ = kNever;  // Since when only the peers of the fed seeders lack the pending segment.
   TimePoint catch_up_end_time_ = kDistantPast;
   TimePoint next_lag_warning_time_ = kDistantPast;
   Duration commit_delay_{};  // Of the latest.

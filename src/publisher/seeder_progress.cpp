@@ -10,6 +10,7 @@ constexpr Duration kConnectionDelay = 1s;  // A distant seeder that has returned
 // Longer than a seeder takes to catch up after a restart or an outage.
 constexpr Duration kMaxLateFeedDuration = 3s;
 constexpr Duration kFeedSuspensionDuration = 30s;
+constexpr Duration kThrottledSuspensionDuration = 5s;  // The publisher's link is then the likelier cause.
 constexpr int kFeedReductionFactor = 4;
 
 }  // namespace
@@ -48,17 +49,20 @@ void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNum
     if (registration.is_fed)
       (registration.holds_segment(epoch, segment) ? holders : late_seeders).push_back(&registration);
   }
-  const auto suspend_feed = [&](Registration* registration) {
-    registration->feed_resume_time = now + kFeedSuspensionDuration;
+  const Duration duration = is_feed_throttled() ? kThrottledSuspensionDuration : kFeedSuspensionDuration;
+  const auto replace_seeder = [&](Registration* registration) {
+    if (feed_limit_ < direct_count_) registration->feed_resume_time = now + duration;
   };
   if (late_seeders.empty()) {
-    std::ranges::for_each(holders, suspend_feed);  // They do not pass it on.
+    std::ranges::for_each(holders, replace_seeder);  // They do not pass it on.
+  } else if (!can_pool_copy_) {
+    return;
   } else if (holders.empty() && late_seeders.size() > 1) {
     // The publisher's own link is the likely cause.
     feed_throttle_.set_limit(now,
                              (static_cast<int>(late_seeders.size()) + kFeedReductionFactor - 1) / kFeedReductionFactor);
-  } else if (can_pool_copy_ && (!holders.empty() || !has_recent_commit)) {
-    std::ranges::for_each(late_seeders, suspend_feed);
+  } else if (!holders.empty() || !has_recent_commit) {
+    std::ranges::for_each(late_seeders, replace_seeder);
   }
 }
 

@@ -39,6 +39,8 @@ class SeederRegistry {
   // For a `segment` that does not reach three seeders.
   void reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit);
   void reset_progress();
+  // Whether it feeds fewer seeders than its cap allows, because of reduce_feeds.
+  [[nodiscard]] bool is_feed_throttled() const { return feed_limit_ < std::min(cap_feed_limit_, direct_count_); }
   [[nodiscard]] int count_holders(SegmentNumber epoch, SegmentNumber segment) const;
   // False while failures or restarts of seeders explain that a segment has under three holders.
   [[nodiscard]] bool has_responsive_seeders(TimePoint now) const;
@@ -101,6 +103,7 @@ class SeederRegistry {
   TimePoint next_scan_time_ = kDistantPast;
   int fed_count_ = 0;
   int feed_limit_ = 0;
+  int cap_feed_limit_ = 0;  // Without the throttle.
   bool can_pool_copy_ = false;
   FeedThrottle feed_throttle_;
   TimePoint last_heartbeat_time_ = kDistantPast;

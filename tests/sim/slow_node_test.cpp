@@ -1,4 +1,6 @@
 // Servers that exchange heartbeats, but cannot carry the stream.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/control_messages.h"
 #include "sim/pool_fixture.h"
 
@@ -53,6 +55,7 @@ TEST(SlowNodeTest, SeedersThatStoreNothingLeaveTheQuorum) {
     const SimulationResult result = simulate_pool(true, slow_count, "", wrap_group<MediaFilter>("slow", 8));
     EXPECT_EQ(result.report.total.skipped_segments, 0);
     EXPECT_EQ(count_takeovers(result), 0);
+    EXPECT_TRUE(check_report(result.report));
     EXPECT_THAT(collect_log(result, 0), HasSubstr(fmt::format("{} of 6 seeders do not keep up", slow_count)));
     int delayed_count = 0;
     for (const auto& [time, event] : result.find_events<PublishedEvent>(0)) {
@@ -91,6 +94,42 @@ TEST(SlowNodeTest, PublishersDoNotAlternateWhenNeitherCanPublish) {
   const SimulationResult result = simulate_pool(true, 4, "", wrap_group<MediaFilter>("slow", 8));
   EXPECT_EQ(count_takeovers(result), 2);
   EXPECT_THAT(result.find_events<PublishedEvent>(1), testing::IsEmpty());
+}
+
+TEST(SlowNodeTest, CongestionThatHasEndedLeavesNoLateCommits) {
+  for (const char* seeders :
+       {"count = 6, upload_cap_mbps = 100, rtt_ms = 200, loss_percent = 3", "count = 24, upload_cap_mbps = 2"}) {
+    for (const double duration_s : {2.3, 6.0}) {
+      const SimulationResult result = simulate_scenario(fmt::format(R"(duration_s = 26
+          seeders = [{{name = "edge", {}}}]
+          viewers = [{{name = "home", count = 3, rtt_ms = 40}}]
+          faults = [{{action = "set_link", target = "publisher", at_s = 5.1, duration_s = {}, uplink_mbps = 3}}])",
+                                                                    seeders, duration_s));
+      SCOPED_TRACE(fmt::format("{}, duration_s={}", seeders, duration_s));
+      for (const auto& [time, event] : result.find_events<PublishedEvent>(0)) {
+        if (to_seconds(time) < 5.1 + duration_s + 5 || event.commit.flags.is_end_of_stream) continue;
+        EXPECT_LT(to_seconds(event.commit.commit_delay), 1) << to_seconds(time);
+      }
+      expect_continued_playback(result, static_cast<int>(duration_s));
+    }
+  }
+}
+
+// Expected failure: a seeder without any path to the publisher cannot be told from a failed one.
+TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
+  const SimulationResult result =
+      simulate_pool(false, 2, R"({action = "partition", target = "slow", count = 2, at_s = 7.4})");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(result.find_events<PublishedEvent>(0).back().second.holder_count, 5), "");
+}
+
+TEST(SlowNodeTest, SlowPublishersDoNotYieldForTheirOwnProbes) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 100
+      stream = {bitrate_kbps = 2000}
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 50, rtt_ms = 20}]
+      faults = [)" + format_slow_uplink("publisher", 6) +
+                                                    format_slow_uplink("standby", 6) + "]");
+  EXPECT_LE(count_takeovers(result), 2);
 }
 
 }  // namespace

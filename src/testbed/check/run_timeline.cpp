@@ -118,7 +118,8 @@ bool RunTimeline::has_split(TimeInterval interval) const {
   return std::ranges::any_of(split_intervals_, [&](TimeInterval split) { return split.overlaps_interval(interval); });
 }
 
-int RunTimeline::count_connected_seeders(int publisher_index, TimeInterval interval) const {
+int RunTimeline::count_connected_seeders(int publisher_index, TimeInterval interval,
+                                         std::span<const int> excluded_indexes) const {
   const int publisher_site = find_split_site(NodeRole::kPublisher, publisher_index, interval);
   int count = 0;
   int live_count = 0;
@@ -127,7 +128,7 @@ int RunTimeline::count_connected_seeders(int publisher_index, TimeInterval inter
     const bool is_live = std::ranges::any_of(live_intervals_[index], [&](TimeInterval live) {
       return live.start_time <= interval.start_time && interval.end_time <= live.end_time;
     });
-    live_count += is_live;
+    live_count += is_live && std::ranges::count(excluded_indexes, records_.seeders[index].profile.index) == 0;
     count += is_live && !has_fault(NodeRole::kSeeder, records_.seeders[index].profile.index,
                                    FaultRecord::Effect::kIsolated, interval);
   }

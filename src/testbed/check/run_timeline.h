@@ -83,7 +83,8 @@ class RunTimeline : public SegmentTable {
   }
   // Seeders that were live throughout `interval` and that no split separated from the publisher, provided that one of
   // them was not isolated from it.
-  [[nodiscard]] int count_connected_seeders(int publisher_index, TimeInterval interval) const;
+  [[nodiscard]] int count_connected_seeders(int publisher_index, TimeInterval interval,
+                                            std::span<const int> excluded_indexes = {}) const;
   [[nodiscard]] bool has_split(TimeInterval interval) const;
   // The pool's states during `interval`, which is not empty.
   [[nodiscard]] std::span<const PoolState> get_pool_states(TimeInterval interval) const;

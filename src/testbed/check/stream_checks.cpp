@@ -22,6 +22,7 @@ struct HolderChange {
   RecordTime time{};
   bool is_loss = false;  // Gains sort first.
   bool is_eviction = false;
+  int seeder_index = 0;  // Of a gain.
 
   auto operator<=>(const HolderChange&) const = default;
 };
@@ -48,7 +49,8 @@ std::vector<SegmentHolders> collect_holders(const RunTimeline& timeline) {
       }
       for (const TimeInterval live : timeline.get_live_intervals(record_index)) {
         if (!live.overlaps_interval({holding_start_time, holding.end_time})) continue;
-        holders.changes.push_back({std::max(live.start_time, holding_start_time)});
+        holders.changes.push_back(
+            {.time = std::max(live.start_time, holding_start_time), .seeder_index = seeder_index});
         holders.changes.push_back({std::min(live.end_time, holding.end_time), true, holding.end_time < live.end_time});
       }
     }
@@ -114,10 +116,10 @@ std::optional<Violation> find_holder_deficit(const RunTimeline& timeline, const 
 }
 
 std::optional<Violation> find_early_publication(const RunTimeline& timeline, const StreamSegment& segment,
-                                                int acknowledgment_count) {
+                                                int acknowledgment_count, std::span<const int> lagging_indexes) {
   if (acknowledgment_count >= compute_required_acknowledgment_count(INT_MAX)) return std::nullopt;
   const int live_count = timeline.count_connected_seeders(
-      segment.publisher_index, {segment.publish_time - kRegistrationDuration, segment.publish_time});
+      segment.publisher_index, {segment.publish_time - kRegistrationDuration, segment.publish_time}, lagging_indexes);
   const int required_count = compute_required_acknowledgment_count(live_count);
   if (acknowledgment_count >= required_count) return std::nullopt;
   return Violation{segment.publish_time, Promise::kReplication,
@@ -125,24 +127,37 @@ std::optional<Violation> find_early_publication(const RunTimeline& timeline, con
                                acknowledgment_count, live_count, required_count)};
 }
 
-// Returns until when lagging seeders may lower the quorum. `end_time` is that result for the previous segment.
-RecordTime update_lag_end_time(const RunTimeline& timeline, const StreamSegment& segment, const SegmentHolders& holders,
-                               RecordTime end_time) {
-  if (holders.acknowledgment_count < kPromisedHolderCount) return end_time;
-  std::vector<RecordTime> times;
-  for (const HolderChange& change : holders.changes) {
-    if (!change.is_loss) times.push_back(change.time);
+// Returns the seeders that need not count toward the quorum of `segment`. `end_times` has, by seeder index, until when
+// earlier segments have shown that.
+std::vector<int> update_lagging_seeders(const RunTimeline& timeline, const StreamSegment& segment,
+                                        std::vector<HolderChange>& changes, std::map<int, RecordTime>& end_times) {
+  std::erase_if(end_times, [&](const auto& entry) { return entry.second < segment.publish_time; });
+  std::ranges::sort(changes);
+  int gain_count = 0;
+  const auto third = std::ranges::find_if(
+      changes, [&](const HolderChange& change) { return !change.is_loss && ++gain_count == kPromisedHolderCount; });
+  if (third == changes.end()) return {};
+  const bool has_waited = segment.publish_time - third->time >= kLagTimeout;
+  const std::vector<SeederRecord>& seeders = timeline.get_records().seeders;
+  for (std::size_t record_index = 0; record_index < seeders.size() && (has_waited || !end_times.empty());
+       ++record_index) {
+    const int index = seeders[record_index].profile.index;
+    if (!has_waited && !end_times.contains(index)) continue;
+    // Half of the timeout is left to the acknowledgement.
+    const RecordTime due_time =
+        (end_times.contains(index) ? third->time + kLagTimeout : segment.publish_time) - kLagTimeout / 2;
+    const auto is_timely = [&](const HolderChange& change) {
+      return !change.is_loss && change.seeder_index == index && change.time <= due_time;
+    };
+    const auto is_running = [&](TimeInterval live) { return live.contains_time(due_time); };
+    if (std::ranges::none_of(changes, is_timely) &&
+        std::ranges::any_of(timeline.get_live_intervals(record_index), is_running))
+      end_times[index] = segment.publish_time + kLagRecoveryDuration;
   }
-  if (std::ssize(times) < kPromisedHolderCount) return end_time;
-  std::ranges::nth_element(times, times.begin() + kPromisedHolderCount - 1);
-  const RecordTime third_time = times[kPromisedHolderCount - 1];
-  bool has_lag = segment.publish_time - third_time >= kLagTimeout;
-  if (!has_lag && segment.publish_time <= end_time) {
-    // The other half of the timeout is left to the acknowledgement.
-    has_lag = std::ranges::count_if(times, [&](RecordTime time) { return time <= third_time + kLagTimeout / 2; }) <
-              timeline.count_connected_seeders(segment.publisher_index, {third_time, third_time + kLagTimeout});
-  }
-  return has_lag ? segment.publish_time + kLagRecoveryDuration : end_time;
+  std::vector<int> indexes;
+  indexes.reserve(end_times.size());
+  for (const auto& [index, end_time] : end_times) indexes.push_back(index);
+  return indexes;
 }
 
 // Returns one record per segment number and content.
@@ -218,14 +233,13 @@ int check_replication(const RunTimeline& timeline, ViolationLog& violations) {
   const int unobserved_count = timeline.get_config().unobserved_seeder_count;
   const RestorationProver prover(timeline);
   int unverified_count = 0;
-  RecordTime lag_end_time = RecordTime::min();
+  std::map<int, RecordTime> lag_end_times;
   for (std::size_t index = 0; index < holders.size(); ++index) {
     const StreamSegment& segment = timeline.get_numbered_segments()[index];
     if (!segment.is_published()) continue;
-    std::optional<Violation> violation = find_early_publication(timeline, segment, holders[index].acknowledgment_count);
-    lag_end_time = update_lag_end_time(timeline, segment, holders[index], lag_end_time);
-    if (segment.publish_time <= lag_end_time && holders[index].acknowledgment_count >= kPromisedHolderCount)
-      violation.reset();
+    std::optional<Violation> violation =
+        find_early_publication(timeline, segment, holders[index].acknowledgment_count,
+                               update_lagging_seeders(timeline, segment, holders[index].changes, lag_end_times));
     if (!violation) violation = find_holder_deficit(timeline, segment, holders[index].changes, prover);
     if (violation && unobserved_count > 0) {
       ++unverified_count;

@@ -1,0 +1,18 @@
+# The feed throttle caused the stalls that it answered
+
+An independent test of the remedy for [slow servers](bug-slow-servers-counted-as-live.md) found these. Version 0.2.0 passes all but the third.
+
+| script | cause | fix |
+| --- | --- | --- |
+| `feed_throttle_outlasts_uplink_congestion` | With under three feeds, each commit needed a hop between distant peers. That counted as a stall, and replaced the fed seeders. | A slow hop ends the throttle. A seeder loses its feed in a stall only if another can replace it. |
+| `feed_throttle_starves_small_seeders` | It also applied to seeders that cannot copy the stream. | It does not. |
+| `slow_publishers_keep_alternating` | A publisher yielded when its own probe for more feeds failed. | It takes that step back, and yields only if the delay persists. |
+
+**Open.** `stall_hands_stream_to_slow_standby`: a short congestion of the active publisher passes the stream to a standby whose own
+uplink is slower than the stream, which costs 1 to 2 s until it is passed back. A standby sends no media, so nothing shows its rate.
+The congestion lasts 2.3 s, and waiting that long before every takeover would cost a segment whenever it does not end. A standby
+that measured its uplink would avoid both; that was not attempted.
+
+**The checker.** It permitted three holders after any slow commit. It now subtracts only the running seeders that were late.
+
+**Tests.** `SlowNodeTest.CongestionThatHasEndedLeavesNoLateCommits`, `SlowNodeTest.SlowPublishersDoNotYieldForTheirOwnProbes`.
