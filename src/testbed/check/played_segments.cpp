@@ -7,6 +7,7 @@ namespace {
 
 // How much later than its predecessor's duration suggests the next segment may really be due.
 constexpr RecordTime kMaxIngestJitter = 1s;
+constexpr MediaTime kPositionTolerance = 2ms;  // Above the rounding of positions, and below any frame's duration.
 
 RecordTime round_to_record_time(MediaTime time) { return std::chrono::round<RecordTime>(time); }
 
@@ -22,7 +23,7 @@ void append_unplayed_segments(const MediaRange& media, RecordTime deadline, std:
   }
 }
 
-// A file's media times continue without a gap after an outage of the publisher, during which no viewer has a picture.
+// Media times continue without a gap after a delay of the input, and for a file also after an outage of the publisher.
 MediaTime compute_pause(const PlayedContentRecord& previous, const PlayedContentRecord& next) {
   if (!previous.media || !next.media || previous.media->encoder != next.media->encoder ||
       next.media->start_time < previous.media->end_time || previous.estimated_deadline == kNoRecordTime ||
@@ -32,6 +33,20 @@ MediaTime compute_pause(const PlayedContentRecord& previous, const PlayedContent
   const MediaTime pause =
       (next.estimated_deadline - previous.estimated_deadline) - (next.media->start_time - previous.media->start_time);
   return pause > kMaxIngestJitter ? pause : MediaTime{};
+}
+
+// Whether the first of `segments`, which are in media order, is less than a keyframe interval into its timeline. The
+// feed then began between keyframes, and no viewer can play the earlier media.
+bool starts_at_first_keyframe(const std::vector<StreamSegment>& segments) {
+  std::vector<MediaTime> intervals;
+  MediaTime keyframe_time = segments.front().media.start_time;
+  for (const StreamSegment& segment : segments) {
+    if (!segment.media.is_keyframe || segment.media.start_time == keyframe_time) continue;
+    intervals.push_back(segment.media.start_time - keyframe_time);
+    keyframe_time = segment.media.start_time;
+  }
+  std::ranges::sort(intervals);
+  return !intervals.empty() && segments.front().media.start_time < intervals[intervals.size() / 2] - kPositionTolerance;
 }
 
 }  // namespace
@@ -63,7 +78,7 @@ std::vector<StreamSegment> list_played_segments(const CheckConfig& config, const
           std::max(previous.media.end_time, previous.media.start_time + (segment.deadline - previous.deadline)) -
           segment.media.start_time;
     }
-    if (previous_content != nullptr) offset->second += compute_pause(*previous_content, content);
+    if (previous_content != nullptr) segment.pause = compute_pause(*previous_content, content);
     previous_content = &content;
     segment.media.start_time += offset->second;
     segment.media.end_time += offset->second;
@@ -82,6 +97,7 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
   RecordTime end_deadline{};
   if (!ordered_segments.empty()) {
     end_time = std::max(ordered_segments.front().media.start_time - ordered_segments.front().deadline, 0ns);
+    if (starts_at_first_keyframe(ordered_segments)) end_time = ordered_segments.front().media.start_time;
   }
   for (StreamSegment& segment : ordered_segments) {
     if (segment.media.end_time <= end_time) continue;

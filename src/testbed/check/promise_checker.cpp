@@ -35,6 +35,7 @@ struct MetricSums {
   std::map<double, std::int64_t> active_senders;
   std::int64_t withheld_count = 0;      // The skipped segments that the scenario kept from every publisher.
   std::int64_t startup_skip_count = 0;  // Those that were due before their viewer's first play.
+  double pause_s = 0;
   double sent_bytes = 0;
   double played_bytes = 0;
   double sender_change_count = 0;
@@ -54,6 +55,7 @@ struct MetricSums {
       withheld_count += is_withheld_from_publishers(timeline, timeline.get_segments()[missed.segment_index]);
       startup_skip_count += timeline.get_segments()[missed.segment_index].deadline <= viewer.first_play_time;
     }
+    pause_s += std::chrono::duration<double>(outcome.pause).count();
     metrics.stall_ms += viewer.stall_duration.count();
     metrics.recovery_checked_count += recovery_checked_count;
     // A viewer that never starts has waited at least until its end.
@@ -173,9 +175,16 @@ void check_limits(const CheckedGroup& group, const MetricSums& sums, Report& rep
   };
   const GroupLimits& limits = group.limits;
   const std::int64_t exempt_count = group.exempts_startup ? sums.startup_skip_count : sums.withheld_count;
-  check_limit("skip_ratio", limits.max_skip_ratio,
-              divide_or_zero(static_cast<double>(metrics.skipped_segments - exempt_count),
-                             static_cast<double>(metrics.viewer_segments - exempt_count)));
+  const auto skipped_count = static_cast<double>(metrics.skipped_segments - exempt_count);
+  const auto segment_count = static_cast<double>(metrics.viewer_segments - exempt_count);
+  check_limit("skip_ratio", limits.max_skip_ratio, divide_or_zero(skipped_count, segment_count));
+  // A segment lasts about 1 s.
+  if (const double ratio = divide_or_zero(skipped_count + sums.pause_s, segment_count + sums.pause_s);
+      sums.pause_s > 0 && limits.max_skip_ratio && ratio > *limits.max_skip_ratio) {
+    exceeded_limits.push_back(
+        fmt::format("{}: pauses of the stream and skips took {:.4g} of the viewers' time; max_skip_ratio is {:g}",
+                    group.name, ratio, *limits.max_skip_ratio));
+  }
   if (limits.max_skip_ratio && sums.withheld_count > 0) {
     report.notes.push_back(fmt::format(
         "{}: max_skip_ratio does not apply to {} skipped segments whose input the faults withheld from every publisher",

@@ -9,6 +9,7 @@ namespace braidcast {
 struct StreamSegment : NumberedSegmentRecord {
   RecordTime ingest_time{};  // When its first byte reached the publisher's machine.
   RecordTime deadline{};
+  MediaTime pause{};             // For `load`: how long playback waited for it although no media was missing.
   std::size_t source_index = 0;  // In SegmentTable::get_segments, of its last byte.
   int publisher_index = 0;
   RecordTime publisher_finish_time = kNoRecordTime;

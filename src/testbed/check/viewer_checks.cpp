@@ -109,6 +109,7 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
   ViewerOutcome outcome;
   for (std::size_t index = begin_index; index < end_index; ++index) {
     ++outcome.segment_count;
+    if (index > first_played_index) outcome.pause += segments[index].pause;
     const MediaRange gap = media.find_first_gap(segments[index].media);
     if (gap.is_empty()) continue;
     MissedSegment& missed = outcome.missed_segments.emplace_back(MissedSegment{index, nullptr, "unreported"});

@@ -14,6 +14,7 @@ struct MissedSegment {
 // One viewer's share of `viewer_segments` and `skipped_segments`.
 struct ViewerOutcome {
   std::int64_t segment_count = 0;
+  MediaTime pause{};                           // The sum over the segments after its first.
   std::vector<MissedSegment> missed_segments;  // By segment index.
 };
 

@@ -1,4 +1,6 @@
 // Without servers' records, as in `load`, the checker counts by the signed positions of what viewers played.
+#include <gtest/gtest-spi.h>
+
 #include "checker_fixture.h"
 
 namespace braidcast {
@@ -44,12 +46,46 @@ TEST_F(LoadCountTest, OutageCountsItsMediaOnOneTimelineAndItsDurationBetweenTwo)
 }
 
 TEST_F(LoadCountTest, PauseWithinATimelineCounts) {
+  config.viewer_groups[0].limits.max_skip_ratio = 0.37;
   add_contents(kFirstNumber, 0, 25);
   get_viewer().played_runs[0].count = 25;
   records.contents.back().is_end_of_stream = true;
-  EXPECT_EQ(check_records().total.skipped_segments, 0);
+  EXPECT_TRUE(check_records().has_passed());
   for (PlayedContentRecord& content : std::span(records.contents).subspan(10)) content.estimated_deadline += 15s;
-  EXPECT_EQ(check_records().total.skipped_segments, 15);
+  EXPECT_EQ(check_records().exceeded_limits.size(), 1);  // 15 of 40 s.
+  config.viewer_groups[0].limits.max_skip_ratio = 0.38;
+  const Report report = check_records();
+  EXPECT_TRUE(report.has_passed()) << format_report_summary(report);
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+TEST_F(LoadCountTest, MediaBeforeTheFirstKeyframeDoesNotCount) {
+  add_contents(kFirstNumber, 1, kSegmentCount);
+  get_viewer().join_time = -10s;
+  get_viewer().played_runs[0].count = kSegmentCount - 1;
+  EXPECT_EQ(check_records().total.skipped_segments, 1);
+  for (PlayedContentRecord& content : records.contents) {
+    content.media.value().start_time -= 20ms;
+    content.media.value().end_time -= 20ms;
+  }
+  EXPECT_EQ(check_records().total.skipped_segments, 0);
+}
+
+// Expected failure: `replication`, like `recovery` and `live_edge`, needs the servers' records.
+TEST_F(LoadCountTest, KnownIssueSingleHolderIsNoViolation) {
+  add_contents(kFirstNumber, 0, kSegmentCount);
+  records.seeders.push_back({{}, -5s, kEndTime});
+  for (int index = 0; index < kSegmentCount; ++index)
+    records.seeders[0].holdings.push_back({kFirstNumber + index, index * 1s + 1s, kEndTime});
+  for (int index = 1; index < 6; ++index) records.seeders.push_back({{index}, -5s, kEndTime});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_violations(Promise::kReplication), 0), "kReplication");
+}
+
+// Expected failure: the checker takes a viewer that sends but learns of no segment to be cut off.
+TEST_F(LoadCountTest, KnownIssueViewerThatReceivesNothingNeedsNoSkipReport) {
+  add_contents(kFirstNumber, 0, kSegmentCount);
+  get_viewer().played_runs[0].count = 10;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_violations(Promise::kDeadline), 0), "kDeadline");
 }
 
 TEST_F(LoadCountTest, ExpectedRefusalsExemptOnlyTheTimeBeforeTheFirstPlay) {
