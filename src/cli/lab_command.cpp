@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <random>
 
+#include "cli/decimal_option.h"
 #include "cli/role_options.h"
 #include "cli/scenario_options.h"
 #include "common/error.h"
@@ -156,7 +157,8 @@ CommandRunner configure_lab_command(CLI::App& parser) {
   CLI::Option* host_index =
       add_number_option(parser, "--host-index", options->host_index, 0, 1'000'000, "This machine's index in --hosts");
   CLI::Option* start_time =
-      parser.add_option("--start-time-ms", options->start_time_ms, "Unix time at which the stream starts");
+      parser.add_option("--start-time-ms", options->start_time_ms, "Unix time at which the stream starts")
+          ->transform(remove_leading_zeros);
   CLI::Option* directory =
       parser.add_option("--output-directory", options->output_directory, "For this machine's records file");
   CLI::Option* tolerance = add_number_option(parser, "--clock-tolerance-ms", options->clock_tolerance_ms, 0, 1000,

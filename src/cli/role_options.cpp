@@ -4,6 +4,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/decimal_option.h"
 #include "cli/key_files.h"
 #include "common/error.h"
 #include "runtime/live_delay.h"
@@ -32,11 +33,6 @@ CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number
     if (CLI::detail::lexical_cast(text, number) && number >= minimum && number <= maximum) return std::string();
     return fmt::format("the value is \"{}\"; expected {} from {} to {}", text,
                        std::is_integral_v<Number> ? "an integer" : "a number", minimum, maximum);
-  };
-  // CLI11 would read them as the mark of an octal number.
-  const auto remove_leading_zeros = [](std::string text) {
-    while (text.starts_with('0') && absl::ascii_isdigit(text[1])) text.erase(0, 1);
-    return text;
   };
   CLI::Option* option =
       parser.add_option(name, value, description)->transform(remove_leading_zeros)->check(check_range)->type_name("N");

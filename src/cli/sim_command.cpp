@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "cli/decimal_option.h"
 #include "cli/scenario_options.h"
 #include "runtime/core_count.h"
 #include "runtime/log.h"
@@ -60,6 +61,7 @@ CommandRunner configure_sim_command(CLI::App& parser) {
   parser.add_option("--events", options->events_path, "Write every node's events, one JSON object per line")
       ->type_name("FILE");
   parser.add_option("--threads", options->thread_count, "Default: by the audience and the cores")
+      ->transform(remove_leading_zeros)
       ->check(CLI::Range(1, kMaxThreadCount));
   parser.footer(
       "The result does not depend on the thread count. The exit status is 0 if every promise and every limit of the\n"

@@ -10,7 +10,8 @@ struct OutputFormat {
   const char* pattern;  // A regular expression for the first characters, without white space.
 };
 
-inline constexpr OutputFormat kEventLogFormat{"an event log", R"(\{"event":"\w+","time_ms":)"};
+// A crash may have cut its first line short.
+inline constexpr OutputFormat kEventLogFormat{"an event log", R"(\{"event":"[\w",]*("time_ms":|\{"event":|$))"};
 inline constexpr OutputFormat kSimulationLogFormat{"a simulation's event log", R"(\{"time_ms":[^,]+,"node":)"};
 inline constexpr OutputFormat kJsonReportFormat{"a JSON report", R"(\{"title":".*","passed":)"};
 inline constexpr OutputFormat kHtmlReportFormat{"an HTML report",

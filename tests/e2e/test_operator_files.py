@@ -19,11 +19,26 @@ def limit_file_size(size):
 
 
 @pytest.mark.parametrize("text, arguments, token_count", [
-    ("count = 3", [], 3), ("count = 3", ["--count", "010"], 10),
+    ("count = 3", [], 3), ("count = 3", ["--count", "010"], 10), ("count = 3", ["--count", " +010"], 10),
     ("count = 2\noperator = false\nmax-viewers = 2", [], 2), ("count = 2\nmax-viewers = 2", ["--operator"], 2)])
 def test_piped_configuration_applies_below_the_command_line(deployment, text, arguments, token_count):
     result = run_braidcast(*TOKEN, "--config", "/dev/stdin", *arguments, input=text, cwd=deployment.directory)
     assert len(result.stdout.splitlines()) == token_count, result.stderr
+
+
+def test_scenario_options_are_decimal():
+    result = run_braidcast(*SIM, "--scale", 0.01, "--duration-s", 2, "--seed", "09", "--threads", "08")
+    assert "violations" in result.stdout, result.stderr
+    result = run_braidcast("lab", "absent.toml", "--hosts", "127.0.0.1", "--host-index", 0, "--start-time-ms", "09",
+                           "--output-directory", "absent")
+    assert "absent.toml" in result.stderr
+
+
+def test_event_file_with_an_incomplete_first_line_is_accepted(deployment):
+    path = deployment.directory / "events"
+    for content in EVENT_LINE[:21], f"{EVENT_LINE[:21]}\n{EVENT_LINE}":
+        path.write_text(content)
+        deployment.start_seeder("--events", path).wait_for_log("listening on")
 
 
 @pytest.mark.parametrize("path", ["", "/dev/zero", "keys"])
