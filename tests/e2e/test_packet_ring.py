@@ -2,11 +2,15 @@
 import json
 import re
 
+import pytest
+
 from namespaces import Machine
 from streams import assert_same_bytes
 
 
-def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_path, tmp_path):
+# A viewer prefers a seeder's advertised address, so it uses another only if that one, here 192.0.2.9, is unreachable.
+@pytest.mark.parametrize("advertised_host", ["[2001:db8::1]", "192.0.2.9"])
+def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_path, tmp_path, advertised_host):
     hosts_path = tmp_path / "hosts"
     hosts_path.touch()
     server = Machine(deployment, hosts_path)
@@ -15,10 +19,11 @@ def test_frames_reach_ipv4_and_ipv6_viewers_behind_a_gateway(deployment, sample_
     server.run_command("ethtool", "--offload", "eth0", "tx", "off")
     client.run_command("ethtool", "--offload", "eth0", "rx", "off")
     server.configure_network("address add 192.0.2.1/24 dev eth0", "address add 2001:db8::1/64 dev eth0 nodad",
-                             "route add default via 192.0.2.2")
+                             "route add default via 192.0.2.2", "address add 192.0.2.9 dev lo")
     client.configure_network("address add 192.0.2.2/24 dev eth0", "address add 2001:db8::2/64 dev eth0 nodad",
-                             "address add 198.51.100.1 dev lo", "route add 192.0.2.1 dev eth0 src 198.51.100.1")
-    for host, port in ("[2001:db8::1]", 7100), ("192.0.2.1", 7101), ("192.0.2.1", 7102):
+                             "address add 198.51.100.1 dev lo", "route add 192.0.2.1 dev eth0 src 198.51.100.1",
+                             "route add blackhole 192.0.2.9")
+    for host, port in (advertised_host, 7100), ("192.0.2.1", 7101), ("192.0.2.1", 7102):
         server.start_role("seed", "--key", deployment.seeder_key_path, "--publisher", "127.0.0.1:7000", "--listen",
                           f"[::]:{port}", "--advertise", f"{host}:{port}", "--upload-cap-mbps", 100, "--packet-ring",
                           "eth0").wait_for_log("listening")

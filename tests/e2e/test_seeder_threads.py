@@ -33,6 +33,11 @@ def test_second_threaded_seeder_cannot_share_the_port(deployment):
 
 
 @pytest.mark.parametrize("cap_mbps, thread_count, expected_count", [(5, 8, 1), (20, 16, 1), (100, 64, 5)])
-def test_each_thread_gets_a_share_of_the_cap_that_serves_any_viewer(deployment, cap_mbps, thread_count, expected_count):
-    seeder = deployment.start_seeder("--threads", thread_count, "--upload-cap-mbps", cap_mbps)
+def test_each_thread_gets_a_share_of_the_cap_that_serves_any_viewer(deployment, sample_path, cap_mbps, thread_count,
+                                                                    expected_count):
+    seeder = deployment.start_seeders(4, "--threads", thread_count, "--upload-cap-mbps", cap_mbps)[0]
     seeder.wait_for_log(f"using {expected_count} of --threads {thread_count}")
+    viewer = deployment.start_viewer()
+    deployment.start_publisher(sample_path)
+    assert viewer.wait(60) == 0
+    assert viewer.output_path.read_bytes() == sample_path.read_bytes()

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 
@@ -250,6 +251,15 @@ TEST_F(WebTransportTest, OneAddressCannotUseUpTheBudgetForHandshakes) {
   advance_time(1s);
   EXPECT_TRUE(server->has_peer(other.endpoint));
   EXPECT_LE(server->get_session_count(), 10U);
+}
+
+// Expected failure: before its Hello, a browser cannot be told from a flood at its own address.
+TEST_F(WebTransportTest, KnownIssueFloodOfHandshakesDelaysABrowser) {
+  has_excess_budget = false;
+  for (int index = 0; index < 50; ++index) add_client();
+  const Client& browser = add_client();
+  advance_time(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(server->has_peer(browser.endpoint)), "has_peer");
 }
 
 TEST_F(WebTransportTest, SendsNothingOfItsOwnWithoutBudget) {
