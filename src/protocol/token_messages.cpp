@@ -70,14 +70,6 @@ std::optional<Revocation> decode_revocation(ByteView bytes) {
   return revocation;
 }
 
-bool is_truncated_revocation(ByteView bytes) {
-  constexpr std::size_t kCountOffset = sizeof(PublicKey) + sizeof(Signature);
-  if (bytes.size() <= kCountOffset) return true;
-  const std::size_t token_count = bytes[kCountOffset];
-  return token_count <= Revocation::kMaxTokenCount &&
-         bytes.size() <= kCountOffset + token_count * sizeof(std::uint64_t) + sizeof(Signature);
-}
-
 MacKey derive_revocation_key(const Secret& issuer_secret) { return derive_mac_key(issuer_secret, "revocation"); }
 
 ByteView encode_message(const RevocationMessage& message, const MacKey& key, MessageBuffer& buffer) {
@@ -144,6 +136,7 @@ ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBu
     writer.write_u8(entry.viewer_limit);
     writer.write_time(entry.start_time);
     writer.write_time(entry.request_time);
+    writer.write_time(entry.activity_start_time);
   }
   return writer.append_mac(key);
 }
@@ -157,7 +150,8 @@ std::optional<ViewerReport> decode_control_message(ByteView payload) {
   report.epoch = reader.read_u64();
   report.entries.resize(reader.read_bounded(ViewerReport::kMaxEntryCount));
   for (ViewerActivity& entry : report.entries) {
-    entry = {reader.read_u64(), reader.read_u32(), reader.read_u8(), reader.read_time(), reader.read_time()};
+    entry = {reader.read_u64(),  reader.read_u32(),  reader.read_u8(),
+             reader.read_time(), reader.read_time(), reader.read_time()};
   }
   reader.skip_mac();
   if (!reader.is_complete()) return std::nullopt;

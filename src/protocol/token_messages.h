@@ -23,8 +23,6 @@ Revocation sign_revocation(const IssuerKey& key, std::span<const std::uint64_t> 
 [[nodiscard]] bool verify_record(const Revocation& revocation, const Verifier& verifier);
 Bytes encode_revocation(const Revocation& revocation);
 std::optional<Revocation> decode_revocation(ByteView bytes);
-// Whether `bytes` end before the encoded revocation that they begin.
-[[nodiscard]] bool is_truncated_revocation(ByteView bytes);
 
 // Equal for two nodes that have the same revocations, in any order.
 struct RevocationSummary {
@@ -92,20 +90,24 @@ ByteView encode_message(const RevocationMessage& message, const MacKey& key, Mes
 template <>
 std::optional<RevocationMessage> decode_control_message(ByteView payload);
 
+// A viewer that sends no request for longer than this, such as a suspended one, does not count during that time.
+inline constexpr Duration kMaxViewerRequestGap = 2500ms;
+
 // One connection of a viewer whose token has a viewer limit.
 struct ViewerActivity {
   std::uint64_t token_id = 0;
   std::uint32_t viewer_id = 0;
   std::uint8_t viewer_limit = 0;
-  StreamTime start_time{};    // Of the viewer's session, so that all counters order viewers alike.
-  StreamTime request_time{};  // Of its latest request.
+  StreamTime start_time{};           // Of the viewer's session, so that all counters order viewers alike.
+  StreamTime request_time{};         // Of its latest request.
+  StreamTime activity_start_time{};  // Of its first request, or the first after a gap over kMaxViewerRequestGap.
 
   bool operator==(const ViewerActivity&) const = default;
 };
 
 // From a seeder to the one that counts these tokens' viewers. Authenticated with the control key.
 struct ViewerReport {
-  static constexpr int kMaxEntryCount = 41;  // This many fit one datagram.
+  static constexpr int kMaxEntryCount = 32;  // This many fit one datagram.
 
   bool is_reply = false;    // It repeats the entries that exceed their token's limit.
   SegmentNumber epoch = 0;  // Of the entries' clock.

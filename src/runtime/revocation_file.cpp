@@ -1,34 +1,27 @@
 #include "runtime/revocation_file.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <fstream>
-
 #include "common/error.h"
-#include "protocol/wire.h"
 #include "runtime/directory_sync.h"
 #include "runtime/log.h"
+#include "runtime/revocation_lines.h"
 
 namespace braidcast {
 namespace {
 
 constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kRetryInterval = 1s;  // Each failed attempt can lengthen the file.
 
-std::string format_line(const Revocation& revocation) { return format_hex(encode_revocation(revocation)); }
-
-// Calls `handle_line` for each line that is not empty. A missing file has none. Throws std::system_error.
-void read_lines(const std::filesystem::path& path, const std::function<void(const std::string&)>& handle_line) {
-  std::ifstream file(path);
-  if (!file.is_open() && errno == ENOENT) return;
-  for (std::string line; file >> line;) {
-    if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
-    line.erase(line.find_last_not_of('\0') + 1);  // A power loss can leave zeros instead of the end of a write.
-    if (!line.empty()) handle_line(line);
-  }
-  check_system_call(file.eof() ? 0 : -1, "read");
+[[noreturn]] void throw_damage_error(const std::filesystem::path& path, const std::string& line) {
+  constexpr std::size_t kQuotedSize = 16;
+  throw UserError(
+      "--state-directory: the line of {} that ends with \"{}\" is damaged, so revoked tokens could play; expected "
+      "a signed revocation as hex digits in ASCII or UTF-8; restore the file, or remove it if another server has "
+      "an intact one",
+      path.string(), absl::CHexEscape(line.substr(line.size() - std::min(line.size(), kQuotedSize))));
 }
 
 }  // namespace
@@ -43,30 +36,34 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   std::vector<RevocationPointer> revocations;
   absl::flat_hash_set<std::uint64_t> hashes;
   int truncated_count = 0;
-  const auto parse_line = [&](const std::string& line) {
-    const bool is_hex = std::ranges::all_of(line, absl::ascii_isxdigit);
-    const std::string bytes = is_hex ? absl::HexStringToBytes(line) : "";
-    const auto revocation = decode_revocation(view_bytes(bytes));
+  std::vector<std::string> line_ends;  // What follows the zeros of a block that was not written.
+  const auto parse_line = [&](const std::string& text) {
+    const std::string line = text.substr(0, text.find('\0'));
+    if (line.size() < text.size()) line_ends.push_back(text.substr(text.find_first_not_of('\0', line.size())));
+    const auto revocation = parse_revocation_line(line);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
     if (revocation && verify_record(*revocation, Verifier(publisher_public_key_, &cache))) {
       hashes.insert(revocation->compute_hash());
       revocations.push_back(std::make_shared<const Revocation>(*revocation));
-    } else if (is_hex && is_truncated_revocation(view_bytes(bytes))) {
+    } else if (is_interrupted_line(line, Verifier(publisher_public_key_, &cache))) {
       ++truncated_count;
     } else {
-      constexpr std::size_t kQuotedSize = 16;
-      throw UserError(
-          "--state-directory: the line of {} that ends with \"{}\" is damaged, so revoked tokens could play; expected "
-          "a signed revocation as hex digits in ASCII or UTF-8; restore the file, or remove it if another server has "
-          "an intact one",
-          path_.string(), absl::CHexEscape(line.substr(line.size() - std::min(line.size(), kQuotedSize))));
+      throw_damage_error(path_, text);
     }
   };
   try {
-    read_lines(path_, parse_line);
+    read_revocation_lines(path_, /*cached_size=*/INT64_MAX, parse_line);
   } catch (const std::system_error& error) {
     throw UserError("--state-directory: cannot read {}: {}", path_.string(), error.code().message());
   }
+  // A failed write was repeated, so its lines are also there whole. Otherwise the zeros may have replaced confirmed
+  // ones.
+  for (const RevocationPointer& revocation : revocations) {
+    if (line_ends.empty()) break;
+    const std::string line = format_revocation_line(*revocation);
+    std::erase_if(line_ends, [&](const std::string& line_end) { return line.ends_with(line_end); });
+  }
+  if (!line_ends.empty()) throw_damage_error(path_, line_ends.front());
   if (truncated_count > 0)
     log_warning("ignored {} incomplete lines of {}, as interrupted writes leave them", truncated_count, path_.string());
   const std::lock_guard lock(mutex_);
@@ -95,7 +92,8 @@ void RevocationFile::run_thread(const std::stop_token& stop) {
   for (bool is_last_pass = false; !is_last_pass;) {
     try {
       std::unique_lock lock(mutex_);
-      change_.wait_for(lock, stop, kCheckInterval, [&] { return !has_failed && requested_sync_ > finished_sync_; });
+      change_.wait_for(lock, stop, has_failed ? kRetryInterval : kCheckInterval,
+                       [&] { return !has_failed && requested_sync_ > finished_sync_; });
       is_last_pass = stop.stop_requested();
       sync_number = requested_sync_;
       for (const RevocationPointer& revocation : new_revocations_) entries_.push_back({revocation});
@@ -103,10 +101,13 @@ void RevocationFile::run_thread(const std::stop_token& stop) {
       lock.unlock();
 
       for (; hashed_count < entries_.size(); ++hashed_count)
-        entries_[hashed_count].line_hash = std::hash<std::string>{}(format_line(*entries_[hashed_count].revocation));
+        entries_[hashed_count].line_hash =
+            std::hash<std::string>{}(format_revocation_line(*entries_[hashed_count].revocation));
       if (entries_.empty() || complete_file()) finished_sync_ = sync_number;
       has_failed = false;
     } catch (const std::exception& error) {
+      durable_count_ = 0;
+      durable_version_ = {};
       if (std::exchange(has_failed, true)) continue;
       log_error("cannot save revocations to {}: {}; expected a writable --state-directory; retrying", path_.string(),
                 error.what());
@@ -120,14 +121,21 @@ bool RevocationFile::complete_file() {
   if (version != durable_version_) durable_count_ = 0;
   if (durable_count_ == entries_.size()) return true;
   absl::flat_hash_set<std::size_t> line_hashes;
-  if (durable_count_ == 0)
-    read_lines(path_, [&](const std::string& line) { line_hashes.insert(std::hash<std::string>{}(line)); });
-  std::string text;
-  for (const Entry& entry : std::span(entries_).subspan(durable_count_)) {
-    if (line_hashes.contains(entry.line_hash)) continue;
-    if (text.empty()) text = "\n";  // Ends a line that a crash has left incomplete.
-    text += format_line(*entry.revocation) + '\n';
+  if (durable_count_ == 0) {
+    const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
+    read_revocation_lines(path_, has_grown ? durable_version_.size : 0,
+                          [&](const std::string& line) { line_hashes.insert(std::hash<std::string>{}(line)); });
   }
+  const std::span pending_entries = std::span(entries_).subspan(durable_count_);
+  std::string text;
+  for (Entry& entry : pending_entries) {
+    entry.needs_write |= !line_hashes.contains(entry.line_hash);
+    if (!entry.needs_write) continue;
+    if (text.empty()) text = "\n";  // Ends a line that a crash has left incomplete.
+    text += format_revocation_line(*entry.revocation) + '\n';
+  }
+  if (std::exchange(unverified_version_, {}) == version && !text.empty())
+    throw std::system_error(EIO, std::generic_category(), "read of the written lines");
 
   create_directories(path_.parent_path());
   const int flags = text.empty() ? O_RDONLY : O_WRONLY | O_CREAT | O_APPEND;
@@ -139,7 +147,15 @@ bool RevocationFile::complete_file() {
   }
   const FileVersion written_version = read_file_version();
   check_system_call(fsync(file.get()), "fsync");
-  if (durable_count_ == 0) sync_parent_directories(path_);
+  for (Entry& entry : pending_entries) entry.needs_write = false;
+  if (durable_count_ == 0) {
+    sync_parent_directories(path_);
+    // The text may share a block with a write that has failed, so the next call reads it back.
+    if (!text.empty()) {
+      unverified_version_ = written_version;
+      return false;
+    }
+  }
   if (written_version.size != version.size + std::ssize(text)) return false;
   durable_version_ = written_version;
   durable_count_ = entries_.size();

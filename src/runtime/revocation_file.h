@@ -25,6 +25,7 @@ class RevocationFile final : public RevocationStorage {
   struct Entry {
     RevocationPointer revocation;
     std::size_t line_hash = 0;
+    bool needs_write = false;  // From when the file lacks it until a write and its fsync have both succeeded.
   };
   // Changes whenever the content does. The default stands for a missing file.
   struct FileVersion {
@@ -36,7 +37,7 @@ class RevocationFile final : public RevocationStorage {
   };
 
   void run_thread(const std::stop_token& stop);
-  // Returns false if another process changed the file meanwhile. Throws std::system_error.
+  // Returns whether all entries are durable, and otherwise needs another call. Throws std::system_error.
   bool complete_file();
   [[nodiscard]] FileVersion read_file_version() const;
 
@@ -49,10 +50,11 @@ class RevocationFile final : public RevocationStorage {
   std::vector<RevocationPointer> new_revocations_;
   std::uint64_t requested_sync_ = 0;
 
-  // Only `thread_` uses the next three.
+  // Only `thread_` uses the next four.
   std::vector<Entry> entries_;
   std::size_t durable_count_ = 0;  // The first entries, which are in `durable_version_`.
   FileVersion durable_version_;
+  std::optional<FileVersion> unverified_version_;  // It was synced with all entries, but not yet read back.
   std::jthread thread_;
 };
 

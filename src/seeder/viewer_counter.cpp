@@ -21,6 +21,16 @@ constexpr std::size_t kMaxDenialCount = 100'000;
 
 }  // namespace
 
+void ViewerCounter::Session::add_activity(const ViewerActivity& activity) {
+  start_time = std::min(start_time, activity.start_time);
+  if (activity.activity_start_time > request_time + kMaxViewerRequestGap) {
+    activity_start_time = activity.activity_start_time;
+  } else if (activity_start_time <= activity.request_time + kMaxViewerRequestGap) {
+    activity_start_time = std::min(activity_start_time, activity.activity_start_time);
+  }
+  request_time = std::max(request_time, activity.request_time);
+}
+
 void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report) {
   if (report.epoch != epoch_) return;
   ViewerReport reply{.is_reply = true, .epoch = epoch_};
@@ -34,10 +44,9 @@ void ViewerCounter::receive_report(TimePoint now, const Endpoint& source, const 
     } else if (session_count_ < kMaxSessionCount) {
       Token& token = tokens_[entry.token_id];
       token.viewer_limit = entry.viewer_limit;
-      const auto [item, is_new] =
-          token.sessions.try_emplace(entry.viewer_id, Session{entry.start_time, entry.request_time});
-      item->second = {std::min(item->second.start_time, entry.start_time),
-                      std::max(item->second.request_time, entry.request_time)};
+      const auto [item, is_new] = token.sessions.try_emplace(
+          entry.viewer_id, Session{entry.start_time, entry.activity_start_time, entry.request_time});
+      item->second.add_activity(entry);
       session_count_ += is_new ? 1 : 0;
     }
   }
@@ -68,7 +77,7 @@ void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
 void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
   std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Start times and IDs.
   for (const auto& [viewer_id, session] : token.sessions) {
-    if (session.start_time <= sample_time - kMinOverlap && session.request_time > sample_time)
+    if (session.activity_start_time <= sample_time - kMinOverlap && session.request_time > sample_time)
       viewers.emplace_back(session.start_time, viewer_id);
   }
   std::ranges::sort(viewers, std::greater{});

@@ -22,8 +22,12 @@ class ViewerCounter {
  private:
   // Over all of a viewer's connections.
   struct Session {
-    StreamTime start_time;
+    StreamTime start_time;  // Orders the viewers.
+    // The latest interval without a gap in its requests, during which it counts.
+    StreamTime activity_start_time;
     StreamTime request_time;
+
+    void add_activity(const ViewerActivity& activity);
   };
   struct Token {
     std::size_t viewer_limit = 0;

@@ -24,6 +24,8 @@ struct alignas(kCacheLineSize) Connection {
   std::uint8_t viewer_limit = 0;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
+  // From `open_time` to ViewerActivity::activity_start_time. A TimePoint would take another cache line.
+  std::chrono::duration<std::uint32_t, std::milli> activity_start_offset{};
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   std::uint32_t viewer_id = 0;

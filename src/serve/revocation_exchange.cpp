@@ -23,8 +23,9 @@ constexpr Duration kCookiePeriod = 5s;
 // A peer that answers slowly or falsely occupies only one of them.
 constexpr std::size_t kMaxTransferCount = 3;
 constexpr double kRequestShare = 0.02;  // Of the upload cap, for each transfer.
-// A server that has this many revocations fewer than another is reading a history, and has no news for it.
+// A server that has this many revocations fewer than another is reading a history, which it does not push.
 constexpr std::uint64_t kMaxCountDeficit = 128;
+constexpr std::size_t kMaxContactCount = 8;
 constexpr Duration kBudgetDuration = 400ms;
 constexpr DataSize kMinBudgetDepth{1500};
 constexpr std::size_t kMaxConfirmationCount = 20'000;
@@ -61,8 +62,7 @@ bool RevocationExchange::receive_datagram(TimePoint now, const Datagram& datagra
     catch_up_.record_own_endpoint(peer);
     return true;
   }
-  contact_time_ = now;
-  contact_peer_ = peer;
+  record_contact(now, peer);
   if (kind == Kind::kSummary || kind == Kind::kFinalSummary) {
     receive_summary(now, peer, *message);
   } else if (auto answer = kind == Kind::kRequest ? answer_range_request(log_, message->range) : std::nullopt) {
@@ -102,6 +102,14 @@ void RevocationExchange::advance_catch_up(TimePoint now, std::span<const MemberR
     send_message(now, peer, {Kind::kQuery}, query_budget_);
 }
 
+void RevocationExchange::record_contact(TimePoint now, const Endpoint& peer) {
+  contact_time_ = now;
+  contact_peer_ = peer;
+  std::erase_if(recent_contacts_, [&](const Contact& contact) { return contact.peer == peer; });
+  if (recent_contacts_.size() == kMaxContactCount) recent_contacts_.erase(recent_contacts_.begin());
+  recent_contacts_.push_back({peer, now});
+}
+
 // A pause of the process counts too. The answers that waited in its socket are old, so their cookies become invalid.
 void RevocationExchange::detect_isolation(TimePoint now) {
   if (contact_time_ > now - kIsolationTimeout) return;
@@ -115,8 +123,7 @@ void RevocationExchange::receive_summary(TimePoint now, const Endpoint& peer, co
   const bool is_different = message.summary != log_.get_summary();
   if (is_different && message.kind == Kind::kSummary)
     send_message(now, peer, {.kind = Kind::kFinalSummary, .echoed_cookie = message.cookie}, summary_budget_);
-  const bool needs_transfer =
-      is_different && message.summary.count > 0 && message.summary.count + kMaxCountDeficit >= log_.get_summary().count;
+  const bool needs_transfer = is_different && message.summary.count > 0;
   catch_up_.record_answer(now, peer, needs_transfer);
   if (!needs_transfer || transfers_.size() == kMaxTransferCount) return;
   const auto [entry, is_new] = transfers_.try_emplace(peer, now, log_, upload_cap_ * kRequestShare, message.cookie);
@@ -137,12 +144,15 @@ void RevocationExchange::receive_submission(TimePoint now, const Endpoint& sourc
   }
   if (std::exchange(message.submitter, source)) return;
   send_message(now, source, {.kind = Kind::kAccepted, .submission_id = message.submission_id}, summary_budget_);
+  std::erase_if(recent_contacts_, [&](const Contact& contact) { return contact.time <= now - kIsolationTimeout; });
+  if (!recent_contacts_.empty()) relay_peer_ = recent_contacts_[random_.draw_index(recent_contacts_.size())].peer;
   if (relay_peer_) send_message(now, *relay_peer_, std::move(message), submission_budget_);
 }
 
 bool RevocationExchange::add_revocation(const RevocationMessage& message, std::uint32_t max_count) {
   if (!log_.add_revocation(message.revocation, max_count)) return false;
-  if (message.summary.count > log_.get_summary().count + kMaxCountDeficit) return true;
+  const bool was_requested = message.echoed_cookie != 0;
+  if (was_requested && message.summary.count > log_.get_summary().count + kMaxCountDeficit) return true;
   // The smallest first, so that a single token overtakes a long list.
   const auto get_size = [](const Revocation& revocation) { return revocation.token_ids.size(); };
   unpushed_revocations_.insert(

@@ -43,6 +43,12 @@ class RevocationExchange {
     RevocationMessage message;
   };
 
+  struct Contact {
+    Endpoint peer;
+    TimePoint time;
+  };
+
+  void record_contact(TimePoint now, const Endpoint& peer);
   void detect_isolation(TimePoint now);
   void receive_summary(TimePoint now, const Endpoint& peer, const RevocationMessage& message);
   void receive_submission(TimePoint now, const Endpoint& source, RevocationMessage message);
@@ -76,11 +82,12 @@ class RevocationExchange {
   std::uint64_t isolation_count_ = 0;
   TimePoint contact_time_ = kNever;  // Of the latest message with a valid cookie. kNever during an isolation.
   Endpoint contact_peer_;
+  std::vector<Contact> recent_contacts_;  // The oldest first. One of them gets the second copy of a submission.
   TimePoint fallback_time_ = kDistantPast;
   std::map<Endpoint, RevocationTransfer> transfers_;
   std::vector<Revocation> unpushed_revocations_;
   std::list<Confirmation> confirmations_;
-  std::optional<Endpoint> relay_peer_;  // Gets the second copy of a submission.
+  std::optional<Endpoint> relay_peer_;  // Gets that copy while there is no recent contact.
   TimePoint query_time_ = kDistantPast;
   RevocationSummary announced_summary_;
 };

@@ -196,6 +196,8 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   connection.count_message(now);
   connection.requests.add_sequence(request->sequence);
   if (request->sequence == connection.requests.get_highest()) {
+    if (arrival_time - connection.request_time > kMaxViewerRequestGap)
+      connection.activity_start_offset = std::chrono::floor<std::chrono::milliseconds>(now - connection.open_time);
     connection.request_time = arrival_time;
     apply_newest_request(now, *request, *index);
     if (request->is_closing) return close_connection(now, *index);

@@ -45,9 +45,10 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
     if (claims.viewer_limit == 0) continue;
     add_connection(now, claims);
     const auto add_entry = [&](std::size_t index) {
-      reports[index].entries.push_back({claims.token_id, claims.viewer_id, claims.viewer_limit,
-                                        content.read_clock(connection.viewer_start_time).time,
-                                        content.read_clock(connection.request_time).time});
+      reports[index].entries.push_back(
+          {claims.token_id, claims.viewer_id, claims.viewer_limit,
+           content.read_clock(connection.viewer_start_time).time, content.read_clock(connection.request_time).time,
+           content.read_clock(connection.open_time + connection.activity_start_offset).time});
       if (reports[index].entries.size() == ViewerReport::kMaxEntryCount) send_report(index);
     };
     add_entry(select_member(member_hashes, claims.token_id + period));

@@ -1,11 +1,25 @@
 #include "runtime/revocation_file.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 
 #include "../serve/gossip_pool.h"
 #include "common/error.h"
+
+namespace {
+std::atomic<bool> fails_next_fsync = false;
+}  // namespace
+
+// Replaces the C library's in this executable.
+extern "C" int fsync(int fd) {
+  if (!fails_next_fsync.exchange(false)) return static_cast<int>(syscall(SYS_fsync, fd));
+  errno = EIO;
+  return -1;
+}
 
 namespace braidcast {
 namespace {
@@ -29,7 +43,7 @@ class RevocationFileTest : public testing::Test {
 
   void write_file(const std::string& text, std::ios::openmode mode = std::ios::trunc) const {
     create_directories(directory_);
-    std::ofstream(directory_ / fmt::format("revocations-{}.txt", compute_key_fingerprint(key_)), mode) << text;
+    std::ofstream(path_, mode) << text;
   }
 
   [[nodiscard]] std::vector<std::uint64_t> load_token_ids() const {
@@ -42,6 +56,7 @@ class RevocationFileTest : public testing::Test {
 
   std::filesystem::path directory_ = testing::TempDir() + "revocations-" + format_hex(generate_secret());
   PublicKey key_ = derive_seeder_key(kGossipKey).publisher_public_key;
+  std::filesystem::path path_ = directory_ / fmt::format("revocations-{}.txt", compute_key_fingerprint(key_));
   std::vector<std::uint64_t> expected_ids_{1, 2, 3};
 };
 
@@ -85,6 +100,55 @@ TEST_F(RevocationFileTest, RefusesAFileThatItCannotReadWhole) {
     write_file(line + '\n' + format_line(2) + '\n');
     EXPECT_THROW(std::ignore = load_token_ids(), UserError);
   }
+}
+
+TEST_F(RevocationFileTest, LoadsWholeRevocationsOnceAndInOrder) {
+  const std::vector expected{make_revocation(500, 3), make_revocation(1, Revocation::kMaxTokenCount)};
+  for (const std::size_t count : {1, 2}) {
+    RevocationFile file(directory_, key_);
+    for (const Revocation& revocation : std::span(expected).first(count))
+      file.save_revocation(std::make_shared<Revocation>(revocation));
+  }
+  write_file(format_hex(encode_revocation(expected[0])), std::ios::app);
+  EXPECT_THAT(RevocationFile(directory_, key_).load_revocations(),
+              testing::ElementsAre(testing::Pointee(expected[0]), testing::Pointee(expected[1])));
+}
+
+TEST_F(RevocationFileTest, WritesAgainAfterAFailedFsync) {
+  {
+    RevocationFile file(directory_, key_);
+    fails_next_fsync = true;
+    save_token(file, 1);
+  }
+  EXPECT_FALSE(fails_next_fsync);
+  write_file(std::string(format_line(1).size() + 2, '\0'), std::ios::in);  // The first write, after a reboot.
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
+}
+
+TEST_F(RevocationFileTest, AcceptsZerosWithinALineOnlyIfTheLineWasWrittenAgain) {
+  write_file(format_line(1).replace(100, 50, 50, '\0') + '\n');
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+  write_file(format_line(1), std::ios::app);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
+}
+
+TEST_F(RevocationFileTest, DistinguishesDamagedLinesFromInterruptedOnes) {
+  const std::string line = format_line(1);
+  for (std::size_t index = 0; index + 4 < line.size(); index += index / 8 == 24 ? 1 : 8) {  // The count is at 192.
+    write_file(line.substr(0, index));
+    EXPECT_TRUE(load_token_ids().empty());
+    for (const char* replacement : {"", line[index] == '3' ? "1" : "3"}) {
+      write_file(std::string(line).replace(index, 1, replacement) + '\n');
+      EXPECT_THROW(std::ignore = load_token_ids(), UserError) << "digit " << index << " is \"" << replacement << '"';
+    }
+  }
+}
+
+// Expected failure: the file has no length, so a copy that ends early looks like an interrupted write.
+TEST_F(RevocationFileTest, KnownIssueTruncatedFilePassesAsComplete) {
+  write_file(format_line(1) + '\n' + format_line(2) + '\n');
+  resize_file(path_, file_size(path_) - 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
 }
 
 }  // namespace

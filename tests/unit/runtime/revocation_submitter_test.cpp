@@ -1,6 +1,6 @@
 #include "runtime/revocation_submitter.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "../serve/gossip_pool.h"
 
@@ -45,6 +45,22 @@ TEST_F(RevocationSubmitterTest, GetsTheSecondCopyThroughTheListedServer) {
 TEST_F(RevocationSubmitterTest, CountsNeitherASecondAddressNorAServerThatCannotSave) {
   pool_.peers[0].storage.is_writable = pool_.peers[2].storage.is_writable = false;
   EXPECT_EQ(run_submitter(), 1);
+}
+
+// Expected failure: all seeders have the same key, so one can confirm under several server IDs.
+TEST_F(RevocationSubmitterTest, KnownIssueDishonestSeederConfirmsAlone) {
+  pool_.is_blocked = [this](const GossipPool::Message& datagram) {
+    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+    if (message.kind != RevocationMessage::Kind::kSubmission) return false;
+    for (const std::uint64_t id : {1, 2}) {
+      pool_.send_message(
+          datagram.destination, datagram.source,
+          {.kind = RevocationMessage::Kind::kSaved, .server_id = id, .submission_id = message.submission_id});
+    }
+    return true;
+  };
+  const std::size_t copy_count = run_submitter();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copy_count, 2), "copy_count");
 }
 
 }  // namespace

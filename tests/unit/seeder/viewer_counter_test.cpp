@@ -15,10 +15,10 @@ bool is_first_viewer_denied(Duration overlap) {
   for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
     const StreamTime time{elapsed};
     counter.count_viewers(TimePoint{elapsed}, {1, time});
-    ViewerReport report{
-        .epoch = 1,
-        .entries = {{7, 1, 2, {}, time}, {7, 2, 2, StreamTime{1s}, std::min(time, kRestartTime + overlap)}}};
-    if (time > kRestartTime) report.entries.push_back({7, 3, 2, kRestartTime, time});
+    ViewerReport report{.epoch = 1,
+                        .entries = {{7, 1, 2, {}, time},
+                                    {7, 2, 2, StreamTime{1s}, std::min(time, kRestartTime + overlap), StreamTime{1s}}}};
+    if (time > kRestartTime) report.entries.push_back({7, 3, 2, kRestartTime, time, kRestartTime});
     counter.receive_report(TimePoint{elapsed}, {}, report);
   }
   return counter.get_excess_viewers() && counter.get_excess_viewers()->contains({7, 1});
@@ -27,6 +27,33 @@ bool is_first_viewer_denied(Duration overlap) {
 TEST(ViewerCounterTest, ToleratesTheSeedersTimingErrorsButNoLastingExcess) {
   EXPECT_FALSE(is_first_viewer_denied(1s));
   EXPECT_TRUE(is_first_viewer_denied(2500ms));
+}
+
+// With a limit of 1, viewer 1 is suspended from 5 s to 11 s. Viewer 2 plays from 6 s to `end_time`.
+bool is_resumed_viewer_denied(StreamTime end_time) {
+  ControlOutput output;
+  ViewerCounter counter({}, output);
+  for (Duration elapsed{}; elapsed < 20s; elapsed += 100ms) {
+    const StreamTime time{elapsed};
+    counter.count_viewers(TimePoint{elapsed}, {1, time});
+    ViewerReport report{.epoch = 1, .entries = {{7, 1, 1, {}, std::min(time, StreamTime{5s})}}};
+    if (elapsed > 6s) report.entries.push_back({7, 2, 1, StreamTime{6s}, std::min(time, end_time), StreamTime{6s}});
+    if (elapsed > 11s) report.entries.push_back({7, 1, 1, {}, time, StreamTime{11s}});
+    counter.receive_report(TimePoint{elapsed}, {}, report);
+  }
+  return counter.get_excess_viewers() && counter.get_excess_viewers()->contains({7, 1});
+}
+
+TEST(ViewerCounterTest, DoesNotCountAViewerWhileItIsSuspended) {
+  EXPECT_FALSE(is_resumed_viewer_denied(StreamTime{10'800ms}));
+  EXPECT_TRUE(is_resumed_viewer_denied(StreamTime{14s}));
+}
+
+TEST(ViewerCounterTest, EncodesTheLargestReport) {
+  ViewerReport report;
+  report.entries.assign(ViewerReport::kMaxEntryCount, {7, 1, 1, StreamTime{1s}, StreamTime{3s}, StreamTime{2s}});
+  MessageBuffer buffer;
+  EXPECT_EQ(decode_control_message<ViewerReport>(encode_message(report, {}, buffer)), report);
 }
 
 }  // namespace

@@ -53,10 +53,11 @@ class GossipPool {
     }
   }
 
-  void start_server(int index, std::vector<RevocationPointer> revocations) {
+  void start_server(int index, std::vector<RevocationPointer> revocations, bool has_storage = true) {
     peers[index].storage.revocations = std::move(revocations);
     peers[index].exchange = std::make_unique<RevocationExchange>(
-        key_, DataRate::from_mbps(100), &peers[index].storage, derive_secret({}, std::to_string(random_.draw_bits())),
+        key_, DataRate::from_mbps(100), has_storage ? &peers[index].storage : nullptr,
+        derive_secret({}, std::to_string(random_.draw_bits())),
         [this, index](TimePoint, const Endpoint& destination, ByteView payload) {
           messages.push_back({get_endpoint(index), destination, {payload.begin(), payload.end()}});
         });

@@ -1,4 +1,6 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
+
+#include <set>
 
 #include "gossip_pool.h"
 
@@ -30,6 +32,28 @@ Duration measure_catch_up(GossipPool& pool, int index) {
   return pool.run_until([&] { return pool.peers[index].exchange->is_current(); });
 }
 
+// Afterwards only the gossip spreads revocations.
+void finish_catch_ups(GossipPool& pool) {
+  for (int index = 1; index < std::ssize(pool.peers); ++index) ASSERT_LT(measure_catch_up(pool, index) / 1s, 10);
+  pool.run_for(1s);
+}
+
+// Returns how many servers confirm `revocation` within 3 s, while it is repeated as by `braidcast revoke`.
+std::size_t count_confirmations(GossipPool& pool, int index, const Revocation& revocation) {
+  const auto server_ids = std::make_shared<std::set<std::uint64_t>>();
+  const std::uint64_t id = revocation.compute_hash();
+  pool.handle_other_message = [server_ids, id](const GossipPool::Message& datagram) {
+    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+    if (message.kind == Kind::kSaved && message.submission_id == id) server_ids->insert(message.server_id);
+  };
+  for (int attempt = 0; attempt < 8 && server_ids->size() < 2; ++attempt) {
+    pool.send_message(kOutsider, GossipPool::get_endpoint(index),
+                      {.kind = Kind::kSubmission, .submission_id = id, .revocation = revocation});
+    pool.run_for(400ms);
+  }
+  return server_ids->size();
+}
+
 // Replaces the server at `index` by one that reports `summary`, and answers requests with false sums.
 void replace_with_liar(GossipPool& pool, int index, RevocationSummary summary) {
   pool.peers[index].exchange.reset();
@@ -48,8 +72,11 @@ void replace_with_liar(GossipPool& pool, int index, RevocationSummary summary) {
 TEST(RevocationTest, ReachesThreeThousandSeedersWithinFiveSeconds) {
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     GossipPool pool(3000, seed);
+    finish_catch_ups(pool);
+    const TimePoint start_time = pool.now;
     submit_revocation(pool, 1, make_revocation(7, Revocation::kMaxTokenCount));
-    const Duration duration = pool.measure_convergence(1);
+    pool.measure_convergence(1);
+    const Duration duration = pool.now - start_time;
     RecordProperty("seed_" + std::to_string(seed) + "_ms", static_cast<int>(duration / 1ms));
     EXPECT_LE(duration / 1ms, 5000) << "seed " << seed;
   }
@@ -57,9 +84,12 @@ TEST(RevocationTest, ReachesThreeThousandSeedersWithinFiveSeconds) {
 
 TEST(RevocationTest, MergesLogsThatHaveDiverged) {
   GossipPool pool(6, /*seed=*/1);
-  const auto history = make_history(300, true);
-  for (std::ptrdiff_t index = 0; index < 3; ++index)
-    pool.start_server(static_cast<int>(index), {history.begin() + 100 * index, history.begin() + 100 * (index + 1)});
+  finish_catch_ups(pool);
+  for (int id = 0; id < 300; ++id) {
+    pool.send_message(kOutsider, {}, {.kind = Kind::kEntry, .revocation = make_revocation(id)});
+    pool.peers[id % 3].exchange->receive_datagram(pool.now, {kOutsider, pool.messages.back().payload});
+    pool.messages.pop_back();
+  }
   EXPECT_LE(pool.measure_convergence(300) / 1ms, 10'000);
   EXPECT_EQ(pool.peers[5].exchange->get_log().get_token_count(), 300);
   EXPECT_EQ(pool.peers[5].exchange->get_log().get_summary(), pool.peers[0].exchange->get_log().get_summary());
@@ -87,6 +117,35 @@ TEST(RevocationTest, EmptySeedersAreCurrentOnlyWithTheRevocationsOfTheOnlyDisk) 
   }
 }
 
+TEST(RevocationTest, SeederWithALongOldHistoryIsCurrentOnlyWithThePoolsRevocation) {
+  GossipPool pool(4, /*seed=*/1);
+  submit_revocation(pool, 2, make_revocation(kNewTokenId));
+  pool.measure_convergence(1);
+  finish_catch_ups(pool);
+  pool.start_server(1, make_history(20'000, false));
+  EXPECT_LE(measure_catch_up(pool, 1) / 1ms, 5000);
+  EXPECT_EQ(pool.get_count(1), 20'001);
+}
+
+TEST(RevocationTest, SeederThatReachesOnlyThePublisherGetsASecondConfirmation) {
+  GossipPool pool(60, /*seed=*/1);
+  finish_catch_ups(pool);
+  pool.is_blocked = [](const GossipPool::Message& message) {
+    const auto [low_port, high_port] = std::minmax(message.source.port, message.destination.port);
+    return low_port == 1 && high_port != kOutsider.port;
+  };
+  pool.run_for(4s);
+  for (int id = 0; id < 5; ++id) EXPECT_EQ(count_confirmations(pool, 1, make_revocation(id)), 2);
+}
+
+TEST(RevocationTest, ServerWithoutStorageConfirmsNothing) {
+  GossipPool pool(2, /*seed=*/1);
+  pool.start_server(1, {}, /*has_storage=*/false);
+  EXPECT_EQ(count_confirmations(pool, 1, make_revocation(1)), 1);
+  pool.peers[0].storage.is_writable = false;
+  EXPECT_EQ(count_confirmations(pool, 1, make_revocation(2)), 0);
+}
+
 TEST(RevocationTest, FalseSummaryNeitherEndsNorBlocksTheCatchUp) {
   const auto history = make_history(200, true);
   for (const RevocationSummary summary : {RevocationSummary{}, RevocationSummary{90'000, 1}}) {
@@ -101,6 +160,15 @@ TEST(RevocationTest, FalseSummaryNeitherEndsNorBlocksTheCatchUp) {
     EXPECT_TRUE(pool.peers[1].exchange->is_current()) << "count " << summary.count;
     EXPECT_GE(pool.get_count(1), history.size());
   }
+}
+
+// Expected failure: servers with empty disks cannot know that a stopped one has revocations.
+TEST(RevocationTest, KnownIssuePoolIsCurrentWithoutTheRevocationsOfAStoppedServer) {
+  GossipPool pool(4, /*seed=*/1);
+  pool.start_server(3, make_history(1, true));
+  pool.peers[3].exchange.reset();
+  measure_catch_up(pool, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!pool.peers[1].exchange->is_current() || pool.get_count(1) == 1), "is_current");
 }
 
 TEST(RevocationTest, CatchesUpAgainAfterAPause) {

@@ -5,14 +5,32 @@
 namespace braidcast {
 namespace {
 
-TEST(ViewerReporterTest, DoesNotDependOnOneCounterInASmallPool) {
-  ServerHarness harness;
+TestClient connect_limited_viewer(ServerHarness& harness) {
   std::vector<MemberRecord> members(24);
   for (std::uint16_t port = 0; MemberRecord & member : members) member.endpoint.port = ++port;
   harness.content.members = std::make_shared<std::vector<MemberRecord>>(members);
   harness.content.clock_epoch = 1;
   harness.publish_content();
-  TestClient client = harness.connect_client(1, {.token_id = 7, .is_issued = true, .viewer_limit = 1});
+  return harness.connect_client(1, {.token_id = 7, .is_issued = true, .viewer_limit = 1});
+}
+
+TEST(ViewerReporterTest, ReportsTheActivitySinceTheLastGap) {
+  ServerHarness harness;
+  TestClient client = connect_limited_viewer(harness);
+  for (const Duration gap : {1s, 1s, 4s, 2s, 2s, 2s}) {
+    harness.request_status(client);
+    harness.advance_time(gap);
+  }
+  ViewerActivity activity;
+  for (const SentBurst& burst : harness.sent) {
+    if (const auto report = decode_control_message<ViewerReport>(burst.message)) activity = report->entries.at(0);
+  }
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(activity.activity_start_time - activity.start_time).count(), 6);
+}
+
+TEST(ViewerReporterTest, DoesNotDependOnOneCounterInASmallPool) {
+  ServerHarness harness;
+  TestClient client = connect_limited_viewer(harness);
   for (int second = 0; second < 30; ++second, harness.advance_time(1s)) harness.request_status(client);
   std::set<Endpoint> counters;
   for (const SentBurst& burst : harness.sent) {

@@ -1,0 +1,24 @@
+// The text of a revocation file.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "protocol/token_messages.h"
+
+namespace braidcast {
+
+std::string format_revocation_line(const Revocation& revocation);
+// It verifies no signature.
+std::optional<Revocation> parse_revocation_line(const std::string& line);
+// Whether `line` can be the start of a valid one. It cannot if its signature shows that it is a whole line with a wrong
+// token count, or with up to two digits deleted.
+[[nodiscard]] bool is_interrupted_line(const std::string& line, const Verifier& verifier);
+
+// Calls `handle_line` for each line that is not empty. A missing file has none. Bytes beyond `cached_size` come from
+// the disk, because the page cache keeps data whose writeback has failed, and unreadable blocks there are zeros.
+// Throws std::system_error.
+void read_revocation_lines(const std::filesystem::path& path, std::int64_t cached_size,
+                           const std::function<void(const std::string&)>& handle_line);
+
+}  // namespace braidcast
