@@ -6,12 +6,15 @@ An independent test of the remedy for [slow servers](bug-slow-servers-counted-as
 | --- | --- | --- |
 | `feed_throttle_outlasts_uplink_congestion` | With under three feeds, each commit needed a hop between distant peers. That counted as a stall, and replaced the fed seeders. | A slow hop ends the throttle. A seeder loses its feed in a stall only if another can replace it. |
 | `feed_throttle_starves_small_seeders` | It also applied to seeders that cannot copy the stream. | It does not. |
-| `slow_publishers_keep_alternating` | A publisher yielded when its own probe for more feeds failed. | It takes that step back, and yields only if the delay persists. |
+| `slow_publishers_keep_alternating` | A publisher yielded when its own probe for more feeds failed. | After a stall that no standby ended, it yields only to one of 5 s. Exempting stalls under the throttle did not help: its steps had already passed the pool's size. |
 
 **Open.** `stall_hands_stream_to_slow_standby`: a short congestion of the active publisher passes the stream to a standby whose own
 uplink is slower than the stream, which costs 1 to 2 s until it is passed back. A standby sends no media, so nothing shows its rate.
 The congestion lasts 2.3 s, and waiting that long before every takeover would cost a segment whenever it does not end. A standby
 that measured its uplink would avoid both; that was not attempted.
+
+**Cost.** For 5 minutes after such a stall, a takeover from that publisher for a slow link takes 5 s longer. Its probes still delay
+commits by up to 2.3 s, and the two takeovers at the start cost up to four segments.
 
 **The checker.** It permitted three holders after any slow commit. It now subtracts only the running seeders that were late.
 

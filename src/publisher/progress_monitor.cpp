@@ -11,6 +11,9 @@ constexpr Duration kFeedTrialDuration = 5s;
 constexpr Duration kCatchUpDuration = 10s;  // New fed seeders have a backlog, which a small cap sends slowly.
 constexpr Duration kMaxCopyDuration =
     400ms;  // From the fed seeders to a third holder, in a pool that suits a throttle.
+constexpr Duration kTakeoverDuration = 700ms;
+constexpr Duration kRecoveryMemory = 5min;  // Longer than the time between two probes that fail.
+constexpr Duration kMaxProbeStallDuration = 5s;
 constexpr int kMinTimelyCount = 5;
 constexpr Duration kWarningInterval = 30s;
 constexpr std::size_t kMaxNamedSeederCount = 8;
@@ -51,13 +54,13 @@ void ProgressMonitor::check_pending_segment(TimePoint now, SegmentNumber segment
   const bool has_recent_commit = now - trial_start_time_ < kFeedTrialDuration;
   if (!has_recent_commit) trial_start_time_ = now;
   registry_.reduce_feeds(now, epoch_, segment, has_recent_commit);
-  // It does not yield for a step of its own throttle, or before it has tried other seeders than a standby would.
-  const bool is_failed_probe = registry_.is_feed_throttled() && !is_stalled_ && now >= catch_up_end_time_;
-  if (is_failed_probe || (has_left_publisher && !std::exchange(has_replaced_feeds_, true))) {
+  // A standby might feed the same seeders, so it first tries others itself.
+  if (has_left_publisher && !std::exchange(has_replaced_feeds_, true)) {
     catch_up_end_time_ = now + kCatchUpDuration;
     return;
   }
   if (std::exchange(is_stalled_, true)) return;
+  stall_time_ = now;
   output_.emit_event(LogEvent{LogEvent::Level::kWarning,
                               fmt::format("publication is stalled: under three seeders hold segment {} after {} ms; "
                                           "check the rate and the MTU of this publisher's uplink",
@@ -73,8 +76,14 @@ void ProgressMonitor::record_commit(TimePoint now, const Commit& commit) {
   has_replaced_feeds_ = false;
   copy_start_time_ = kNever;
   has_kept_up_ |= timely_count_ == kMinTimelyCount;
-  if (timely_count_ > 0 && std::exchange(is_stalled_, false))
-    output_.emit_event(LogEvent{LogEvent::Level::kInfo, "publication has caught up"});
+  if (timely_count_ == 0 || !std::exchange(is_stalled_, false)) return;
+  if (now - stall_time_ >= kTakeoverDuration) recovery_time_ = now;
+  output_.emit_event(LogEvent{LogEvent::Level::kInfo, "publication has caught up"});
+}
+
+// If no standby took over in its last stall, the next ones are most likely its own probes for more feeds.
+bool ProgressMonitor::should_yield(TimePoint now) const {
+  return is_stalled_ && (now - recovery_time_ > kRecoveryMemory || now - stall_time_ >= kMaxProbeStallDuration);
 }
 
 void ProgressMonitor::check_published_segments(TimePoint now, bool has_media) {

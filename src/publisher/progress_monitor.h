@@ -25,6 +25,8 @@ class ProgressMonitor {
   void check_published_segments(TimePoint now, bool has_media);
 
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  // Whether a standby should take over.
+  [[nodiscard]] bool should_yield(TimePoint now) const;
   // Whether it has published several consecutive segments in time in this epoch.
   [[nodiscard]] bool has_kept_up() const { return has_kept_up_; }
 
@@ -40,6 +42,8 @@ class ProgressMonitor {
   TimePoint wait_start_time_{};                       // An earlier wait has another cause than a slow link.
   TimePoint trial_start_time_{};        // The latest commit, or the latest replacement of the last fed seeder.
   TimePoint copy_start_time_ = kNever;  // Since when only the peers of the fed seeders lack the pending segment.
+  TimePoint stall_time_{};
+  TimePoint recovery_time_ = kDistantPast;  // The end of the latest stall in which a standby could have taken over.
   TimePoint catch_up_end_time_ = kDistantPast;
   TimePoint next_lag_warning_time_ = kDistantPast;
   Duration commit_delay_{};  // Of the latest.

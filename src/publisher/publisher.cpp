@@ -180,7 +180,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
         (!input_.has_ended && now - std::max(input_.last_arrival_time, held_input_time_) > kIdleDelay) ||
         handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
-    if (progress_.is_stalled()) reply.activity = PublisherActivity::kStalled;
+    if (progress_.should_yield(now)) reply.activity = PublisherActivity::kStalled;
   }
   reply.standby_id = handover_.get_successor_id();
   reply.first_pending_segment = pipeline_.get_first_pending_segment();

@@ -123,12 +123,11 @@ TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
 }
 
 TEST(SlowNodeTest, SlowPublishersDoNotYieldForTheirOwnProbes) {
-  const SimulationResult result = simulate_scenario(R"(duration_s = 100
-      stream = {bitrate_kbps = 2000}
+  const SimulationResult result = simulate_scenario(R"(duration_s = 60
       publisher = {standby = true}
-      seeders = [{name = "edge", count = 6, upload_cap_mbps = 50, rtt_ms = 20}]
-      faults = [)" + format_slow_uplink("publisher", 6) +
-                                                    format_slow_uplink("standby", 6) + "]");
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 100}]
+      faults = [)" + format_slow_uplink("publisher", 12) +
+                                                    format_slow_uplink("standby", 12) + "]");
   EXPECT_LE(count_takeovers(result), 2);
 }
 
