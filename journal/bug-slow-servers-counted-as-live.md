@@ -21,7 +21,7 @@ with segments is unhealthy, and `status` compares the seeders' newest segments. 
 allows that only after a commit has waited 750 ms. If no publisher can commit, there are two takeovers before the backoff applies.
 
 **Open.** A seeder with no path to the publisher cannot be told from a failed one, so waiting for it would stop the stream
-whenever two of six fail. One of 100 scenarios of `--ranges repeated` (seed 36) still publishes with three holders beside five running seeders,
-120 ms after four of them restarted.
+whenever two of six fail. A quorum that is too small is still the first violation in seed 14 of 100 of `--ranges repeated`, and in
+seed 8200256 of 400 hostile ones. Those two were not traced.
 
 **Tests.** `SlowNodeTest`, `ProgressTest`, `SingleFeedTest`, `SeederTest.TakesNoViewersWithoutAPublisherAndWithoutSegments`.
