@@ -122,6 +122,14 @@ TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(result.find_events<PublishedEvent>(0).back().second.holder_count, 5), "");
 }
 
+// Expected failure: a stalled publisher yields without knowing whether the standby's uplink carries the stream.
+TEST(SlowNodeTest, KnownIssueShortStallHandsTheStreamToASlowStandby) {
+  const SimulationResult result = simulate_pool(true, 3, R"(
+      {action = "set_link", target = "standby", at_s = 1, uplink_mbps = 1},
+      {action = "set_link", target = "publisher", at_s = 7.1, duration_s = 2.3, uplink_mbps = 1})");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.total.skipped_segments, 0), "");
+}
+
 TEST(SlowNodeTest, SlowPublishersDoNotYieldForTheirOwnProbes) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 60
       publisher = {standby = true}
