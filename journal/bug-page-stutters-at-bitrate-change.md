@@ -5,6 +5,6 @@ had caused this.
 
 **Cause.** It compared the whole sequence parameter set, which contains the bitrate.
 
-**Fix.** For H.264 it leaves out the level and the VUI.
+**Fix.** For H.264 it leaves out the VUI after the sample aspect ratio.
 
-**Test.** `BrowserFeedTest.AnotherLevelOrVuiIsNoBreak`.
+**Test.** `BrowserFeedTest.ProfileLevelAndAspectRatioAreBreaksButTheRestOfTheVuiIsNot`.

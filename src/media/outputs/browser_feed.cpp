@@ -23,7 +23,7 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
   if (segment.flags.starts_with_keyframe) {
     const TrackSelection previous = std::exchange(selection_, selector_.select_tracks());
     is_break |= previous.pmt_entries != selection_.pmt_entries;
-    // Chromium stalls if mpegts.js passes on another picture size.
+    // Chromium stalls if mpegts.js passes on another picture size, profile or level.
     const Bytes parameters = find_picture_format(*segment.media, selection_.video);
     is_break |= !parameters.empty() && !sequence_parameters_.empty() && parameters != sequence_parameters_;
     if (!parameters.empty()) sequence_parameters_ = parameters;

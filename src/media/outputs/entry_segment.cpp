@@ -109,14 +109,17 @@ Bytes set_recovery_point(ByteView pes, bool is_recovery_point) {
   });
 }
 
-// Returns the bits between the level and the VUI, which both follow the bitrate (ITU-T H.264, Section 7.3.2.1.1).
+// Returns the bits up to the sample aspect ratio, which include all that mpegts.js compares. The rest of the VUI
+// follows the bitrate (ITU-T H.264, Sections 7.3.2.1.1 and E.1.1).
 Bytes read_h264_picture_format(ByteView unit) {
   NalBits reader(unit.subspan(1));
   reader.read_bits(read_h264_sequence(reader).has_fields ? 2 : 1);
   if (reader.read_flag()) reader.skip_codes(4);  // The cropping.
-  constexpr int kLevelEndIndex = 24;
+  constexpr std::uint32_t kExtendedAspectRatio = 255;
+  const bool has_vui = reader.read_flag();
+  if (has_vui && reader.read_flag() && reader.read_bits(8) == kExtendedAspectRatio) reader.read_bits(32);
   if (!reader.is_valid()) return {unit.begin(), unit.end()};
-  return {reader.bits.begin() + kLevelEndIndex, reader.bits.begin() + reader.position};
+  return {reader.bits.begin(), reader.bits.begin() + reader.position};
 }
 
 Bytes join_pictures(Bytes other_packets, std::uint16_t pid, const std::vector<Bytes>& pictures,

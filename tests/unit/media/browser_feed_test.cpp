@@ -62,13 +62,19 @@ TEST_F(BrowserFeedTest, MarksAnotherSequenceParameterSetAsABreak) {
   }
 }
 
-TEST_F(BrowserFeedTest, AnotherLevelOrVuiIsNoBreak) {
-  for (const std::uint8_t value : {30, 31}) {
-    const Bytes sps{0, 0, 1, 0x67, 0x42, 0xC0, value, 0xDA, 0x05, 0x06, 0x7E, 0x7C, 0x04, value};
+TEST_F(BrowserFeedTest, ProfileLevelAndAspectRatioAreBreaksButTheRestOfTheVuiIsNot) {
+  Bytes sps{0, 0, 1, 0x67, 0x42, 0xC0, 30, 0xDA, 0x05, 0x06, 0x7E, 0x7C, 0x04, 30};
+  const auto convert_keyframe = [&] {
     convert_media(join_bytes(
         {builder.build_tables(), builder.build_pes(builder.video_pid, 1s, join_bytes({sps, kPps, kIdrSlice}))}));
+  };
+  convert_keyframe();
+  // These bytes have the constraint flags, the level, aspect_ratio_idc, and the flags that follow it.
+  for (const auto& [index, is_break] : {std::pair{5, true}, {6, true}, {12, true}, {13, false}}) {
+    sps[index] ^= 0x08;
+    convert_keyframe();
+    EXPECT_EQ(description["is_break"], is_break) << "index " << index;
   }
-  EXPECT_EQ(description["is_break"], false);
 }
 
 TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {
