@@ -7,4 +7,8 @@ two contents had caused this.
 
 **Fix.** It serves the short list from 4 s after the end, by when players have loaded any whole one.
 
+**Still open.** If only one origin skipped, a cache can alternate between the two final lists
+(`origins_serve_different_final_playlists`, `OriginContentTest.KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd`).
+An origin cannot tell the two cases apart. A playlist that never ends is worse, since players do not reload a final one.
+
 **Test.** `OriginContentTest.EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd`.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -115,6 +116,16 @@ TEST_F(OriginContentTest, EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd) {
   EXPECT_EQ(compare_origins(), 0);
   now += 4s;
   EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
+}
+
+// Expected failure: an origin that skipped cannot tell whether another one has the whole final playlist.
+TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd) {
+  play_seconds(8);
+  advance_stream();
+  origins[1].add_segment(now, segment, now);
+  play_seconds(3, true);
+  now += 4s;
+  EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
 }
 
 TEST_F(OriginContentTest, AnEarlyReleaseDoesNotAdvanceThePlaylist) {
