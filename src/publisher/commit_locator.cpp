@@ -154,10 +154,11 @@ std::optional<Duration> CommitLocator::find_timestamp_offset(const Commit& commi
   if (commit.flags.is_discontinuity) return std::nullopt;
   const std::deque<InputSegment>& segments = buffer_.get_segments();
   auto first = segments.begin();  // Of the current run without a gap.
-  for (auto segment = first; segment != segments.end() && segment + 1 != segments.end(); ++segment) {
+  for (auto segment = first; segment != segments.end(); ++segment) {
+    const bool is_whole = segment + 1 == segments.end() ? buffer_.has_ended() : segment[1].gap == 0s;
     if (segment->gap > 0s || segment->flags.is_discontinuity) first = segment;
     const std::optional<Duration> offset = segment->compute_timestamp_offset(commit);
-    if (!offset || segment[1].gap > 0s || !is_expected_offset(*offset, expected_offset)) continue;
+    if (!offset || !is_whole || !is_expected_offset(*offset, expected_offset)) continue;
     const Duration end_position = commit.get_end_position() - *offset - kMinFrameDuration;
     if (end_position < segment->position || end_position > segment->get_end_position()) continue;
     const Duration margin = commit.descriptor.position - *offset - first->position;

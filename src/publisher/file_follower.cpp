@@ -13,6 +13,8 @@ constexpr Duration kMaxUnpacedDuration = 8s;
 // Beyond this size, the search ends once it has passed the stream's position and timestamp. Reading all of a large
 // unrelated file would delay its start.
 constexpr InputOffset kMinSearchSize = 128 << 20;
+// If a file began the timeline, only its segments without a frame shift the positions, by a millisecond each.
+constexpr Duration kMaxPositionError = 20ms;
 
 bool is_same_offset(std::optional<Duration> first, std::optional<Duration> second) {
   return first && second && abs(*first - *second) < CommitLocator::kMaxOffsetError;
@@ -37,11 +39,20 @@ void FileFollower::update_search() {
   const CommitLocator::Record* anchor = locator_.find_anchor(timeline);
   if (anchor != nullptr) position_offset_ = anchor->location.value().position_offset;
   if (anchor != nullptr && (state_ == State::kFollowing || accept_match(*anchor))) {
-    state_ = State::kFollowing;
+    follow_match();
   } else if (has_search_failed()) {
     end_failed_search(*commit);
     locator_.set_required_offset(position_offset_);
+  } else {
+    read_ahead_position_ = std::max(read_ahead_position_, buffer_.get_finished_position() + compute_unpaced_duration());
   }
+}
+
+void FileFollower::follow_match() {
+  // Input that was requested beyond the match would evict it from the buffer, or be published in a burst.
+  needs_restart_ = state_ == State::kSearchingByTimestamp &&
+                   read_ahead_position_ > get_target_position() + CommitLocator::kMaxOffsetError;
+  state_ = needs_restart_ ? State::kSeekingEarlyMatch : State::kFollowing;
 }
 
 void FileFollower::begin_search() {
@@ -74,6 +85,8 @@ bool FileFollower::accept_match(const CommitLocator::Record& anchor) {
       std::ranges::none_of(buffer_.get_segments(), has_same_clock)) {
     return false;
   }
+  // A match near the stream's position may be another iteration of a looped file.
+  if (state_ == State::kSearchingByPosition) return abs(anchor.location.value().position_offset) < kMaxPositionError;
   if (state_ != State::kSearchingByTimestamp) return true;
   // The epoch has more segments than the file up to here, so a later repetition of these bytes fits better.
   if (buffer_.get_segment_and_gap_count() < commit.descriptor.segment - commit.descriptor.epoch)
@@ -94,6 +107,7 @@ void FileFollower::end_failed_search(const Commit& commit) {
   needs_restart_ = true;
   if (state_ == State::kSearchingByPosition) {
     state_ = State::kSearchingByTimestamp;
+    read_ahead_position_ = kMaxUnpacedDuration;
     return;
   }
   position_offset_ = std::exchange(early_match_offset_, std::nullopt);
@@ -120,12 +134,16 @@ bool FileFollower::is_seeking() const {
   return needs_restart_ || (state_ != State::kUnrelated && state_ != State::kFollowing) || is_before_target();
 }
 
+Duration FileFollower::compute_unpaced_duration() const {
+  const Duration distance = get_target_position() - buffer_.get_finished_position() - kMinFrameDuration;
+  // The next target follows a timestamp discontinuity, at an unknown distance.
+  if (state_ == State::kSearchingByTimestamp && distance < -CommitLocator::kMaxOffsetError) return kMaxUnpacedDuration;
+  return std::clamp(distance, kMinFrameDuration, kMaxUnpacedDuration);
+}
+
 ReadRequest FileFollower::get_read_request(TimePoint now) const {
   if (needs_restart_) return {.needs_restart = true};
-  if (is_seeking()) {
-    const Duration distance = get_target_position() - buffer_.get_finished_position() - kMinFrameDuration;
-    return {.unpaced_duration = std::clamp(distance, kMinFrameDuration, kMaxUnpacedDuration)};
-  }
+  if (is_seeking()) return {.unpaced_duration = compute_unpaced_duration()};
   const auto awaits_commit = [&](const InputSegment& segment) {
     return segment.finish_time < now - kMaxUnpublishedAge &&
            segment.get_end_position() > get_target_position() + kMinFrameDuration;

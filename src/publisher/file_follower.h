@@ -35,7 +35,7 @@ class FileFollower {
     kUnrelated,             // The file lacks the stream, and plays like a live feed.
     kSearchingByPosition,   // The timeline may have begun with the file's first byte.
     kSearchingByTimestamp,  // It may have begun within the file, or before it.
-    kSeekingEarlyMatch,     // That search has found no better one.
+    kSeekingEarlyMatch,     // That search has read beyond its best match.
     kFollowing,
   };
 
@@ -45,6 +45,8 @@ class FileFollower {
   bool accept_match(const CommitLocator::Record& anchor);
   [[nodiscard]] bool has_search_failed() const;
   void end_failed_search(const Commit& commit);
+  void follow_match();
+  [[nodiscard]] Duration compute_unpaced_duration() const;
   // The position in the file at which the stream ends, as far as it is known.
   [[nodiscard]] Duration get_target_position() const;
   [[nodiscard]] bool is_before_target() const;
@@ -56,6 +58,7 @@ class FileFollower {
   std::optional<Duration> position_offset_;     // The signed position minus that of the file. Absent in kUnrelated.
   std::optional<Duration> early_match_offset_;  // Of the last match that the search by timestamp has passed over.
   Duration search_start_position_{};            // An unrelated file returns there.
+  Duration read_ahead_position_{};              // The search by timestamp has requested the file up to there.
   bool needs_restart_ = false;
   bool has_input_ended_ = false;
 };

@@ -94,7 +94,7 @@ class InputSequencer {
   bool is_contiguous_ = false;
   Duration input_lag_{};
   TimePoint wait_start_time_ = kNever;    // Since when the input has waited for the resume point.
-  Duration backlog_delay_{};              // The duration of that wait, if it has cost a deadline.
+  Duration backlog_delay_{};              // That wait, or the predecessor's delay, if it has cost a deadline.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   bool is_retrying_ = false;
   // Of the segments that await their quorum, with the signed ingest times.

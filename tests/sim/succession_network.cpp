@@ -42,16 +42,20 @@ class ScriptedInput {
 
  private:
   void deliver_file(TimePoint now, Publisher& publisher) {
-    for (;;) {
+    for (Duration batch_end_position{};;) {
       const ReadRequest request = publisher.get_read_request(now);
       if (request.needs_restart) {
         publisher.restart_input();
-        position_ = 0s;
+        position_ = batch_end_position = 0s;
         segment_position_.reset();
         continue;
       }
-      if (request.is_paused || position_ >= plan_.input_duration) return;
-      if (request.unpaced_duration == 0s && now < next_frame_time_) return;
+      if (position_ >= plan_.input_duration) return;
+      if (position_ >= batch_end_position) {
+        if (request.is_paused) return;
+        if ((request.unpaced_duration == 0s || plan_.is_read_in_batches) && now < next_frame_time_) return;
+        if (plan_.is_read_in_batches) batch_end_position = position_ + request.unpaced_duration;
+      }
       next_frame_time_ = now + kFrameDuration;
       deliver_frame(now, now, publisher);
     }

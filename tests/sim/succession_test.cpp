@@ -98,8 +98,49 @@ TEST(SuccessionTest, FileWithATimestampDiscontinuityContinuesAfterAnEarlierStrea
     expect_file_is_played_once({.timestamp_reset_position = position});
 }
 
+TEST(SuccessionTest, SearchOfALongUnrelatedFileIsUnpaced) {
+  const PublisherPlan file{
+      .kind = kFile, .start_time = 4s, .input_duration = 200s, .encoder = 1, .is_read_in_batches = true};
+  const SuccessionResult result = simulate_succession({{{.kill_time = 3500ms}, file}, 14s});
+  EXPECT_GE(sum_played_duration(result, 1), 2s) << result.log;
+}
+
+TEST(SuccessionTest, ReadAheadOfASearchIsNotPublishedInABurst) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 30s, .timestamp_reset_position = 14s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 45s};
+  plan.publishers[1].start_time = 4s;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 19800ms;
+  plan.publishers[2].is_read_in_batches = true;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(result, 0), file.input_duration) << result.log;
+  for (std::size_t index = 1; index + 1 < result.commits.size(); ++index) {
+    EXPECT_GE(result.commits[index].descriptor.ingest_time - result.commits[index - 1].descriptor.ingest_time, 500ms)
+        << "commit " << index;
+  }
+}
+
 TEST(SuccessionTest, LoopedFileContinuesInTheSameIterationAfterAnEarlierStream) {
   expect_file_is_played_once({.loop_duration = 7s});
+}
+
+// A file with five iterations of 5 s begins at a position of 4.4 s plus `delay`, and its publisher is restarted.
+SuccessionResult simulate_looped_file_restart(Duration delay) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 25s, .loop_duration = 5s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 42s};
+  plan.publishers[1].start_time = 4s + delay;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 13800ms + delay;
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, LoopedFileOmitsNoIterationAfterAnEarlierStream) {
+  for (const Duration delay : {0s, 1s, 3s})
+    EXPECT_EQ(sum_played_duration(simulate_looped_file_restart(delay), 0), 25s) << "delay " << delay / 1ms << " ms";
+}
+
+// Expected failure: the file has the newest segment at the stream's position, as if it had begun the timeline.
+TEST(SuccessionTest, KnownIssueEarlierStreamOfExactlyOneIterationCostsAnIteration) {
+  const Duration played_duration = sum_played_duration(simulate_looped_file_restart(600ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 25s), "played_duration");
 }
 
 // Expected failure: neither the position nor the newest epoch's length tells the iteration to the second successor.
@@ -175,7 +216,7 @@ TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
 }
 
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
-  for (const Duration duration : {5s, 24s}) {
+  for (const Duration duration : {5s, 6s, 24s}) {
     const SuccessionResult result = simulate_succession(
         {.publishers =
              {{.kill_time = 6500ms},
@@ -186,6 +227,23 @@ TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing
     EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
     expect_clean_end(result, 1);
     EXPECT_LT(result.exits.at(1).time, 36s) << "the wait must not remain as delay";
+  }
+}
+
+// After a restart of all servers, two publishers get a new feed. The active one is killed before it has caught up.
+TEST(SuccessionTest, StandbyContinuesTheBacklogOfItsPredecessor) {
+  for (const Duration duration : {10s, 24s}) {
+    const PublisherPlan feed{
+        .kind = kPipe, .start_time = 10500ms, .lag = 11500ms, .input_duration = duration, .encoder = 1};
+    SuccessionPlan plan{.publishers = {{.kill_time = 8500ms}, feed, feed},
+                        .duration = 45s,
+                        .outage_start_time = 8500ms,
+                        .outage_end_time = 9s};
+    plan.publishers[1].kill_time = 23500ms;
+    plan.publishers[2].is_standby = true;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
+    expect_clean_end(result, 1);
   }
 }
 
