@@ -1,6 +1,9 @@
 // A split between two sites, and a second failure at the site with the higher epoch.
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
+#include "fetch/handshaker.h"
 #include "sim/pool_fixture.h"
 
 namespace braidcast {
@@ -62,6 +65,67 @@ TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
       faults = [{action = "split", target = "west", at_s = 7.79},
                 {action = "kill", target = "west", at_s = 9.12, duration_s = 0.28}])");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kRecovery)], 0), "");
+}
+
+// A modified viewer: it probes every seeder, and sends a Reminder to those below the highest epoch, which is still
+// live.
+class FalseReminderSender : public WrappedNode {
+ public:
+  FalseReminderSender(const NodeContext& context, NodeOutput& output, bool has_valid_token)
+      : WrappedNode(context, output), handshaker_(make_credential(context.world, has_valid_token), Secret{}, output) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    WrappedNode::receive_datagram(now, datagram);
+    seeders_.insert(datagram.source);
+    if (now >= next_probe_time_) {
+      next_probe_time_ = now + 500ms;
+      for (const Endpoint& seeder : seeders_) handshaker_.send_hello(now, seeder, 0, false);
+    }
+    const auto welcome = decode_message<Welcome>(datagram.payload);
+    if (!welcome || !welcome->newest_commit) return;
+    const Commit& commit = *welcome->newest_commit;
+    if (commit.descriptor.segment > newest_commit_.descriptor.segment) newest_commit_ = commit;
+    if (commit.descriptor.epoch < newest_commit_.descriptor.epoch)
+      handshaker_.send_reminder(datagram.source, {.recipient = welcome->process_id, .commit = newest_commit_});
+  }
+
+ private:
+  static Credential make_credential(const World& world, bool is_valid) {
+    Credential credential = issue_viewer_token(world.derive_publisher_key(), 1, 0).credential;
+    if (!is_valid) credential.secret = {};
+    return credential;
+  }
+
+  Handshaker handshaker_;
+  std::set<Endpoint> seeders_;
+  Commit newest_commit_;
+  TimePoint next_probe_time_ = kDistantPast;
+};
+
+std::size_t count_epochs_with_false_reminders(bool has_valid_token) {
+  const NodeWrapper wrap_viewer = wrap_group<FalseReminderSender>("home", has_valid_token);
+  const auto wrap_first_viewer = [&](const NodeContext& context, const NodeFactory& create_node, NodeOutput& output) {
+    return context.index == context.world.get_viewers().begin ? wrap_viewer(context, create_node, output)
+                                                              : create_node(output);
+  };
+  const SimulationResult result =
+      simulate_sites(R"({action = "split", target = "west", at_s = 6.1})", {.wrap_node = wrap_first_viewer});
+  std::set<SegmentNumber> epochs;
+  for (const NodeIndex publisher : {0, 1}) {
+    for (const auto& [time, event] : result.find_events<PublishedEvent>(publisher))
+      epochs.insert(event.commit.descriptor.epoch);
+  }
+  return epochs.size();
+}
+
+TEST(SplitTest, RemindersWithoutAValidTokenStartNoEpoch) {
+  EXPECT_EQ(count_epochs_with_false_reminders(/*has_valid_token=*/false), 2);  // One for each side.
+}
+
+// Expected failure: a seeder cannot verify a viewer's claim that the higher epoch has stopped.
+TEST(SplitTest, KnownIssueViewerWithAValidTokenForcesNewEpochs) {
+  const std::size_t epoch_count = count_epochs_with_false_reminders(/*has_valid_token=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(epoch_count, 2), "epoch_count");
 }
 
 TEST(SplitTest, SiteThatIsCutOffWithItsFeedCostsNothing) {
