@@ -16,6 +16,8 @@ constexpr double kBacklogShare = 0.08;
 constexpr double kMaxShare = 0.8;
 // Below this multiple of the stream rate, one copy to a peer would take over a quarter of a seeder's cap.
 constexpr double kSmallCapRatio = 4;
+// Below this multiple, a seeder cannot supply one peer and also recover from a backlog.
+constexpr double kMinForwardingCapRatio = 1.5;
 // The largest quorum and one spare.
 constexpr int kQuorumFeedCount = 6;
 // A replacement costs two handshakes, so measurement noise must not cause one.
@@ -46,6 +48,10 @@ int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_
 }
 
 bool can_copy_stream(DataRate upload_cap, DataRate stream_rate) { return upload_cap >= stream_rate * kSmallCapRatio; }
+
+bool can_forward_stream(DataRate upload_cap, DataRate stream_rate) {
+  return upload_cap >= stream_rate * kMinForwardingCapRatio;
+}
 
 void FeedThrottle::set_limit(TimePoint now, int limit) {
   if (const int previous_limit = get_limit(now); previous_limit > limit_) {

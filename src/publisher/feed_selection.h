@@ -10,6 +10,8 @@ int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_
 
 // Whether seeders with `upload_cap` can pass the stream on to each other at little cost to their viewers.
 [[nodiscard]] bool can_copy_stream(DataRate upload_cap, DataRate stream_rate);
+// Whether it can supply a peer at all, even if that takes most of `upload_cap`.
+[[nodiscard]] bool can_forward_stream(DataRate upload_cap, DataRate stream_rate);
 
 // Limits the fed seeders for a link that carries less than the upload cap. The limit lasts twice as long each time that
 // it is needed again, and is then lifted in steps.

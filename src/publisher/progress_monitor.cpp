@@ -42,9 +42,8 @@ void ProgressMonitor::check_pending_segment(TimePoint now, SegmentNumber segment
   // Peers pass a segment on more slowly than the publisher.
   const bool has_left_publisher = holder_count > 0 && holder_count >= registry_.get_fed_count();
   copy_start_time_ = has_left_publisher ? std::min(copy_start_time_, now) : kNever;
-  if (now - copy_start_time_ >= kMaxCopyDuration && registry_.is_feed_throttled()) {
+  if (now - copy_start_time_ >= kMaxCopyDuration && registry_.try_cancel_throttle(now)) {
     // The throttle itself is the cause of the delay.
-    registry_.reset_progress();
     wait_start_time_ = now + kEpochStartDelay;
   }
   const Duration timeout =

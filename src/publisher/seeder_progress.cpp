@@ -12,6 +12,9 @@ constexpr Duration kMaxLateFeedDuration = 3s;
 constexpr Duration kFeedSuspensionDuration = 30s;
 constexpr Duration kThrottledSuspensionDuration = 5s;  // The publisher's link is then the likelier cause.
 constexpr int kFeedReductionFactor = 4;
+// A stall this soon after the end of a throttle shows that the uplink is still slow.
+constexpr Duration kStallRecurrenceInterval = 10s;
+constexpr Duration kThrottleRetentionDuration = 5min;
 
 }  // namespace
 
@@ -53,12 +56,17 @@ void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNum
   const auto replace_seeder = [&](Registration* registration) {
     if (feed_limit_ < direct_count_) registration->feed_resume_time = now + duration;
   };
+  // Small seeders copy slowly, so fewer feeds cost them more than a short congestion does.
+  const bool is_stall_persistent = !has_recent_commit || now - throttle_time_ < kThrottleRetentionDuration;
   if (late_seeders.empty()) {
     std::ranges::for_each(holders, replace_seeder);  // They do not pass it on.
-  } else if (!can_pool_copy_) {
+  } else if (!can_pool_copy_ && !(can_pool_forward_ && is_stall_persistent)) {
     return;
   } else if (holders.empty() && late_seeders.size() > 1) {
     // The publisher's own link is the likely cause.
+    if (!can_pool_copy_ && now - throttle_cancel_time_ < kStallRecurrenceInterval)
+      next_throttle_cancel_time_ = now + kThrottleRetentionDuration;
+    throttle_time_ = now;
     feed_throttle_.set_limit(now,
                              (static_cast<int>(late_seeders.size()) + kFeedReductionFactor - 1) / kFeedReductionFactor);
   } else if (!holders.empty() || !has_recent_commit) {
@@ -66,8 +74,16 @@ void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNum
   }
 }
 
+bool SeederRegistry::try_cancel_throttle(TimePoint now) {
+  if (!is_feed_throttled() || now < next_throttle_cancel_time_) return false;
+  reset_progress();
+  throttle_time_ = throttle_cancel_time_ = now;
+  return true;
+}
+
 void SeederRegistry::reset_progress() {
   feed_throttle_ = {};
+  throttle_time_ = throttle_cancel_time_ = next_throttle_cancel_time_ = kDistantPast;
   for (auto& [source, registration] : registrations_) {
     set_required_timely_count(registration, 0);
     registration.late_start_time = kNever;

@@ -145,6 +145,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   }
   const DataRate mean_cap = total_cap / std::max(1, live_count_);
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
+  can_pool_forward_ = can_forward_stream(mean_cap, stream_rate);
   cap_feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, mean_cap, has_backlog);
   feed_limit_ = std::min(cap_feed_limit_, feed_throttle_.get_limit(now));
   // The seeders that were fed before a silence keep their slots until they have had time to return.

@@ -38,6 +38,8 @@ class SeederRegistry {
   void assess_seeders(TimePoint now, const ReplicatedSegment& segment);
   // For a `segment` that does not reach three seeders.
   void reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit);
+  // Feeds all seeders again, unless that has recently stalled a pool of small seeders, whose copies are always slow.
+  bool try_cancel_throttle(TimePoint now);
   void reset_progress();
   // Whether it feeds fewer seeders than its cap allows, because of reduce_feeds.
   [[nodiscard]] bool is_feed_throttled() const { return feed_limit_ < std::min(cap_feed_limit_, direct_count_); }
@@ -105,7 +107,11 @@ class SeederRegistry {
   int feed_limit_ = 0;
   int cap_feed_limit_ = 0;  // Without the throttle.
   bool can_pool_copy_ = false;
+  bool can_pool_forward_ = false;
   FeedThrottle feed_throttle_;
+  TimePoint throttle_time_ = kDistantPast;  // When the throttle was last set or cancelled.
+  TimePoint throttle_cancel_time_ = kDistantPast;
+  TimePoint next_throttle_cancel_time_ = kDistantPast;
   TimePoint last_heartbeat_time_ = kDistantPast;
   TimePoint sufficiency_time_ = kDistantPast;  // Of the last heartbeat that found kMinHolderCount seeders live.
   TimePoint contact_start_time_{};             // The end of the last silence from every seeder.

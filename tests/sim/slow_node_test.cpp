@@ -90,6 +90,31 @@ TEST(SlowNodeTest, OnlyPublisherFeedsFewerSeedersOverASlowUplink) {
   }
 }
 
+SimulationResult simulate_small_seeders(int cap_mbps, double uplink_mbps) {
+  return simulate_scenario(fmt::format(R"(duration_s = 36
+      seeders = [{{name = "edge", count = 12, upload_cap_mbps = {}}}]
+      viewers = [{{name = "home", count = 1, rtt_ms = 40}}]
+      faults = [{}])",
+                                       cap_mbps, format_slow_uplink("publisher", uplink_mbps)));
+}
+
+TEST(SlowNodeTest, OnlyPublisherFeedsFewerSmallSeedersOverASlowUplink) {
+  expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/15, /*uplink_mbps=*/12), 10);
+  expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/10, /*uplink_mbps=*/20), 10);
+}
+
+// Expected failure: the publisher keeps feeding all seeders if their mean cap is under 1.5 times the stream's rate.
+TEST(SlowNodeTest, KnownIssueSlowUplinkStopsAPoolWithCapsNearTheStreamRate) {
+  const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
+}
+
+// Expected failure: an uplink that carries only one copy of the stream does not sustain publication to 12 seeders.
+TEST(SlowNodeTest, KnownIssueUplinkForOneCopySkipsMostSegments) {
+  const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/25, /*uplink_mbps=*/6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
+}
+
 TEST(SlowNodeTest, PublishersDoNotAlternateWhenNeitherCanPublish) {
   const SimulationResult result = simulate_pool(true, 4, "", wrap_group<MediaFilter>("slow", 8));
   EXPECT_EQ(count_takeovers(result), 2);
