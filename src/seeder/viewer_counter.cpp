@@ -13,6 +13,10 @@ constexpr Duration kSampleAge = kViewerReportInterval + 1500ms;
 // seem later than its successor's start, by less than this.
 constexpr Duration kMinOverlap = 1500ms;
 constexpr Duration kSessionLifetime = 10s;
+// After this many consecutive short intervals of activity, a viewer is not suspended, but plays from its buffer during
+// periodic gaps.
+constexpr int kPeriodicIntervalCount = 2;
+constexpr Duration kMaxShortInterval = 10s;
 // A denied viewer exits within seconds.
 constexpr Duration kDenialLifetime = 60s;
 // Beyond these, limits are not enforced for further viewers.
@@ -21,9 +25,15 @@ constexpr std::size_t kMaxDenialCount = 100'000;
 
 }  // namespace
 
+StreamTime ViewerCounter::Session::get_count_start_time() const {
+  return short_interval_count >= kPeriodicIntervalCount ? periodic_start_time : activity_start_time;
+}
+
 void ViewerCounter::Session::add_activity(const ViewerActivity& activity) {
   start_time = std::min(start_time, activity.start_time);
   if (activity.activity_start_time > request_time + kMaxViewerRequestGap) {
+    short_interval_count = request_time - activity_start_time <= kMaxShortInterval ? short_interval_count + 1 : 0;
+    if (short_interval_count == kPeriodicIntervalCount) periodic_start_time = activity_start_time;
     activity_start_time = activity.activity_start_time;
   } else if (activity_start_time <= activity.request_time + kMaxViewerRequestGap) {
     activity_start_time = std::min(activity_start_time, activity.activity_start_time);
@@ -77,7 +87,7 @@ void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
 void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
   std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Start times and IDs.
   for (const auto& [viewer_id, session] : token.sessions) {
-    if (session.activity_start_time <= sample_time - kMinOverlap && session.request_time > sample_time)
+    if (session.get_count_start_time() <= sample_time - kMinOverlap && session.request_time > sample_time)
       viewers.emplace_back(session.start_time, viewer_id);
   }
   std::ranges::sort(viewers, std::greater{});

@@ -26,7 +26,10 @@ class ViewerCounter {
     // The latest interval without a gap in its requests, during which it counts.
     StreamTime activity_start_time;
     StreamTime request_time;
+    int short_interval_count = 0;      // Consecutive ones, before the latest interval.
+    StreamTime periodic_start_time{};  // Since then, its gaps count as activity.
 
+    [[nodiscard]] StreamTime get_count_start_time() const;
     void add_activity(const ViewerActivity& activity);
   };
   struct Token {

@@ -49,6 +49,27 @@ TEST(ViewerCounterTest, DoesNotCountAViewerWhileItIsSuspended) {
   EXPECT_TRUE(is_resumed_viewer_denied(StreamTime{14s}));
 }
 
+TEST(ViewerCounterTest, CountsViewersWithPeriodicRequestGaps) {
+  for (const Duration phase_offset : {100ms, 2000ms}) {
+    ControlOutput output;
+    ViewerCounter counter({}, output);
+    for (Duration elapsed = phase_offset; elapsed < 14s; elapsed += 100ms) {
+      counter.count_viewers(TimePoint{elapsed}, {1, StreamTime{elapsed}});
+      for (const std::uint32_t viewer_id : {0, 1}) {
+        const Duration start = viewer_id * phase_offset;
+        const StreamTime activity_start_time{elapsed - (elapsed - start) % 4s};
+        const StreamTime request_time = std::min(StreamTime{elapsed}, activity_start_time + 1300ms);
+        counter.receive_report(
+            TimePoint{elapsed}, {},
+            {.epoch = 1, .entries = {{7, viewer_id, 1, StreamTime{start}, request_time, activity_start_time}}});
+      }
+    }
+    ASSERT_TRUE(counter.get_excess_viewers());
+    EXPECT_TRUE(counter.get_excess_viewers()->contains({7, 0}));
+    EXPECT_FALSE(counter.get_excess_viewers()->contains({7, 1}));
+  }
+}
+
 TEST(ViewerCounterTest, EncodesTheLargestReport) {
   ViewerReport report;
   report.entries.assign(ViewerReport::kMaxEntryCount, {7, 1, 1, StreamTime{1s}, StreamTime{3s}, StreamTime{2s}});
