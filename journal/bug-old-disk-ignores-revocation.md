@@ -9,6 +9,6 @@ more.
 **Fix.** Any other summary that is not empty starts a transfer, and every push is passed on.
 
 **Cost.** While a peer copies a history, comparisons with it take about 128 requests and find nothing, and they can
-lengthen a catch-up to its timeout of 5 s.
+lengthen a catch-up to its timeout. Longer histories needed [another fix](bug-revocation-during-history-copy.md).
 
 **Test.** `RevocationTest.SeederWithALongOldHistoryIsCurrentOnlyWithThePoolsRevocation`.

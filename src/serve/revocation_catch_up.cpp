@@ -13,6 +13,10 @@ constexpr Duration kLongAnswerTimeout = 1500ms;
 // one must not suffice for that.
 constexpr Duration kTransferTimeout = 5s;
 constexpr Duration kExtensionPerRevocation = 500ms;
+// At a low cap, comparing long histories outlasts kTransferTimeout. Sums are unsigned, so only one comparison per peer
+// extends the wait, and only three in total.
+constexpr Duration kExtensionPerRange = 200ms;
+constexpr std::size_t kMaxComparedRangeCount = 3 * HashRange::kChildCount;
 
 }  // namespace
 
@@ -55,8 +59,17 @@ void RevocationCatchUp::record_own_endpoint(const Endpoint& endpoint) {
   if (const auto entry = peers_.find(endpoint); entry != peers_.end()) entry->second.state = PeerState::kRead;
 }
 
-void RevocationCatchUp::record_fetched_revocation(TimePoint now) {
-  transfer_deadline_ = std::min(transfer_deadline_ + kExtensionPerRevocation, now + kTransferTimeout);
+void RevocationCatchUp::record_fetched_revocation(TimePoint now) { extend_deadline(now, kExtensionPerRevocation); }
+
+void RevocationCatchUp::record_compared_range(TimePoint now, const Endpoint& peer) {
+  if (is_running_ && ++peers_[peer].compared_range_count <= HashRange::kChildCount &&
+      ++compared_range_count_ <= kMaxComparedRangeCount) {
+    extend_deadline(now, kExtensionPerRange);
+  }
+}
+
+void RevocationCatchUp::extend_deadline(TimePoint now, Duration extension) {
+  transfer_deadline_ = std::min(transfer_deadline_ + extension, now + kTransferTimeout);
 }
 
 void RevocationCatchUp::finish_if_complete(TimePoint now) {

@@ -21,6 +21,7 @@ class RevocationCatchUp {
   void record_answer(TimePoint now, const Endpoint& peer, bool needs_transfer);
   void record_own_endpoint(const Endpoint& endpoint);
   void record_fetched_revocation(TimePoint now);
+  void record_compared_range(TimePoint now, const Endpoint& peer);
 
  private:
   enum class PeerState : std::uint8_t { kSilent, kUnread, kRead };
@@ -28,14 +29,17 @@ class RevocationCatchUp {
     PeerState state = PeerState::kSilent;
     bool is_publisher = false;
     bool has_extended_deadline = false;
+    std::size_t compared_range_count = 0;
     TimePoint query_time = kDistantPast;
   };
 
+  void extend_deadline(TimePoint now, Duration extension);
   void finish_if_complete(TimePoint now);
 
   bool is_current_ = false;
   bool is_running_ = true;
   std::map<Endpoint, Peer> peers_;
+  std::size_t compared_range_count_ = 0;
   TimePoint member_answer_time_ = kNever;  // The first.
   TimePoint publisher_answer_time_ = kNever;
   TimePoint transfer_deadline_ = kDistantPast;  // For the peers in kUnread.

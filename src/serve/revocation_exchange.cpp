@@ -74,6 +74,7 @@ bool RevocationExchange::receive_datagram(TimePoint now, const Datagram& datagra
              entry != transfers_.end() && kind >= Kind::kChildSums && kind <= Kind::kEntry &&
              entry->second.receive_answer(now, *message, has_new_revocation)) {
     if (has_new_revocation) catch_up_.record_fetched_revocation(now);
+    if (is_shared_top_level_range(log_, *message)) catch_up_.record_compared_range(now, peer);
     if (advance_transfer(now, peer, entry->second)) transfers_.erase(entry);
   }
   return true;

@@ -21,7 +21,7 @@ class RevocationTransfer {
   std::optional<RevocationMessage> dequeue_request(TimePoint now);
 
   [[nodiscard]] bool is_complete() const { return unrequested_ranges_.empty() && requests_.empty(); }
-  // Whether the peer is silent, or its answers lead to no revocation.
+  // Whether the peer is silent, or its answers bring neither a revocation nor another top-level range.
   [[nodiscard]] bool has_failed(TimePoint now) const;
 
  private:
@@ -41,6 +41,10 @@ class RevocationTransfer {
   TimePoint answer_time_;
   TimePoint progress_time_;
 };
+
+// Whether `answer` is for a top-level range, and shows a revocation that `log` has too. A transfer accepts at most
+// HashRange::kChildCount of these, so they measure the progress of its comparison.
+[[nodiscard]] bool is_shared_top_level_range(const RevocationLog& log, const RevocationMessage& answer);
 
 // Returns std::nullopt for a single hash that `log` lacks.
 std::optional<RevocationMessage> answer_range_request(const RevocationLog& log, const HashRange& range);

@@ -56,7 +56,7 @@ class GossipPool {
   void start_server(int index, std::vector<RevocationPointer> revocations, bool has_storage = true) {
     peers[index].storage.revocations = std::move(revocations);
     peers[index].exchange = std::make_unique<RevocationExchange>(
-        key_, DataRate::from_mbps(100), has_storage ? &peers[index].storage : nullptr,
+        key_, upload_cap, has_storage ? &peers[index].storage : nullptr,
         derive_secret({}, std::to_string(random_.draw_bits())),
         [this, index](TimePoint, const Endpoint& destination, ByteView payload) {
           messages.push_back({get_endpoint(index), destination, {payload.begin(), payload.end()}});
@@ -99,6 +99,7 @@ class GossipPool {
   std::function<void(const Message&)> handle_other_message = [](const Message&) {};
   std::function<bool(const Message&)> is_blocked = [](const Message&) { return false; };
   TimePoint now;
+  DataRate upload_cap = DataRate::from_mbps(100);  // For start_server.
 
  private:
   void run_step() {

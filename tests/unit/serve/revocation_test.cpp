@@ -127,6 +127,21 @@ TEST(RevocationTest, SeederWithALongOldHistoryIsCurrentOnlyWithThePoolsRevocatio
   EXPECT_EQ(pool.get_count(1), 20'001);
 }
 
+TEST(RevocationTest, SeederIsCurrentOnlyWithTheRevocationsOfPeersThatLackPartOfItsHistory) {
+  const auto history = make_history(32'000, false);
+  std::vector partial_history(history.begin(), history.begin() + 20'000);
+  for (int index = 0; index < 6; ++index)
+    partial_history.push_back(std::make_shared<Revocation>(make_revocation(kNewTokenId + index)));
+  for (const double cap_mbps : {5.0, 0.5}) {
+    GossipPool pool(2, /*seed=*/1);
+    pool.upload_cap = DataRate::from_mbps(cap_mbps);
+    pool.start_server(0, partial_history);
+    pool.start_server(1, history);
+    EXPECT_LT(measure_catch_up(pool, 1) / 1s, 30);
+    EXPECT_EQ(pool.get_count(1), history.size() + 6) << "cap_mbps " << cap_mbps;
+  }
+}
+
 TEST(RevocationTest, SeederThatReachesOnlyThePublisherGetsASecondConfirmation) {
   GossipPool pool(60, /*seed=*/1);
   finish_catch_ups(pool);
