@@ -8,8 +8,8 @@ wrote nothing, and its `fsync` succeeded. A restarted process, or another that s
 
 **Fix.** Lines of a failed attempt are written again, whatever the file seems to hold. The comparison with the file uses
 `O_DIRECT`, except for the part that was durable before, and what it makes a server append is read back. The load still
-uses the cache, so a restart recovers such lines. Zeros within a line stop a start only if the line is not also there
-whole. Rewriting the file under a new name was rejected, because it would drop what another process has just confirmed.
+uses the cache, so a restart recovers such lines. Zeros within a line stop a start unless they have a
+[repair marker](bug-zeroed-revocation-block.md). Rewriting the file under a new name was rejected, because it would drop what another process has just confirmed.
 
 **What failed.** The direct read of the unwritten block gave EIO, also after space had returned, so the first version
 never wrote again. Such a block now counts as zeros.
@@ -17,6 +17,6 @@ never wrote again. Such a block now counts as zeros.
 **Cost.** A start reads the file twice. Each failed attempt can lengthen the file, so retries are 1 s apart, not 250 ms.
 On a file system without direct I/O, only the process that saw the error writes again.
 
-**Test.** `RevocationFileTest.WritesAgainAfterAFailedFsync` and `AcceptsZerosWithinALineOnlyIfTheLineWasWrittenAgain`.
+**Test.** `RevocationFileTest.WritesAgainAfterAFailedFsync` and `AcceptsZerosWithinALineOnlyAfterARepair`.
 The direct read shows only on a failing block device, which needs root: the script, and its variant
 `restart_after_failed_fsync`.

@@ -4,6 +4,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <map>
+
 #include "common/error.h"
 #include "runtime/directory_sync.h"
 #include "runtime/log.h"
@@ -36,19 +38,28 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   std::vector<RevocationPointer> revocations;
   absl::flat_hash_set<std::uint64_t> hashes;
   int truncated_count = 0;
-  std::vector<std::string> line_ends;  // What follows the zeros of a block that was not written.
+  std::map<std::string, std::string> unrepaired_lines;  // By repair marker.
+  std::string last_zeroed_line;
+  const auto require_repair = [&] {
+    if (!last_zeroed_line.empty()) unrepaired_lines.emplace(format_repair_marker(last_zeroed_line), last_zeroed_line);
+    last_zeroed_line.clear();
+  };
+  absl::flat_hash_set<std::string> repair_markers;
   const auto parse_line = [&](const std::string& text) {
     const std::string line = text.substr(0, text.find('\0'));
-    if (line.size() < text.size()) line_ends.push_back(text.substr(text.find_first_not_of('\0', line.size())));
+    require_repair();
+    if (line.size() < text.size()) last_zeroed_line = text;
     const auto revocation = parse_revocation_line(line);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
     if (revocation && verify_record(*revocation, Verifier(publisher_public_key_, &cache))) {
       hashes.insert(revocation->compute_hash());
       revocations.push_back(std::make_shared<const Revocation>(*revocation));
-    } else if (is_interrupted_line(line, Verifier(publisher_public_key_, &cache))) {
-      ++truncated_count;
-    } else {
+    } else if (!is_interrupted_line(line, Verifier(publisher_public_key_, &cache))) {
       throw_damage_error(path_, text);
+    } else if (text.size() == kRepairMarkerSize) {
+      repair_markers.insert(text);
+    } else {
+      ++truncated_count;
     }
   };
   try {
@@ -56,14 +67,10 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   } catch (const std::system_error& error) {
     throw UserError("--state-directory: cannot read {}: {}", path_.string(), error.code().message());
   }
-  // A failed write was repeated, so its lines are also there whole. Otherwise the zeros may have replaced confirmed
-  // ones.
-  for (const RevocationPointer& revocation : revocations) {
-    if (line_ends.empty()) break;
-    const std::string line = format_revocation_line(*revocation);
-    std::erase_if(line_ends, [&](const std::string& line_end) { return line.ends_with(line_end); });
+  if (!last_zeroed_line.ends_with('\0')) require_repair();  // Zeros at the end of the file are an interrupted write.
+  for (const auto& [marker, line] : unrepaired_lines) {
+    if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
   }
-  if (!line_ends.empty()) throw_damage_error(path_, line_ends.front());
   if (truncated_count > 0)
     log_warning("ignored {} incomplete lines of {}, as interrupted writes leave them", truncated_count, path_.string());
   const std::lock_guard lock(mutex_);
@@ -121,10 +128,13 @@ bool RevocationFile::complete_file() {
   if (version != durable_version_) durable_count_ = 0;
   if (durable_count_ == entries_.size()) return true;
   absl::flat_hash_set<std::size_t> line_hashes;
+  std::vector<std::string> repair_markers;
   if (durable_count_ == 0) {
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
-    read_revocation_lines(path_, has_grown ? durable_version_.size : 0,
-                          [&](const std::string& line) { line_hashes.insert(std::hash<std::string>{}(line)); });
+    read_revocation_lines(path_, has_grown ? durable_version_.size : 0, [&](const std::string& line) {
+      line_hashes.insert(std::hash<std::string>{}(line));
+      if (line.find('\0') != std::string::npos) repair_markers.push_back(format_repair_marker(line));
+    });
   }
   const std::span pending_entries = std::span(entries_).subspan(durable_count_);
   std::string text;
@@ -136,6 +146,9 @@ bool RevocationFile::complete_file() {
   }
   if (std::exchange(unverified_version_, {}) == version && !text.empty())
     throw std::system_error(EIO, std::generic_category(), "read of the written lines");
+  for (const std::string& marker : repair_markers) {
+    if (!line_hashes.contains(std::hash<std::string>{}(marker))) text += '\n' + marker + '\n';
+  }
 
   create_directories(path_.parent_path());
   const int flags = text.empty() ? O_RDONLY : O_WRONLY | O_CREAT | O_APPEND;

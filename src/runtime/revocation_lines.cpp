@@ -15,6 +15,7 @@ constexpr std::size_t kCertificateDigitCount = 2 * (sizeof(PublicKey) + sizeof(S
 constexpr std::size_t kHeaderDigitCount = kCertificateDigitCount + 2;
 constexpr std::size_t kTokenDigitCount = 2 * sizeof(std::uint64_t);
 constexpr std::size_t kBlockSize = 4096;
+constexpr std::size_t kSectorSize = 512;
 
 struct alignas(kBlockSize) DirectReadBuffer : std::array<char, 64 * kBlockSize> {};
 
@@ -69,6 +70,10 @@ bool is_interrupted_line(const std::string& line, const Verifier& verifier) {
                                line.substr(line.size() - body_size)));
 }
 
+std::string format_repair_marker(const std::string& zeroed_line) {
+  return format_hex(compute_sha256(view_bytes(zeroed_line)));
+}
+
 void read_revocation_lines(const std::filesystem::path& path, std::int64_t cached_size,
                            const std::function<void(const std::string&)>& handle_line) {
   const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
@@ -77,7 +82,9 @@ void read_revocation_lines(const std::filesystem::path& path, std::int64_t cache
   std::string line;
   const auto finish_line = [&] {
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
-    line.erase(line.find_last_not_of('\0') + 1);  // A power loss can leave zeros instead of the end of a write.
+    // A power loss can leave zeros instead of the end of a write. A whole sector of them may be damage.
+    const std::size_t text_size = line.find_last_not_of('\0') + 1;
+    if (line.size() - text_size < kSectorSize) line.erase(text_size);
     if (!line.empty()) handle_line(line);
     line.clear();
   };

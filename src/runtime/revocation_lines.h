@@ -15,6 +15,11 @@ std::optional<Revocation> parse_revocation_line(const std::string& line);
 // token count, or with up to two digits deleted.
 [[nodiscard]] bool is_interrupted_line(const std::string& line, const Verifier& verifier);
 
+// Nothing shows which lines a run of zeros has replaced. A server that has appended all lines that the file lacked adds
+// this marker, the SHA-256 of `zeroed_line` in hex digits.
+std::string format_repair_marker(const std::string& zeroed_line);
+inline constexpr std::size_t kRepairMarkerSize = 64;
+
 // Calls `handle_line` for each line that is not empty. A missing file has none. Bytes beyond `cached_size` come from
 // the disk, because the page cache keeps data whose writeback has failed, and unreadable blocks there are zeros.
 // Throws std::system_error.

@@ -125,11 +125,31 @@ TEST_F(RevocationFileTest, WritesAgainAfterAFailedFsync) {
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
 }
 
-TEST_F(RevocationFileTest, AcceptsZerosWithinALineOnlyIfTheLineWasWrittenAgain) {
+TEST_F(RevocationFileTest, AcceptsZerosWithinALineOnlyAfterARepair) {
   write_file(format_line(1).replace(100, 50, 50, '\0') + '\n');
   EXPECT_THROW(std::ignore = load_token_ids(), UserError);
-  write_file(format_line(1), std::ios::app);
+  RevocationFile file(directory_, key_);
+  save_token(file, 1);
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
+}
+
+TEST_F(RevocationFileTest, RefusesZerosBetweenDuplicatedLines) {
+  std::string text;
+  for (const int token_id : {1, 2, 3, 1, 3}) text += format_line(token_id) + '\n';
+  for (const std::size_t suffix_size : {0, 1, 100}) {
+    const std::size_t zero_count = 3 * format_line(1).size() + 2 - 250 - suffix_size;
+    write_file(std::string(text).replace(250, zero_count, zero_count, '\0'));
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError) << "suffix_size " << suffix_size;
+  }
+}
+
+TEST_F(RevocationFileTest, AppendsAfterAZeroedBlockAtTheEndOfTheFile) {
+  write_file(format_line(1) + '\n' + std::string(4096, '\0'));
+  RevocationFile file(directory_, key_);
+  EXPECT_EQ(file.load_revocations().size(), 1);
+  wait_for_sync(file);
+  save_token(file, 2);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
 }
 
 TEST_F(RevocationFileTest, DistinguishesDamagedLinesFromInterruptedOnes) {
