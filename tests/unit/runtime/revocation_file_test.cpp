@@ -164,6 +164,12 @@ TEST_F(RevocationFileTest, DistinguishesDamagedLinesFromInterruptedOnes) {
   }
 }
 
+// Expected failure: zeros at the end of the file look like an interrupted write.
+TEST_F(RevocationFileTest, KnownIssueZeroedEndOfFilePassesAsComplete) {
+  write_file(format_line(1) + '\n' + std::string(format_line(2).size() + 1, '\0'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+}
+
 // Expected failure: the file has no length, so a copy that ends early looks like an interrupted write.
 TEST_F(RevocationFileTest, KnownIssueTruncatedFilePassesAsComplete) {
   write_file(format_line(1) + '\n' + format_line(2) + '\n');
