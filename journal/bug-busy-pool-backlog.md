@@ -34,6 +34,7 @@ On real processes, the lossy script had no late skip in three restarts, at 82 to
 
 **Cost.** That pool admits 630 viewers instead of 680. Dropping also skips segments that would mostly have arrived: a 1 s stall
 skips 1 to 223 instead of 3 to 16, and one of 1.5 s at 56% (360 viewers) 82 to 261 instead of 1 to 17.
+These figures precede [a later fix](bug-needless-backlog-drop.md), which delays the drop in pools that were not busy.
 
 **Tests.** `CpuOverloadTest.RestartCostsLossyViewersAtMostTwoSegments` and `BacklogOfAPauseDrainsOnLossyLinks`. All tests of that
 file with a busy pool now check the promises.

@@ -18,7 +18,19 @@ constexpr Duration kMaxAgeAfterSkip = 2500ms;
 // A viewer that is served first after a fault is on time only until the others arrive, which must not move its cutoff.
 constexpr Duration kMinFaultDuration = 2s;
 
-// The lag, as a fraction of the live delay, up to which a viewer is on time.
+// The age and lag limits apply to live delays up to this. A longer delay adds its excess to each.
+constexpr Duration kReferenceLiveDelay = 4s;
+// A pool with spare CPU time also reports a backlog while it catches up, so it gets this long to end an excessive lag.
+// Both grow in proportion to a live delay above kReferenceLiveDelay.
+constexpr Duration kCatchUpTimeout = 450ms;
+constexpr Duration kLowLoadCatchUpTimeout = 900ms;
+// Six seeders that share a core report this utilization when it is two thirds busy.
+constexpr double kLowUtilization = 0.1;
+// The timeout starts only while media arrives, with at most this gap.
+constexpr Duration kMaxReceiptGap = 100ms;
+
+// The lag, as a fraction of the live delay or of kReferenceLiveDelay if that is shorter, up to which a viewer is on
+// time.
 constexpr double kOnTimeLagFraction = 0.2;
 // Above these utilizations, a second of backlog takes over 2 s and about 5 s to drain.
 constexpr double kBusyUtilization = 0.7;
@@ -37,6 +49,11 @@ double compute_stored_fraction(const FetchState& state, const Download& download
   for (const PartDownload& part : download.get_parts()) stored_count += std::popcount(part.get_stored_mask());
   const int packet_count = download.has_end() ? download.get_packet_count() : state.profile.get_mean_packet_count();
   return static_cast<double>(stored_count) / std::max(packet_count, 1);
+}
+
+// The part of the live delay above kReferenceLiveDelay.
+Duration compute_extra_delay(const Download& download) {
+  return std::max<Duration>(download.deadline - download.ingest_time - kReferenceLiveDelay, 0ms);
 }
 
 // The duration of the media that has been ingested and has not arrived, as a fraction of the live delay.
@@ -68,28 +85,40 @@ bool has_pool_restarted(const FetchState& state) {
 void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePoint last_packet_time) {
   if (!state.has_played || state.paths.empty()) return;
   if (!std::ranges::all_of(state.paths, &Path::has_connection)) reset_time_ = std::min(reset_time_, now);
+  const Duration extra_delay = state.downloads.empty() ? 0ms : compute_extra_delay(state.downloads.front());
+  const double delay_ratio = 1 + to_seconds(extra_delay) / to_seconds(kReferenceLiveDelay);
   // The handshakes of a restart take over a second of a busy pool's CPU time.
   const bool expects_backlog = utilization_ > kBusyUtilization && has_pool_restarted(state);
   if (!has_cpu_backlog(state) && !expects_backlog) {
     const bool is_fault_recent = (reset_time_ != kNever && now < reset_time_ + kMinFaultDuration) ||
                                  now < cutoff_time_ - kRecoveryIngestLimit + kMinFaultDuration;
-    if (is_fault_recent || compute_lag_fraction(now, state) > kOnTimeLagFraction) return;
+    if (is_fault_recent || compute_lag_fraction(now, state) > kOnTimeLagFraction / delay_ratio) return;
     on_time_receipt_time_ = last_packet_time;
     utilization_ = compute_mean_utilization(state.paths);
+    was_cpu_limited_ = state.pool_delay > 0ms;
     has_backlog_ = false;
     reset_time_ = kNever;
+    catch_up_deadline_ = kNever;
     return;
   }
   if (on_time_receipt_time_ != kNever && !std::exchange(has_backlog_, true)) {
     const TimePoint resume_time = std::min(now, reset_time_);
-    cutoff_time_ = std::max(on_time_receipt_time_ - state.rtt / 2 + kRecoveryIngestLimit, resume_time - kMaxResumedAge);
+    cutoff_time_ = std::max(on_time_receipt_time_ - state.rtt / 2 + kRecoveryIngestLimit,
+                            resume_time - kMaxResumedAge - extra_delay);
     recovery_end_time_ = cutoff_time_ + kRecoveryDuration;
   }
-  const bool drains_slowly = reset_time_ != kNever || utilization_ > kFullUtilization;
-  if (state.link.get_loss() > kNegligibleLoss &&
-      (expects_backlog || compute_lag_fraction(now, state) > (drains_slowly ? kMaxFullLagFraction : kMaxLagFraction))) {
-    drop_end_time_ = std::max(drop_end_time_, cutoff_time_);
+  const bool is_busy = was_cpu_limited_ || utilization_ > kBusyUtilization;
+  const bool drains_slowly = (is_busy && reset_time_ != kNever) || utilization_ > kFullUtilization;
+  const double max_lag_fraction = 1 - (1 - (drains_slowly ? kMaxFullLagFraction : kMaxLagFraction)) / delay_ratio;
+  const bool has_excess_lag = compute_lag_fraction(now, state) > max_lag_fraction;
+  if (has_excess_lag && last_packet_time > now - kMaxReceiptGap) {
+    const Duration timeout = utilization_ < kLowUtilization ? kLowLoadCatchUpTimeout : kCatchUpTimeout;
+    catch_up_deadline_ = std::min(catch_up_deadline_, now + scale_duration(timeout, delay_ratio));
   }
+  const bool cannot_catch_up =
+      (has_excess_lag && (is_busy || now >= catch_up_deadline_)) || (expects_backlog && extra_delay < kMaxResumedAge);
+  if (cannot_catch_up && state.link.get_loss() > kNegligibleLoss)
+    drop_end_time_ = std::max(drop_end_time_, cutoff_time_);
 }
 
 // Repairs just before their deadlines cost the most messages, so viewers that stayed there would prolong the backlog.
@@ -99,7 +128,7 @@ void BacklogCutoff::record_outcome(TimePoint now, const FetchState& state, const
     return;
   }
   recovery_end_time_ = kDistantPast;
-  if (state.link.get_loss() > kNegligibleLoss) drop_end_time_ = now - kMaxAgeAfterSkip;
+  if (state.link.get_loss() > kNegligibleLoss) drop_end_time_ = now - kMaxAgeAfterSkip - compute_extra_delay(download);
 }
 
 bool BacklogCutoff::is_dropped(const FetchState& state, const Download& download) const {

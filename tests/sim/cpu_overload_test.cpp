@@ -1,7 +1,6 @@
 // Seeders whose CPU is far scarcer than their upload caps. bench/overload.py runs the same cases with real processes.
 #include <fmt/core.h>
 
-#include "serve/grant_ledger.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -126,7 +125,7 @@ TEST(CpuOverloadTest, CrowdThatIdleSeedersOfOneCoreAdmitIsShedAgain) {
                             .report;
   EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.groups.at("early").skipped_segments, 0);
-  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 990 * kNewViewerCpuUtilization);
+  EXPECT_GT(get_mean_figure(report, 17, "played_segments_per_s"), 850);
 }
 
 TEST(CpuOverloadTest, UnansweredViewerOutlastsARunOfLossesAndThenBacksOff) {
