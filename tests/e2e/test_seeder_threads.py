@@ -37,7 +37,7 @@ def test_each_thread_gets_a_share_of_the_cap_that_serves_any_viewer(deployment, 
                                                                     expected_count):
     seeder = deployment.start_seeders(4, "--threads", thread_count, "--upload-cap-mbps", cap_mbps)[0]
     seeder.wait_for_log(f"using {expected_count} of --threads {thread_count}")
-    viewer = deployment.start_viewer()
+    viewer = deployment.start_viewer("--emulate-link", "loss_percent=10,rtt_ms=300")
     deployment.start_publisher(sample_path)
     assert viewer.wait(60) == 0
     assert viewer.output_path.read_bytes() == sample_path.read_bytes()
