@@ -1,0 +1,14 @@
+# What the fixes of 0.3.0 cost a seeder
+
+Viewers per core from `bench/capacity.py --systems braidcast-match --viewers 3000 --client-core-count 16`, with real processes
+on one idle machine, in alternating runs. No run skipped a segment.
+
+| runs | 0.2.0 | with the fixes |
+| --- | --- | --- |
+| d5e831a | 5,171, 4,994, 5,184 | 5,116, 4,476, 4,330 |
+| Their warm-up | 4,558 | 4,809 |
+| 189b85c, on another machine | 4,955, 4,261 | 4,459, 4,772 |
+
+The median of the first row is 13% lower with the fixes, but the other rows show no difference, and 0.2.0 itself varies by more
+than that. A cost of that size is therefore possible and not established. It was not traced to any one change. The lower
+admission limit costs a further 7% of the viewers where the CPU is the limit (simulated).
