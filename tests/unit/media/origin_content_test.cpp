@@ -128,6 +128,14 @@ TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNea
   EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
 }
 
+// Expected failure: a restarted publisher can begin with a segment that lacks a keyframe, which every origin skips.
+TEST_F(OriginContentTest, KnownIssueNoOriginHasAPlaylistAfterACommonSkip) {
+  play_seconds(8);
+  advance_stream(false);
+  play_seconds(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(compare_origins(), 0), "");
+}
+
 TEST_F(OriginContentTest, AnEarlyReleaseDoesNotAdvanceThePlaylist) {
   play_seconds(8);
   const TimePoint release_time = now;
