@@ -31,11 +31,12 @@ struct IngestRecord {
   bool operator==(const IngestRecord&) const = default;
 };
 
-// What precedes a segment, for a viewer that did not receive the earlier commits.
+// What precedes a segment, for a viewer or a successor that did not receive the earlier commits.
 struct StreamHistory {
   SegmentNumber ended_timeline = 0;  // Of the stream that ended before this timeline began, or 0.
   Duration ended_position{};         // The end of that stream.
   Duration resume_position{};        // Where the input last resumed after a pause on this timeline, or 0.
+  Duration input_origin{};           // The position of the input's first byte, as far as known. May be negative.
 
   bool operator==(const StreamHistory&) const = default;
 };

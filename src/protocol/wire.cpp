@@ -63,6 +63,7 @@ void WireWriter::write_commit(const Commit& commit) {
     write_u64(commit.history.ended_timeline);
     write_duration(commit.history.ended_position);
     write_duration(commit.history.resume_position);
+    write_duration(commit.history.input_origin);
   }
   write_bytes(commit.signature);
 }
@@ -82,7 +83,7 @@ Commit WireReader::read_commit() {
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
              commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history,
              commit.flags.is_video_paused);
-  if (has_history) commit.history = {read_u64(), read_duration(), read_duration()};
+  if (has_history) commit.history = {read_u64(), read_duration(), read_duration(), read_duration()};
   require_condition(has_history == (commit.history != StreamHistory{}));
   commit.signature = read_array<sizeof(Signature)>();
   return commit;

@@ -33,6 +33,8 @@ void expect_authenticated_round_trip(const Message& message) {
 }
 
 HeartbeatReply make_largest_reply() {
+  Commit commit = sample::seal_segment({}).commit;
+  commit.history = {16, 17s, 18s, -19s};
   return {1,
           2,
           TimePoint{3s},
@@ -47,7 +49,7 @@ HeartbeatReply make_largest_reply() {
           8,
           9,
           kEpochRecord,
-          sample::seal_segment({}).commit,
+          commit,
           DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})},
           12ms,
           13,
