@@ -12,6 +12,8 @@ void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput&
   request.sequence = ++request_sequence_;
   if (!is_open()) request.opening = ConnectionOpening{ticket_.nonce, claims_};
   request.address_token = address_token_;
+  request.report.played_count = played_count_ += request.report.played_count;
+  request.report.skipped_count = skipped_count_ += request.report.skipped_count;
   request_times_[request_sequence_ % kRequestTimeCount] = now;
   MessageBuffer buffer;
   output.send_message(ticket_.endpoint, encode_message(request, key_, buffer));

@@ -38,6 +38,8 @@ class ClientConnection {
   std::uint32_t status_sequence_ = 0;
   std::optional<std::uint64_t> address_token_;
   std::uint32_t challenge_sequence_ = 0;  // The first request that answers the Challenge.
+  std::uint8_t played_count_ = 0;
+  std::uint8_t skipped_count_ = 0;
   std::array<TimePoint, kRequestTimeCount> request_times_{};
 };
 

@@ -167,9 +167,11 @@ struct ConnectionOpening {
 
 // What the client observes, for the server's capacity estimate and metrics. Losses are in steps of 1/1000.
 struct ClientReport {
-  float path_loss = 0;            // On this path, over about the last second.
-  float other_paths_loss = 0;     // On the client's other paths, over the same time.
-  std::uint8_t played_count = 0;  // Segments since the last report. A viewer reports each to one seeder only.
+  float path_loss = 0;         // On this path, over about the last second.
+  float other_paths_loss = 0;  // On the client's other paths, over the same time.
+  // A viewer reports each segment to one seeder only. ClientConnection turns the new counts into the connection's
+  // totals modulo 256, so that a lost request loses none.
+  std::uint8_t played_count = 0;
   std::uint8_t skipped_count = 0;
   bool has_corrupt_packet = false;  // A packet of this path failed verification. Only a closing request carries it.
 };

@@ -30,6 +30,11 @@ constexpr Duration kMinClockStep = 100ms;
 constexpr int kMinBatchedViewerCount = 100;
 constexpr std::size_t kPrefetchBatchSize = 64;
 
+// Returns the increase of a counter that wraps.
+std::uint8_t advance_counter(std::uint8_t& counter, std::uint8_t value) {
+  return value - std::exchange(counter, value);
+}
+
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
@@ -272,8 +277,8 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
 
-  statistics_.reported_played_count += request.report.played_count;
-  statistics_.reported_skipped_count += request.report.skipped_count;
+  statistics_.reported_played_count += advance_counter(connection.played_count, request.report.played_count);
+  statistics_.reported_skipped_count += advance_counter(connection.skipped_count, request.report.skipped_count);
   if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
       connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;
