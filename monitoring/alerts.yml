@@ -151,7 +151,7 @@ groups:
         annotations:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
       # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos. So does one whose
-      # replies are lost, which all viewers leave without reporting loss.
+      # replies are lost, which all viewers leave. A loss that its own probes see is BraidcastSeederLinkLossy's.
       - alert: BraidcastSeederUnreachable
         expr: >-
           braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
@@ -161,7 +161,8 @@ groups:
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
-               unless max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02)
+               unless (max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02
+                       and max_over_time(braidcast_seeder_probe_loss[10m]) == 1))
         for: 20s
         labels: {severity: warning}
         annotations:

@@ -278,3 +278,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="BraidcastViewersCutOff", instance="s"}', value: 1}
           - {labels: '{alertname="BraidcastSeederLinkLossy", instance="t"}', value: 1}
+
+  - name: all viewers have left a link whose loss the seeder's own probes do not see
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_reported_excess_loss_ratio{instance="s"}', values: 0x24 0.2x6 0x17}
+      - {series: 'braidcast_seeder_probe_loss{instance="s"}', values: 0x49}
+      - {series: 'braidcast_healthy{instance="s"}', values: 1x49}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+5x49}
+      - {series: 'braidcast_seeder_viewer_connections{instance="s"}', values: 100x30 0x18}
+      - {series: 'braidcast_seeder_viewer_connections{instance="t"}', values: 100x30 200x18}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="s"}', values: 1000x49}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="t"}', values: 1000x49}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="s"}', value: 1}

@@ -1,0 +1,11 @@
+# No alert fired once all viewers had left a lossy seeder
+
+Found by a test of the alerts on real processes. If only the path towards the viewers lost packets,
+`BraidcastSeederLinkLossy` ended when the last one left, and the seeder's capacity was gone without a sign.
+
+**Cause.** `BraidcastSeederUnreachable` exempted every seeder with recent loss, but the other alert continues only while
+the seeder's own probes see that loss.
+
+**Fix.** The exemption requires loss of the probes too.
+
+**Test.** The last case of monitoring/alerts_test.yml.
