@@ -9,6 +9,7 @@
 #include "common/error.h"
 #include "runtime/directory_sync.h"
 #include "runtime/log.h"
+#include "runtime/revocation_checkpoint.h"
 #include "runtime/revocation_lines.h"
 
 namespace braidcast {
@@ -38,6 +39,7 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   std::vector<RevocationPointer> revocations;
   absl::flat_hash_set<std::uint64_t> hashes;
   int truncated_count = 0;
+  bool has_incomplete_end = false;
   std::map<std::string, std::string> unrepaired_lines;  // By repair marker.
   std::string last_zeroed_line;
   const auto require_repair = [&] {
@@ -48,7 +50,8 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   const auto parse_line = [&](const std::string& text) {
     const std::string line = text.substr(0, text.find('\0'));
     require_repair();
-    if (line.size() < text.size()) last_zeroed_line = text;
+    has_incomplete_end = line.size() < text.size();
+    if (has_incomplete_end) last_zeroed_line = text;
     const auto revocation = parse_revocation_line(line);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
     if (revocation && verify_record(*revocation, Verifier(publisher_public_key_, &cache))) {
@@ -60,8 +63,11 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
       repair_markers.insert(text);
     } else {
       ++truncated_count;
+      has_incomplete_end = true;
     }
   };
+  // First, because another process may append and then raise it.
+  const RevocationCheckpoint checkpoint = read_checkpoint(path_);
   try {
     read_revocation_lines(path_, /*cached_size=*/INT64_MAX, parse_line);
   } catch (const std::system_error& error) {
@@ -70,6 +76,19 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   if (!last_zeroed_line.ends_with('\0')) require_repair();  // Zeros at the end of the file are an interrupted write.
   for (const auto& [marker, line] : unrepaired_lines) {
     if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
+  }
+  if (revocations.size() < checkpoint.revocation_count) {
+    // An earlier copy is shorter, and may have the incomplete lines of earlier crashes before its end.
+    const std::int64_t size = read_file_version().size;
+    if (has_incomplete_end || (truncated_count > 0 && size >= checkpoint.file_size)) {
+      throw UserError(
+          "--state-directory: {} is cut off or damaged, so revoked tokens could play; it has {} of the {} revocations "
+          "that {} records; restore the file, or remove it if another server has an intact one",
+          path_.string(), revocations.size(), checkpoint.revocation_count, get_checkpoint_path(path_).string());
+    }
+    log_warning("{} has {} of the {} revocations that were saved in it; expected the others from the pool",
+                path_.string(), revocations.size(), checkpoint.revocation_count);
+    write_checkpoint(path_, {revocations.size(), size});
   }
   if (truncated_count > 0)
     log_warning("ignored {} incomplete lines of {}, as interrupted writes leave them", truncated_count, path_.string());
@@ -172,6 +191,8 @@ bool RevocationFile::complete_file() {
   if (written_version.size != version.size + std::ssize(text)) return false;
   durable_version_ = written_version;
   durable_count_ = entries_.size();
+  if (durable_count_ >= read_checkpoint(path_).revocation_count)
+    write_checkpoint(path_, {durable_count_, durable_version_.size});
   return true;
 }
 

@@ -84,8 +84,10 @@ void read_revocation_lines(const std::filesystem::path& path, std::int64_t cache
     if (line.starts_with("\xEF\xBB\xBF")) line.erase(0, 3);
     // A power loss can leave zeros instead of the end of a write. A whole sector of them may be damage.
     const std::size_t text_size = line.find_last_not_of('\0') + 1;
-    if (line.size() - text_size < kSectorSize) line.erase(text_size);
+    const bool has_short_zero_run = text_size < line.size() && line.size() - text_size < kSectorSize;
+    if (has_short_zero_run) line.erase(text_size);
     if (!line.empty()) handle_line(line);
+    if (has_short_zero_run) handle_line("");
     line.clear();
   };
   const auto buffer = std::make_unique<DirectReadBuffer>();

@@ -20,9 +20,9 @@ std::optional<Revocation> parse_revocation_line(const std::string& line);
 std::string format_repair_marker(const std::string& zeroed_line);
 inline constexpr std::size_t kRepairMarkerSize = 64;
 
-// Calls `handle_line` for each line that is not empty. A missing file has none. Bytes beyond `cached_size` come from
-// the disk, because the page cache keeps data whose writeback has failed, and unreadable blocks there are zeros.
-// Throws std::system_error.
+// Calls `handle_line` for each line that is not empty, and with an empty one for a short run of zeros at a line's end.
+// A missing file has none. Bytes beyond `cached_size` come from the disk, because the page cache keeps data whose
+// writeback has failed, and unreadable blocks there are zeros. Throws std::system_error.
 void read_revocation_lines(const std::filesystem::path& path, std::int64_t cached_size,
                            const std::function<void(const std::string&)>& handle_line);
 

@@ -1,7 +1,6 @@
 #include "runtime/revocation_file.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -164,17 +163,47 @@ TEST_F(RevocationFileTest, DistinguishesDamagedLinesFromInterruptedOnes) {
   }
 }
 
-// Expected failure: zeros at the end of the file look like an interrupted write.
-TEST_F(RevocationFileTest, KnownIssueZeroedEndOfFilePassesAsComplete) {
-  write_file(format_line(1) + '\n' + std::string(format_line(2).size() + 1, '\0'));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+class SavedRevocationFileTest : public RevocationFileTest {
+ protected:
+  SavedRevocationFileTest() {
+    write_file(text_);
+    EXPECT_EQ(load_token_ids(), expected_ids_);
+  }
+
+  std::string text_ = format_line(1) + '\n' + format_line(2) + '\n' + format_line(3) + '\n';
+};
+
+TEST_F(SavedRevocationFileTest, RefusesTheFileWithAZeroedEnd) {
+  for (const std::size_t count : {2UL, format_line(3).size() + 1, format_line(3).size() + 2, 600UL, text_.size()}) {
+    write_file(text_.substr(0, text_.size() - count) + std::string(count, '\0'));
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError) << count << " zeros";
+  }
 }
 
-// Expected failure: the file has no length, so a copy that ends early looks like an interrupted write.
-TEST_F(RevocationFileTest, KnownIssueTruncatedFilePassesAsComplete) {
-  write_file(format_line(1) + '\n' + format_line(2) + '\n');
-  resize_file(path_, file_size(path_) - 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+TEST_F(SavedRevocationFileTest, RefusesTheFileWithZerosAtTheEndOfAnEarlierLine) {
+  write_file(text_.replace(format_line(1).size() - 20, 20, 20, '\0'));
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+}
+
+TEST_F(SavedRevocationFileTest, RefusesTheTruncatedFile) {
+  for (const std::size_t size : {1UL, 500UL, text_.size() - 2}) {
+    write_file(text_.substr(0, size));
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError) << size << " bytes";
+  }
+}
+
+TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
+  for (const std::string& ending : {format_line(4).substr(0, 200), std::string(4096, '\0')}) {
+    write_file(text_ + ending);
+    EXPECT_EQ(load_token_ids(), expected_ids_);
+  }
+}
+
+TEST_F(SavedRevocationFileTest, AcceptsAnEarlierCopyAndThenAnInterruptedWrite) {
+  write_file(format_line(1).substr(0, 200) + '\n' + format_line(1) + '\n');
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
+  write_file(format_line(2).substr(0, 200), std::ios::app);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
 }
 
 }  // namespace
