@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::string_view kSignature = "braidcast-position-1";
 constexpr off_t kFingerprintedSize = 64 << 10;
+// A killed process has written whole pages.
+constexpr std::size_t kFingerprintedStartSize = 4096;
 
 }  // namespace
 
@@ -28,16 +30,16 @@ std::optional<PositionFile::Record> PositionFile::read_record() const {
       record.pending_size >> fingerprint;
   record.end.position = position_us * 1us;
   const bool is_valid =
-      stream && signature == kSignature && record.size > 0 && fingerprint == compute_fingerprint(record.size);
+      stream && signature == kSignature && record.size >= 0 && fingerprint == compute_fingerprint(record.size);
   return is_valid ? std::optional(record) : std::nullopt;
 }
 
-void PositionFile::write_record(const Record& record) {
+void PositionFile::write_record(const Record& record, ByteView pending_media) {
   if (!recording_.is_open()) return;
   // One write of a fixed size replaces the record, so a killed process leaves a whole one.
-  const std::string text =
-      fmt::format("{} {:20} {:20} {:20} {:20} {:20} {}\n", kSignature, record.end.segment, record.end.timeline,
-                  record.end.position / 1us, record.size, record.pending_size, compute_fingerprint(record.size));
+  const std::string text = fmt::format("{} {:20} {:20} {:20} {:20} {:20} {}\n", kSignature, record.end.segment,
+                                       record.end.timeline, record.end.position / 1us, record.size, record.pending_size,
+                                       compute_fingerprint(record.size, pending_media));
   if (!file_.is_open()) {
     file_ = FileDescriptor(open(get_path().c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
   }
@@ -52,10 +54,14 @@ std::filesystem::path PositionFile::get_path() const {
   return recording_path_.parent_path() / ('.' + recording_path_.filename().string() + ".position");
 }
 
-std::string PositionFile::compute_fingerprint(off_t size) const {
-  Bytes tail(std::min(size, kFingerprintedSize));
-  tail.resize(std::max<ssize_t>(pread(recording_.get(), tail.data(), tail.size(), size - std::ssize(tail)), 0));
-  return format_hex(compute_sha256(tail));
+std::string PositionFile::compute_fingerprint(off_t size, ByteView pending_media) const {
+  if (size == 0 && !pending_media.empty()) {
+    return format_hex(compute_sha256(pending_media.first(std::min(pending_media.size(), kFingerprintedStartSize))));
+  }
+  const off_t offset = std::max<off_t>(size - kFingerprintedSize, 0);
+  Bytes bytes(size == 0 ? kFingerprintedStartSize : size - offset);
+  bytes.resize(std::max<ssize_t>(pread(recording_.get(), bytes.data(), bytes.size(), offset), 0));
+  return format_hex(compute_sha256(bytes));
 }
 
 }  // namespace braidcast

@@ -36,12 +36,13 @@ class PositionFile {
 
   // Returns the record if it describes the recording's present content.
   [[nodiscard]] std::optional<Record> read_record() const;
-  void write_record(const Record& record);
+  // `pending_media` is what the write that follows appends.
+  void write_record(const Record& record, ByteView pending_media = {});
 
  private:
   [[nodiscard]] std::filesystem::path get_path() const;
-  // Identifies the recording's content by the bytes before offset `size`.
-  [[nodiscard]] std::string compute_fingerprint(off_t size) const;
+  // Identifies the recording's content by the bytes before offset `size`, or by its first bytes if `size` is 0.
+  [[nodiscard]] std::string compute_fingerprint(off_t size, ByteView pending_media = {}) const;
 
   std::filesystem::path recording_path_;
   FileDescriptor recording_;

@@ -51,7 +51,7 @@ int RecordingFile::write_segment(const PlayerSegment& segment) {
   const off_t size = lseek(file_.get(), 0, SEEK_END);
   const off_t new_size = size + std::ssize(*segment.media);
   previous_record_ = {end_.value_or(initial_record_.end), size};
-  position_file_.write_record({previous_record_.end, size, new_size});
+  position_file_.write_record({previous_record_.end, size, new_size}, *segment.media);
   if (const int error = write_bytes(*segment.media)) {
     remove_segment();
     return error;

@@ -225,19 +225,35 @@ TEST_F(FileOutputTest, KnowsWhereARecordingEndsUnlessItWasReplaced) {
   EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(7)));
 }
 
-// The child process is killed by SIGXFSZ within its second segment.
+// The process is killed by SIGXFSZ after `max_size` bytes.
+void write_until_killed(const std::string& path, rlim_t max_size, std::size_t packet_count) {
+  const rlimit size_limit{max_size, max_size};
+  const rlimit core_limit{};
+  setrlimit(RLIMIT_FSIZE, &size_limit);
+  setrlimit(RLIMIT_CORE, &core_limit);
+  std::signal(SIGXFSZ, SIG_DFL);
+  const auto target = open_output_target(path, "");
+  for (const int number : {1, 2}) target->write_segment(make_numbered_segment(number, packet_count));
+}
+
+TEST(RecordingFileDeathTest, RemovesAFirstSegmentThatACrashCutOff) {
+  const TemporaryPath file;
+  EXPECT_EXIT(write_until_killed(file.path, 8192, 100), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(open_output_target(file.path, "")->write_segment(make_numbered_segment(3)), 0);
+  EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(3).media);
+}
+
+TEST(RecordingFileDeathTest, KeepsARecordingThatReplacedACutOffFirstSegment) {
+  const TemporaryPath file;
+  EXPECT_EXIT(write_until_killed(file.path, 8192, 100), testing::KilledBySignal(SIGXFSZ), "");
+  std::ofstream(file.path) << std::string(50 * kTsPacketSize, 'G');
+  EXPECT_EQ(open_output_target(file.path, "")->write_segment(make_numbered_segment(3)), 0);
+  EXPECT_EQ(read_file_bytes(file.path).size(), 51 * kTsPacketSize);
+}
+
 TEST(RecordingFileDeathTest, RemovesTheSegmentThatACrashCutOff) {
   const TemporaryPath file;
-  const auto write_until_killed = [&] {
-    const rlimit size_limit{1000, 1000};
-    const rlimit core_limit{};
-    setrlimit(RLIMIT_FSIZE, &size_limit);
-    setrlimit(RLIMIT_CORE, &core_limit);
-    std::signal(SIGXFSZ, SIG_DFL);
-    const auto target = open_output_target(file.path, "");
-    for (const int number : {1, 2}) target->write_segment(make_numbered_segment(number, 4));
-  };
-  EXPECT_EXIT(write_until_killed(), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EXIT(write_until_killed(file.path, 1000, 4), testing::KilledBySignal(SIGXFSZ), "");
   EXPECT_EQ(open_output_target(file.path, "")->write_segment(make_numbered_segment(3)), 0);
   EXPECT_EQ(read_file_bytes(file.path),
             join_bytes({*make_numbered_segment(1, 4).media, *make_numbered_segment(3).media}));
