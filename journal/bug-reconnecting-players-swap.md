@@ -5,7 +5,10 @@ the other never. The fix for a single player had caused the repetition.
 
 **Cause.** A reconnection took the oldest suspended queue.
 
-**Fix.** It takes the latest one with its own address, `User-Agent` and query. Players that agree in all three cannot be
-told apart: they are served correctly only if the one that reached the later break also reconnects first.
+**Fix.** It takes one with its own address, `User-Agent` and query. Players that agree in all three cannot be told apart.
+Guessing that the one at the later break reconnects first left a race. They are now suspended at only one break at a
+time, so that either queue is right for either player.
 
-**Test.** `StreamHubTest.ResumesEachOfSeveralPlayersAtItsOwnBreak`.
+**Cost.** The response of such a player can end up to 1 s later.
+
+**Test.** `StreamHubTest.ResumesEachOfSeveralPlayersAtItsOwnBreak` and `SuspendsIdenticalPlayersAtOneBreakAtATime`.

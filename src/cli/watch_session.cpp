@@ -141,7 +141,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
                               commit.group};
   status_tracker_.record_play(read_clock());
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
-  const bool is_served = (http_output_ && http_output_->write_segment(segment)) || cdn_origin_;
+  const bool is_served = !http_output_ || http_output_->write_segment(segment);
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) {
     needs_keyframe_ = segment.position + segment.duration > file_output_->get_initial_end().position;
     return health_.record_play(read_clock());
@@ -160,7 +160,9 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
   drop_stalled_segments(PlayerQueue::kMaxLag);
-  health_.record_skip(read_clock(), segment_count);
+  // A paused HTTP player must not take a working origin out of service.
+  const bool is_served = cdn_origin_ && !file_output_ && reason == kStalledReason;
+  is_served ? health_.record_play(read_clock()) : health_.record_skip(read_clock(), segment_count);
   reporter_.report_skip(segment, reason, duration, segment_count);
   if (http_output_) http_output_->report_skip(segment, reason);
 }

@@ -122,9 +122,9 @@ class HttpOutput::Server {
       if (queue->is_finished()) return nullptr;
       const std::optional<PlayerSegment> segment = queue->wait_for_segment(0s);
       if (!segment) return std::nullopt;
-      is_sending = true;
       SharedBytes bytes = convert_segment(*segment);
-      if (!bytes) hub_.suspend_player(queue, client);
+      if (!bytes && !hub_.suspend_player(queue, client)) return std::nullopt;
+      is_sending = true;
       return bytes;
     };
     return {.headers = {{"Content-Type", content_type}}, .poll_piece = poll_piece};

@@ -1,6 +1,7 @@
 """Two origins behind the nginx configuration of docs/cdn.md."""
 import re
 import signal
+import socket
 import subprocess
 import urllib.request
 
@@ -30,6 +31,19 @@ def fetch_from_origin(address, path):
     request = urllib.request.Request(f"http://{address}/{path}", headers={"X-Origin-Secret": SECRET})
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as response:
         return response.read()
+
+
+def test_origin_does_not_hide_the_drops_of_a_player(deployment, publisher):
+    secret_path = deployment.directory / "cdn.secret"
+    secret_path.write_text(SECRET)
+    http_address = allocate_address()
+    viewer = start_server_viewer(deployment, "--http", http_address, "--cdn-origin", allocate_address(),
+                                 "--cdn-secret-file", secret_path)
+    viewer.wait_for_events("played", 1)
+    with socket.create_connection(tuple(http_address.split(":"))) as player:
+        player.sendall(b"GET /stream.ts HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        wait_until(lambda: "player_stalled" in {event["reason"] for event in viewer.read_events("skipped")},
+                   "a report of the player's drops")
 
 
 def test_hls_js_plays_while_one_origin_replaces_another(deployment, publisher, browser):

@@ -25,6 +25,8 @@ GroupPosition make_first_private_group(const PlayerSegment& segment) {
   return {segment.number, segment.group.discontinuity_count + static_cast<std::uint32_t>(segment.position / 2s), true};
 }
 
+SharedBytes get_next_media(PlayerQueue& queue) { return queue.wait_for_segment(0s).value_or(PlayerSegment{}).media; }
+
 }  // namespace
 
 bool StreamHub::write_segment(const PlayerSegment& segment) {
@@ -85,7 +87,6 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool 
   const std::lock_guard lock(mutex_);
   expire_suspended_players(now);
   std::erase_if(players_, [](const Player& player) { return player.queue.expired(); });
-  // Of players that look alike, the one that has reached a later break has reconnected faster before.
   const auto suspended = std::ranges::find(suspended_players_, client, &SuspendedPlayer::client);
   const bool resumes_player = start_point == StartPoint::kRecentBreak && suspended != suspended_players_.end();
   if (is_closed_ || (players_.size() >= kMaxPlayerCount && !resumes_player)) return nullptr;
@@ -105,9 +106,16 @@ std::shared_ptr<PlayerQueue> StreamHub::add_player(StartPoint start_point, bool 
   return queue;
 }
 
-void StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client) {
+bool StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client) {
+  const SteadyTime now = read_clock_();
   const std::lock_guard lock(mutex_);
-  suspended_players_.push_front({read_clock_(), std::move(queue), std::move(client)});
+  expire_suspended_players(now);
+  const auto is_ambiguous = [&](const SuspendedPlayer& other) {
+    return other.client == client && get_next_media(*other.queue) != get_next_media(*queue);
+  };
+  if (std::ranges::any_of(suspended_players_, is_ambiguous)) return false;
+  suspended_players_.push_back({now, std::move(queue), std::move(client)});
+  return true;
 }
 
 void StreamHub::expire_suspended_players(SteadyTime now) {

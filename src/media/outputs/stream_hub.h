@@ -31,8 +31,9 @@ class StreamHub {
 
   // Returns null if kMaxPlayerCount are connected. The player is removed when the result is destroyed.
   std::shared_ptr<PlayerQueue> add_player(StartPoint start_point, bool is_page = false, const std::string& client = {});
-  // Keeps the queue of a player whose response has ended at a break, until `client` starts at kRecentBreak.
-  void suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client = {});
+  // Keeps the queue of a player whose response ends at a break, until `client` starts at kRecentBreak.
+  // Returns false while an identical client is suspended at another break, since either could reconnect first.
+  [[nodiscard]] bool suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client = {});
 
   std::optional<std::string> format_playlist();
   std::vector<SharedBytes> find_media_segment(std::string_view path);
@@ -63,7 +64,7 @@ class StreamHub {
   std::function<SteadyTime()> read_clock_;
   mutable std::mutex mutex_;
   std::list<Player> players_;
-  std::deque<SuspendedPlayer> suspended_players_;  // The latest first.
+  std::deque<SuspendedPlayer> suspended_players_;
   HlsPlaylist playlist_;
   std::optional<GroupPosition> group_position_;  // Of the latest segment.
   TableCache table_cache_;

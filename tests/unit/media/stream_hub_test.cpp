@@ -119,7 +119,7 @@ TEST_F(StreamHubTest, ResumesAPlayerAtItsOwnBreakWithinOneSecond) {
   for (const Duration delay : {900ms, 1100ms}) {
     written_media.clear();
     hub.end_stream();
-    hub.suspend_player(hub.add_player(StreamHub::StartPoint::kRecentBreak));
+    EXPECT_TRUE(hub.suspend_player(hub.add_player(StreamHub::StartPoint::kRecentBreak)));
     write_seconds("G-K");
     now += delay;
     EXPECT_EQ(drain_queue(*hub.add_player(StreamHub::StartPoint::kRecentBreak)),
@@ -129,14 +129,27 @@ TEST_F(StreamHubTest, ResumesAPlayerAtItsOwnBreakWithinOneSecond) {
 
 TEST_F(StreamHubTest, ResumesEachOfSeveralPlayersAtItsOwnBreak) {
   constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
-  for (const char* client : {"a", "b", "b"}) {
-    hub.suspend_player(hub.add_player(StreamHub::StartPoint::kNextKeyframe), client);
+  for (const char* client : {"a", "b", "c"}) {
+    EXPECT_TRUE(hub.suspend_player(hub.add_player(StreamHub::StartPoint::kNextKeyframe), client));
     write_seconds("G");
     now += 200ms;
   }
-  for (const auto& [client, index] : {std::pair{"a", 0}, {"b", 2}, {"b", 1}}) {
+  for (const auto& [client, index] : {std::pair{"a", 0}, {"c", 2}, {"b", 1}}) {
     EXPECT_EQ(*hub.add_player(kStart, false, client)->wait_for_segment({}).value().media, written_media[index]);
   }
+}
+
+TEST_F(StreamHubTest, SuspendsIdenticalPlayersAtOneBreakAtATime) {
+  constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
+  const std::array first_queues{hub.add_player(kStart), hub.add_player(kStart)};
+  write_seconds("GG");
+  for (const auto& queue : first_queues) EXPECT_TRUE(hub.suspend_player(queue));
+  const auto fast_queue = hub.add_player(kStart);
+  fast_queue->pop_segment();
+  EXPECT_FALSE(hub.suspend_player(fast_queue));
+  EXPECT_EQ(drain_queue(*hub.add_player(kStart)), join_bytes({written_media[0], written_media[1]}));
+  EXPECT_TRUE(hub.suspend_player(fast_queue));
+  EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[1]);
 }
 
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {
