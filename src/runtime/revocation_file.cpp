@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetryInterval = 1s;  // Each failed attempt can lengthen the file.
+constexpr std::size_t kSignatureDigitCount = 2 * sizeof(Signature);
 
 [[noreturn]] void throw_damage_error(const std::filesystem::path& path, const std::string& line) {
   constexpr std::size_t kQuotedSize = 16;
@@ -25,6 +26,16 @@ constexpr Duration kRetryInterval = 1s;  // Each failed attempt can lengthen the
       "a signed revocation as hex digits in ASCII or UTF-8; restore the file, or remove it if another server has "
       "an intact one",
       path.string(), absl::CHexEscape(line.substr(line.size() - std::min(line.size(), kQuotedSize))));
+}
+
+std::string get_signature_digits(const std::string& line) { return line.substr(line.size() - kSignatureDigitCount); }
+
+// Throws unless each of `line_ends` is the end of the line of one of `revocations`.
+void require_whole_lines(const std::filesystem::path& path, std::multimap<std::string, std::string> line_ends,
+                         const std::vector<RevocationPointer>& revocations) {
+  for (auto revocation = revocations.begin(); revocation != revocations.end() && !line_ends.empty(); ++revocation)
+    line_ends.erase(get_signature_digits(format_revocation_line(**revocation)));
+  if (!line_ends.empty()) throw_damage_error(path, line_ends.begin()->second);
 }
 
 }  // namespace
@@ -47,6 +58,8 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
     last_zeroed_line.clear();
   };
   absl::flat_hash_set<std::string> repair_markers;
+  // By signature. A copy of a backup leaves one if it overwrites what a server has appended meanwhile.
+  std::multimap<std::string, std::string> line_ends;
   const auto parse_line = [&](const std::string& text) {
     const std::string line = text.substr(0, text.find('\0'));
     require_repair();
@@ -58,7 +71,8 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
       hashes.insert(revocation->compute_hash());
       revocations.push_back(std::make_shared<const Revocation>(*revocation));
     } else if (!is_interrupted_line(line, Verifier(publisher_public_key_, &cache))) {
-      throw_damage_error(path_, text);
+      if (text.size() < kSignatureDigitCount || line.size() < text.size()) throw_damage_error(path_, text);
+      line_ends.emplace(get_signature_digits(text), text);
     } else if (text.size() == kRepairMarkerSize) {
       repair_markers.insert(text);
     } else {
@@ -73,6 +87,7 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   } catch (const std::system_error& error) {
     throw UserError("--state-directory: cannot read {}: {}", path_.string(), error.code().message());
   }
+  require_whole_lines(path_, std::move(line_ends), revocations);
   if (!last_zeroed_line.ends_with('\0')) require_repair();  // Zeros at the end of the file are an interrupted write.
   for (const auto& [marker, line] : unrepaired_lines) {
     if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
@@ -150,10 +165,15 @@ bool RevocationFile::complete_file() {
   std::vector<std::string> repair_markers;
   if (durable_count_ == 0) {
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
+    absl::flat_hash_set<std::size_t> unknown_hashes;
     read_revocation_lines(path_, has_grown ? durable_version_.size : 0, [&](const std::string& line) {
       line_hashes.insert(std::hash<std::string>{}(line));
       if (line.find('\0') != std::string::npos) repair_markers.push_back(format_repair_marker(line));
+      if (has_whole_line_size(line)) unknown_hashes.insert(std::hash<std::string>{}(line));
     });
+    for (const Entry& entry : entries_) unknown_hashes.erase(entry.line_hash);
+    // The zeros of a file with other revocations may have replaced further ones.
+    if (!unknown_hashes.empty()) repair_markers.clear();
   }
   const std::span pending_entries = std::span(entries_).subspan(durable_count_);
   std::string text;

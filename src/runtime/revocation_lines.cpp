@@ -35,7 +35,17 @@ constexpr std::size_t compute_line_size(std::size_t token_count) {
   return kHeaderDigitCount + token_count * kTokenDigitCount + 2 * sizeof(Signature);
 }
 
+// Requires the header's digits.
+std::size_t read_line_size(const std::string& line) {
+  return compute_line_size(std::stoul(line.substr(kCertificateDigitCount, 2), nullptr, 16));
+}
+
 }  // namespace
+
+bool has_whole_line_size(const std::string& line) {
+  return line.size() >= kHeaderDigitCount && std::ranges::all_of(line, absl::ascii_isxdigit) &&
+         line.size() == read_line_size(line);
+}
 
 std::string format_revocation_line(const Revocation& revocation) { return format_hex(encode_revocation(revocation)); }
 
@@ -47,7 +57,7 @@ std::optional<Revocation> parse_revocation_line(const std::string& line) {
 bool is_interrupted_line(const std::string& line, const Verifier& verifier) {
   if (!std::ranges::all_of(line, absl::ascii_isxdigit)) return false;
   if (line.size() < kHeaderDigitCount) return true;
-  const std::size_t whole_size = compute_line_size(std::stoul(line.substr(kCertificateDigitCount, 2), nullptr, 16));
+  const std::size_t whole_size = read_line_size(line);
   if (line.size() >= whole_size) return false;
   const std::size_t missing_count = whole_size - line.size();
   const auto padded = parse_revocation_line(line + std::string(missing_count, '0'));

@@ -11,6 +11,8 @@ namespace braidcast {
 std::string format_revocation_line(const Revocation& revocation);
 // It verifies no signature.
 std::optional<Revocation> parse_revocation_line(const std::string& line);
+// Whether `line` is as many hex digits as its token count requires.
+[[nodiscard]] bool has_whole_line_size(const std::string& line);
 // Whether `line` can be the start of a valid one. It cannot if its signature shows that it is a whole line with a wrong
 // token count, or with up to two digits deleted.
 [[nodiscard]] bool is_interrupted_line(const std::string& line, const Verifier& verifier);

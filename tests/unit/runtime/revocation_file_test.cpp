@@ -163,6 +163,23 @@ TEST_F(RevocationFileTest, DistinguishesDamagedLinesFromInterruptedOnes) {
   }
 }
 
+// A slow copy has overwritten the beginning of what a running server appended to the truncated file.
+TEST_F(RevocationFileTest, AcceptsTheEndOfALineOnlyIfTheFileHasAllOfIt) {
+  const std::string text = format_line(1) + '\n' + format_line(2).substr(5) + '\n' + format_line(3) + '\n';
+  write_file(text);
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+  write_file(text + format_line(2));
+  EXPECT_EQ(load_token_ids(), expected_ids_);
+}
+
+TEST_F(RevocationFileTest, MarksNoRepairOfAFileWithUnknownRevocations) {
+  RevocationFile file(directory_, key_);
+  save_token(file, 1);
+  write_file(format_line(2) + '\n' + std::string(4096, '\0') + '\n' + format_line(3) + '\n');
+  wait_for_sync(file);
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+}
+
 class SavedRevocationFileTest : public RevocationFileTest {
  protected:
   SavedRevocationFileTest() {
