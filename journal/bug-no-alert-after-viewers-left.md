@@ -8,4 +8,4 @@ the seeder's own probes see that loss.
 
 **Fix.** The exemption requires loss of the probes too.
 
-**Test.** The last case of monitoring/alerts_test.yml.
+**Test.** monitoring/alerts_test.yml, "all viewers have left a link whose loss the seeder's own probes do not see".

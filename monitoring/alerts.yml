@@ -112,7 +112,7 @@ groups:
         annotations:
           summary: Under half of the audience of the last 5 minutes is playing
       # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0. One without media
-      # refuses for another reason.
+      # refuses for another reason. A settled audience sends most Hellos to the few seeders that refuse.
       - alert: BraidcastViewersRefused
         expr: >-
           sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s) > 0
@@ -120,7 +120,8 @@ groups:
           and (sum by (stream) (braidcast_seeder_available_bytes_per_second)
                < 1.25 * max by (stream) (braidcast_publisher_stream_bytes_per_second)
                or sum by (stream) (instance:braidcast_seeder_refused_hellos:rate30s)
-               > 0.75 * sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s))
+               > 0.75 * sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s)
+               unless avg by (stream) (braidcast_seeder_available_bytes_per_second > bool 0) > 0.5)
           or sum by (stream) (instance:braidcast_seeder_shed_connections:rate30s) > 0
         for: 15s
         labels: {severity: critical}

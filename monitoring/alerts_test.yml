@@ -297,3 +297,15 @@ tests:
         eval_time: 4m
         exp_samples:
           - {labels: '{alertname="BraidcastSeederUnreachable", instance="s"}', value: 1}
+
+  - name: one isolated seeder gets and refuses all Hellos of a settled audience
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+50x49}
+      - {series: 'braidcast_seeder_refused_hellos_total{instance="s"}', values: 0+50x49}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="s"}', values: 0x49}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="t"}', values: 100000000x49}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="u"}', values: 100000000x49}
+    promql_expr_test:
+      - *no_alerts
