@@ -3,9 +3,10 @@
 Found by an independent test of the clients (`cdn_origins_fail_together_after_publisher_restart`). They answer 503 for 7
 s after they play again, and never list one played segment.
 
-**Cause.** By reading, the publisher resumes with a segment that lacks a keyframe and takes a group number. Every origin
-skips it, and starts its list again.
+**Cause.** The publisher resumes with segments that lack a keyframe, and these took group numbers. Every origin skips
+them, found a hole in the numbers, and started its list again.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A segment between a gap and the next keyframe, which no viewer can play, is signed as part of no group. The
+keyframe then starts the next group, after a discontinuity. This uses a combination of flags that was unused.
 
-**Test.** `OriginContentTest.KnownIssueNoOriginHasAPlaylistAfterACommonSkip` shows the origins' half.
+**Test.** `PublisherRestartTest` in origin_content_test.cpp.

@@ -53,8 +53,9 @@ GroupPosition compute_group_position(const std::optional<Commit>& previous, cons
   if (!previous || descriptor.timeline != previous->descriptor.timeline)
     return make_first_group(descriptor.segment, descriptor.ingest_time);
   if (commit.media_size == 0) return previous->group;
-  const bool is_break = commit.flags.is_discontinuity || previous->flags.is_end_of_stream ||
-                        descriptor.position != previous->get_end_position();
+  const bool follows_gap = !commit.continues_segment(*previous) || previous->group.is_in_break();
+  if (follows_gap && !commit.flags.starts_with_keyframe) return make_break_position(previous->group);
+  const bool is_break = follows_gap || commit.flags.is_discontinuity || previous->flags.is_end_of_stream;
   return advance_group(previous->group, commit.flags.starts_with_keyframe, is_break);
 }
 

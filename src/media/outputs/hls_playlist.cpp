@@ -81,7 +81,7 @@ std::vector<SharedBytes> HlsPlaylist::find_media_segment(std::string_view path) 
 }
 
 bool HlsPlaylist::is_next_segment(const PlayerSegment& segment, const GroupPosition& position) const {
-  if (segment.media->empty()) return position == last_position_;
+  if (segment.media->empty()) return position == last_position_ || position == make_break_position(last_position_);
   // The two sides of a split network can give consecutive positions to unrelated media.
   return (!segment.follows_gap || position.follows_break) &&
          position == advance_group(last_position_, segment.flags.starts_with_keyframe, position.follows_break);

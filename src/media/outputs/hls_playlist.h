@@ -42,7 +42,7 @@ class HlsPlaylist {
   [[nodiscard]] std::optional<std::string> format_playlist(bool must_be_complete = false) const;
   // Returns the pieces of the media segment at a path such as "/hls/7.ts", or none if it is not available.
   [[nodiscard]] std::vector<SharedBytes> find_media_segment(std::string_view path) const;
-  // Whether no published segment lies between the last appended one and `segment`.
+  // Whether no playable segment lies between the last appended one and `segment`.
   [[nodiscard]] bool is_next_segment(const PlayerSegment& segment, const GroupPosition& position) const;
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 

@@ -128,12 +128,57 @@ TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNea
   EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
 }
 
-// Expected failure: a restarted publisher can begin with a segment that lacks a keyframe, which every origin skips.
-TEST_F(OriginContentTest, KnownIssueNoOriginHasAPlaylistAfterACommonSkip) {
+class PublisherRestartTest : public OriginContentTest {
+ protected:
+  // Signs the next second after `gap`. As a viewer does, the origins get nothing from a gap to the next keyframe.
+  void publish_second(bool is_keyframe, Duration gap = 0s) {
+    const Commit previous{.descriptor = {.position = segment.position}, .duration = 1s, .group = segment.group};
+    advance_stream(is_keyframe);
+    segment.position += gap;
+    segment.group = compute_group_position(
+        previous, {.descriptor = {.position = segment.position}, .media_size = 1, .flags = segment.flags});
+    segment.follows_gap = is_skipping || gap > 0s;
+    is_skipping = segment.follows_gap && !is_keyframe;
+    if (is_skipping) return;
+    for (OriginContent& origin : origins) origin.add_segment(now, segment, now);
+  }
+
+  bool is_skipping = false;
+};
+
+TEST_F(PublisherRestartTest, PlaylistContinuesAfterSegmentsThatNoViewerCanPlay) {
+  for (const bool is_group_full : {false, true}) {
+    play_seconds(8);
+    publish_second(!is_group_full);
+    const Bytes last_media = *segment.media;
+    publish_second(false, 2s);
+    publish_second(false);
+    publish_second(true);
+    EXPECT_EQ(compare_origins(), 2);
+    EXPECT_TRUE(std::ranges::any_of(
+        contents, [&](const auto& entry) { return !std::ranges::search(entry.second, last_media).empty(); }));
+    publish_second(true);
+    EXPECT_THAT(origins[0].format_playlist(now), Optional(testing::HasSubstr("#EXT-X-DISCONTINUITY\n")));
+  }
+}
+
+TEST_F(PublisherRestartTest, PlaylistEndsAfterSegmentsThatNoViewerCanPlay) {
+  play_seconds(8);
+  publish_second(false, 2s);
+  segment.media = std::make_shared<const Bytes>();
+  segment.flags.is_end_of_stream = true;
+  origins[0].add_segment(now, segment, now);
+  end_stream();
+  EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
+}
+
+TEST_F(PublisherRestartTest, OriginThatMissedHalfOfTheLastGroupHasNoPlaylist) {
   play_seconds(8);
   advance_stream(false);
-  play_seconds(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(compare_origins(), 0), "");
+  origins[0].add_segment(now, segment, now);
+  publish_second(false, 2s);
+  publish_second(true);
+  EXPECT_EQ(compare_origins(), 1);
 }
 
 TEST_F(OriginContentTest, AnEarlyReleaseDoesNotAdvanceThePlaylist) {
