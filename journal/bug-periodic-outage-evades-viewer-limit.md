@@ -7,6 +7,9 @@ for one while their requests were dropped for 2.7 s of every 4 s.
 
 **Fix.** After two consecutive intervals of at most 10 s, gaps count as activity. A single suspension still does not.
 
-**Cost.** A viewer that really is suspended that often counts during its short suspensions.
+That first ended a token's only viewer after its third suspension, if another had played during it
+(`third_suspension_ends_only_viewer`). A gap therefore does not count if a steady viewer has left before its end.
 
-**Test.** `ViewerCounterTest.CountsViewersWithPeriodicRequestGaps`.
+**Cost.** Two viewers that both are suspended that often, in turns, count together. They send the same requests as two that play.
+
+**Test.** `ViewerCounterTest.CountsViewersWithPeriodicRequestGaps` and `RepeatedSuspensionsDoNotCountAgainstAViewerThatHasLeft`.

@@ -25,8 +25,11 @@ constexpr std::size_t kMaxDenialCount = 100'000;
 
 }  // namespace
 
-StreamTime ViewerCounter::Session::get_count_start_time() const {
-  return short_interval_count >= kPeriodicIntervalCount ? periodic_start_time : activity_start_time;
+bool ViewerCounter::Session::is_periodic() const { return short_interval_count >= kPeriodicIntervalCount; }
+
+bool ViewerCounter::Session::is_active(StreamTime sample_time, bool counts_gaps) const {
+  const StreamTime count_start_time = counts_gaps && is_periodic() ? periodic_start_time : activity_start_time;
+  return count_start_time <= sample_time - kMinOverlap && request_time > sample_time;
 }
 
 void ViewerCounter::Session::add_activity(const ViewerActivity& activity) {
@@ -85,9 +88,15 @@ void ViewerCounter::count_viewers(TimePoint now, const ClockReading& clock) {
 }
 
 void ViewerCounter::count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token) {
+  // A viewer that left before another's gap ended may have taken turns with it, so that gap does not count.
+  StreamTime presence_time = StreamTime::max();
+  for (const auto& [viewer_id, session] : token.sessions) {
+    if (!session.is_periodic() && session.is_active(sample_time, false))
+      presence_time = std::min(presence_time, session.request_time);
+  }
   std::vector<std::pair<StreamTime, std::uint32_t>> viewers;  // Start times and IDs.
   for (const auto& [viewer_id, session] : token.sessions) {
-    if (session.get_count_start_time() <= sample_time - kMinOverlap && session.request_time > sample_time)
+    if (session.is_active(sample_time, session.activity_start_time + kMinOverlap < presence_time))
       viewers.emplace_back(session.start_time, viewer_id);
   }
   std::ranges::sort(viewers, std::greater{});

@@ -29,7 +29,8 @@ class ViewerCounter {
     int short_interval_count = 0;      // Consecutive ones, before the latest interval.
     StreamTime periodic_start_time{};  // Since then, its gaps count as activity.
 
-    [[nodiscard]] StreamTime get_count_start_time() const;
+    [[nodiscard]] bool is_periodic() const;
+    [[nodiscard]] bool is_active(StreamTime sample_time, bool counts_gaps) const;
     void add_activity(const ViewerActivity& activity);
   };
   struct Token {

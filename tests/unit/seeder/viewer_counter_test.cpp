@@ -49,6 +49,27 @@ TEST(ViewerCounterTest, DoesNotCountAViewerWhileItIsSuspended) {
   EXPECT_TRUE(is_resumed_viewer_denied(StreamTime{14s}));
 }
 
+// With a limit of 1, viewer 1 runs for 6 s from each of the start times. Viewer 2 plays from 25 s to `end_time`.
+TEST(ViewerCounterTest, RepeatedSuspensionsDoNotCountAgainstAViewerThatHasLeft) {
+  for (const Duration end_time : {30'900ms, 36'000ms}) {
+    ControlOutput output;
+    ViewerCounter counter({}, output);
+    for (Duration elapsed{}; elapsed < 40s; elapsed += 100ms) {
+      counter.count_viewers(TimePoint{elapsed}, {1, StreamTime{elapsed}});
+      ViewerReport report{.epoch = 1};
+      for (const Duration start : {0s, 9s, 18s, 31s}) {
+        if (elapsed >= start)
+          report.entries.push_back(
+              {7, 1, 1, {}, StreamTime{std::min<Duration>(elapsed, start + 6s)}, StreamTime{start}});
+      }
+      if (elapsed >= 25s)
+        report.entries.push_back({7, 2, 1, StreamTime{25s}, StreamTime{std::min(elapsed, end_time)}, StreamTime{25s}});
+      counter.receive_report(TimePoint{elapsed}, {}, report);
+    }
+    EXPECT_EQ(counter.get_excess_viewers() != nullptr, end_time > 31s);
+  }
+}
+
 TEST(ViewerCounterTest, CountsViewersWithPeriodicRequestGaps) {
   for (const Duration phase_offset : {100ms, 2000ms}) {
     ControlOutput output;
