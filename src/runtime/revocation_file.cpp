@@ -52,20 +52,18 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   int truncated_count = 0;
   bool has_incomplete_end = false;
   std::map<std::string, std::string> unrepaired_lines;  // By repair marker.
-  std::string last_zeroed_line;
-  const auto require_repair = [&] {
-    if (!last_zeroed_line.empty()) unrepaired_lines.emplace(format_repair_marker(last_zeroed_line), last_zeroed_line);
-    last_zeroed_line.clear();
-  };
+  // The same for zeros that no whole line follows, which are an interrupted write.
+  std::map<std::string, std::string> last_zeroed_lines;
   absl::flat_hash_set<std::string> repair_markers;
   // By signature. A copy of a backup leaves one if it overwrites what a server has appended meanwhile.
   std::multimap<std::string, std::string> line_ends;
   const auto parse_line = [&](const std::string& text) {
     const std::string line = text.substr(0, text.find('\0'));
-    require_repair();
-    has_incomplete_end = line.size() < text.size();
-    if (has_incomplete_end) last_zeroed_line = text;
     const auto revocation = parse_revocation_line(line);
+    if (revocation) unrepaired_lines.merge(last_zeroed_lines);
+    has_incomplete_end = line.size() < text.size();
+    if (has_incomplete_end) last_zeroed_lines.emplace(format_repair_marker(text), text);
+    if (has_incomplete_end && !text.ends_with('\0')) unrepaired_lines.merge(last_zeroed_lines);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
     if (revocation && verify_record(*revocation, Verifier(publisher_public_key_, &cache))) {
       hashes.insert(revocation->compute_hash());
@@ -88,7 +86,6 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
     throw UserError("--state-directory: cannot read {}: {}", path_.string(), error.code().message());
   }
   require_whole_lines(path_, std::move(line_ends), revocations);
-  if (!last_zeroed_line.ends_with('\0')) require_repair();  // Zeros at the end of the file are an interrupted write.
   for (const auto& [marker, line] : unrepaired_lines) {
     if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
   }
@@ -185,8 +182,9 @@ bool RevocationFile::complete_file() {
   }
   if (std::exchange(unverified_version_, {}) == version && !text.empty())
     throw std::system_error(EIO, std::generic_category(), "read of the written lines");
+  // They go first, so that an interrupted write leaves no unmarked zeros. The checkpoint shows lines that it omits.
   for (const std::string& marker : repair_markers) {
-    if (!line_hashes.contains(std::hash<std::string>{}(marker))) text += '\n' + marker + '\n';
+    if (!line_hashes.contains(std::hash<std::string>{}(marker))) text.insert(0, '\n' + marker + '\n');
   }
 
   create_directories(path_.parent_path());

@@ -210,7 +210,8 @@ TEST_F(SavedRevocationFileTest, RefusesTheTruncatedFile) {
 }
 
 TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
-  for (const std::string& ending : {format_line(4).substr(0, 200), std::string(4096, '\0')}) {
+  for (const std::string& ending :
+       {format_line(4).substr(0, 200), std::string(4096, '\0'), std::string(804, '\0') + "\n0123"}) {
     write_file(text_ + ending);
     EXPECT_EQ(load_token_ids(), expected_ids_);
   }
