@@ -1,6 +1,7 @@
 #include "viewer/playout.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 // A segment that completes late is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
 constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
+// Jobs wait for one segment of a backlog, and move to the next before that one is due.
+constexpr std::size_t kBacklogSegmentCount = 2;
+constexpr Duration kMaxBacklogDuration = 30s;  // The error of a predicted number grows with the outage.
 
 // Whether the first of `entries` is the number that a publisher leaves out at a gap of its input. Had the number before
 // the open segment been published, every seeder would announce its commit.
@@ -78,7 +82,9 @@ std::optional<Segment> Playout::find_preview_segment() {
 
 void Playout::update_downloads(TimePoint now) {
   const StreamEnd* end = timeline_.get_next_end();
+  const bool is_overdue = schedule_backlog(now);
   for (TimelineEntry& entry : timeline_.get_entries()) {
+    if (entry.learn_time == kNever && is_overdue) continue;
     const TimePoint deadline = entry.local_ingest_time + live_delay_ - kFinalGuard;
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
@@ -97,6 +103,29 @@ void Playout::update_downloads(TimePoint now) {
     }
     part_reuse_.reuse_parts(now, entry);
   }
+}
+
+// A publisher that is cut off keeps numbering its input. Jobs that wait for those segments save a round trip when it
+// returns. If its input has stopped instead, the next segment has its whole live delay, and senders announce it.
+bool Playout::schedule_backlog(TimePoint now) {
+  const SegmentNumber newest_segment = timeline_.get_newest().segment;
+  const Duration duration = fetcher_.get_state().profile.get_segment_duration();
+  const auto previous_segments = std::exchange(backlog_segments_, {});
+  TimePoint ingest_time = timeline_.predict_next_ingest_time(now).value_or(now);
+  const bool is_overdue = played_count_ > 0 && newest_segment != end_segment_ && ingest_time + 2 * duration < now &&
+                          now < ingest_time + kMaxBacklogDuration;
+  for (SegmentNumber segment = newest_segment + 1;
+       is_overdue && ingest_time + duration < now && backlog_segments_.size() < kBacklogSegmentCount;
+       ++segment, ingest_time += duration) {
+    const TimePoint deadline = ingest_time + live_delay_ - kFinalGuard;
+    if (deadline > now) backlog_segments_.push_back(segment);
+    if (deadline > now || fetcher_.has_segment(segment)) fetcher_.schedule_segment(now, segment, deadline, ingest_time);
+  }
+  for (const SegmentNumber segment : previous_segments) {
+    if (std::ranges::count(backlog_segments_, segment) == 0 && timeline_.find_entry(segment) == nullptr)
+      fetcher_.remove_segment(now, segment);
+  }
+  return is_overdue;
 }
 
 TimePoint Playout::release_entries(TimePoint now) {

@@ -45,6 +45,8 @@ class Playout {
 
  private:
   void update_downloads(TimePoint now);
+  // Has the overdue segments after the newest known one fetched. Returns whether there are any.
+  bool schedule_backlog(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
   void end_stream();
@@ -69,8 +71,9 @@ class Playout {
   TimePoint clock_check_time_ = kDistantPast;
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
-  SegmentNumber received_segment_ = 0;  // The newest of which a manifest or the commit has arrived.
-  SegmentNumber end_segment_ = 0;       // The newest that ends a stream. The number after it is not requested.
+  SegmentNumber received_segment_ = 0;           // The newest of which a manifest or the commit has arrived.
+  SegmentNumber end_segment_ = 0;                // The newest that ends a stream. The number after it is not requested.
+  std::vector<SegmentNumber> backlog_segments_;  // From schedule_backlog. They need not have entries.
   KeyframeGate keyframe_gate_;
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};

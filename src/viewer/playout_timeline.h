@@ -60,6 +60,8 @@ class PlayoutTimeline {
   [[nodiscard]] std::span<TimelineEntry> get_entries() { return entries_; }
   [[nodiscard]] TimelineEntry* find_entry(SegmentNumber segment);
   [[nodiscard]] const SegmentDescriptor& get_newest() const { return newest_; }
+  // When the ingest of the segment after that began, unless the encoder has stalled.
+  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now) const;
 
   // The first end from which no other publisher has continued, or null.
   [[nodiscard]] const StreamEnd* get_next_end() const { return ends_.empty() ? nullptr : &ends_.begin()->second; }
@@ -75,8 +77,6 @@ class PlayoutTimeline {
   TimelineEntry& insert_entry(SegmentNumber segment, SegmentNumber epoch);
   void update_times(TimePoint now);
   void mark_replaced_entries();
-  // When the ingest of the segment after `newest_` began, unless the encoder has stalled.
-  [[nodiscard]] std::optional<TimePoint> predict_next_ingest_time(TimePoint now) const;
 
   Duration live_delay_;
   ViewerFetcher& fetcher_;

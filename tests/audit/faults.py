@@ -55,9 +55,10 @@ class FaultInjector:
         self.record.permitted_gaps.append(PermittedGap(tuple(viewer_names or self.deployment.get_names("watch")), start,
                                                        time.time() + RESUMPTION_TIME_S, max_duration_s, is_exempt))
 
-    def exempt_segments(self, start, end):
+    def exempt_segments(self, start, end, viewer_names=None):
         """Exempts the segments whose ingest starts in this period from `recovery`."""
-        self.record.permitted_gaps.append(PermittedGap(tuple(self.deployment.get_names("watch")), start, end))
+        self.record.permitted_gaps.append(
+            PermittedGap(tuple(viewer_names or self.deployment.get_names("watch")), start, end))
 
     @contextlib.contextmanager
     def stop_nodes(self, names, signal_number):

@@ -11,7 +11,7 @@ from faults import LIVE_DELAY_S
 from record import PermittedGap
 
 BROWSER_RESUMPTION_TIME_S = 10  # From the return of its link until it plays.
-BACKLOG_DELIVERY_TIME_S = 2.5  # From the return of the only publisher until every viewer has its backlog.
+BACKLOG_DELIVERY_TIME_S = 1.5  # From the return of the only publisher until every viewer has its backlog.
 
 # None is strict, because each depends on the phase of a fault and on random loss.
 KnownFailure = collections.namedtuple("KnownFailure", "description scenarios checks relax_record")

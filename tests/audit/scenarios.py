@@ -10,14 +10,12 @@ import time
 from checks import EXPIRY_TOLERANCE_S
 from deployment import PORT
 from faults import LIVE_DELAY_S, THREE_SEGMENTS_S
-from pool import start_stream
+from pool import compute_min_delivery_time_s, start_stream
 from publisher_scenarios import MATCH_LINKS, PUBLISHER_SCENARIOS
 from record import Interval, PermittedGap
 
 # A probe takes 1.2 s, and the nearest segment can be 0.5 s older; the window is 30 s.
 OLDEST_PROBED_AGE_S = 28
-# Half of the longest round trip in HOME_LINKS. The veth pairs need no time for a transfer.
-MIN_FETCH_TIME_S = 0.15
 RULE_CHANGE_TIME_S = 0.03  # Adding and removing the rules of a partition prolongs it.
 
 
@@ -158,7 +156,9 @@ def run_publisher_return(deployment, injector, outages_s=(0.5, 1, 1)):
                 start_time = time.time()
                 with injector.isolate_nodes(["publisher0"]):
                     injector.sleep_for(outage_s)
-                injector.exempt_segments(start_time - 2, time.time() + MIN_FETCH_TIME_S - LIVE_DELAY_S)
+                for index, name in enumerate(deployment.get_names("watch")):
+                    end_time = time.time() + compute_min_delivery_time_s(index) - LIVE_DELAY_S
+                    injector.exempt_segments(start_time - 2, end_time, [name])
             injector.sleep_for(7)
         injector.sleep_for(3)
 

@@ -102,11 +102,11 @@ INSTANTIATE_TEST_SUITE_P(
             .seeder_keys = "count = 30, upload_cap_mbps = 18, queue_ms = 80, rtt_ms = [0, 60]",
             .kill_keys = "count = 8, duration_s = 1",
             .other_fault = R"({action = "set_link", target = "edge", count = 24, uplink_mbps = 0.7, at_s = 13})"},
-        RecoveryCase{.name = "PublisherReturnsShortlyBeforeADeadline",
+        RecoveryCase{.name = "PublisherReturnsUnderASecondBeforeADeadline",
                      .viewer_keys = "count = 20",
                      .seeder_keys = "count = 8, upload_cap_mbps = 40",
                      .kill_keys = "count = 1",
-                     .other_fault = R"({action = "partition", target = "publisher", at_s = 9.5, duration_s = 4.1})"}),
+                     .other_fault = R"({action = "partition", target = "publisher", at_s = 9.5, duration_s = 3.8})"}),
     testing::PrintToStringParamName());
 
 // Expected failure: the link carries 1.37 times the demand, but a segment arrives too late for a delay of 2 s.

@@ -48,7 +48,7 @@ void RequestScheduler::abandon_other_segments(const SegmentForecasts& forecasts,
       jobs_.cancel_parts(segment, 0);
     if (!forecast.is_stalled) continue;
     jobs_.cancel_parts(segment, forecast.get_part_count());
-    jobs_.cancel_parts(segment + 1, 0);
+    if (forecast.awaits_stalled_parts()) jobs_.cancel_parts(segment + 1, 0);
   }
 }
 

@@ -23,6 +23,14 @@ Edge find_newest_edge(const PathList& senders) {
   return newest;
 }
 
+// Whether `packet_count` packets could arrive in time if the stall ended just as a cancellation reached the senders.
+bool can_await_packets(TimePoint now, const FetchState& state, const Download& download, int packet_count) {
+  const bool needs_repair = packet_count * state.link.get_loss() > 2;
+  const Duration repair_duration = needs_repair ? state.rtt : 0ms;
+  return now + state.rtt + kMaxIpPacketSize * packet_count / compute_max_fetch_rate(state) + repair_duration <
+         download.deadline;
+}
+
 SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const Edge& edge, const Download& download) {
   const StreamProfile& profile = state.profile;
   SegmentForecast forecast{.download = &download,
@@ -44,6 +52,10 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
 
   int count = profile.get_high_packet_count();
   if (has_last_part) {
+    count = announced_count;
+  } else if (const int awaited_count = profile.get_mean_packet_count() - announced_count;
+             forecast.is_stalled && awaited_count > kPacketsPerPart &&
+             !can_await_packets(now, state, download, awaited_count)) {
     count = announced_count;
   } else if (forecast.is_stalled) {
     // The jobs that wait will all leave at once when the stall ends, so they must fit the home link's queue.
@@ -97,7 +109,7 @@ SegmentForecasts forecast_segments(TimePoint now, const FetchState& state) {
   for (const Download& download : state.downloads) {
     if (now >= download.deadline || download.has_all_parts()) continue;
     forecasts.push_back(forecast_segment(now, state, edge, download));
-    if (forecasts.back().is_stalled) break;
+    if (forecasts.back().awaits_stalled_parts()) break;
   }
   // The segments of two epochs may overlap in time.
   std::ranges::sort(forecasts, {}, [](const SegmentForecast& forecast) {

@@ -14,6 +14,8 @@ struct SegmentForecast {
   bool is_stalled = false;       // Its end is overdue, so the times of its parts are unpredictable.
 
   [[nodiscard]] int get_part_count() const { return (requestable_count + kPacketsPerPart - 1) / kPacketsPerPart; }
+  // Jobs wait for the end of a stall in one segment: the first that could then still arrive in time.
+  [[nodiscard]] bool awaits_stalled_parts() const { return is_stalled && get_part_count() > available_part_count; }
   // The requestable packets that are neither stored nor in a job.
   [[nodiscard]] PacketMask get_missing_packets(int part_index) const;
   // Those of them that are likely to exist.

@@ -3,9 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <numeric>
 
 namespace braidcast {
+namespace {
+
+std::string format_cut_proof(const char* cut_name, DataSize demand, DataSize capacity, TimeInterval interval) {
+  return fmt::format("{} can carry {:.1f} of the {:.1f} Mbit required from {} ms to {} ms", cut_name,
+                     to_megabits(capacity), to_megabits(demand), interval.start_time.count(),
+                     interval.end_time.count());
+}
+
+}  // namespace
 
 DeliveryProver::DeliveryProver(const RunTimeline& timeline)
     : timeline_(timeline), processes_(list_server_processes(timeline)), pool_demands_(timeline.get_segments().size()) {}
@@ -14,15 +25,29 @@ RecordTime DeliveryProver::compute_arrival_time(const ViewerProfile& viewer, std
                                                 RecordTime publish_time) {
   const StreamSegment& segment = timeline_.get_segments()[segment_index];
   const Link link = find_best_link(viewer, {segment.ingest_time, segment.deadline});
-  const RecordTime transfer_duration = to_record_time(DataSize{segment.size_bytes} / (link.rate * link.delivery_ratio));
-  return std::max(publish_time, get_release_time(segment_index) + transfer_duration) + link.one_way_delay;
+  const RecordTime transfer_duration = to_record_time(compute_sent_size(viewer, segment_index) / link.rate);
+  return std::max(publish_time, get_release_time(segment_index) + transfer_duration) + link.rtt;
+}
+
+DataSize DeliveryProver::compute_sent_size(const ViewerProfile& viewer, std::size_t segment_index) {
+  const StreamSegment& segment = timeline_.get_segments()[segment_index];
+  const Link link = find_best_link(viewer, {segment.ingest_time, segment.deadline});
+  const auto size_bytes = static_cast<double>(segment.size_bytes);
+  const double loss = 1 - link.delivery_ratio;
+  double copy_count = 1 / link.delivery_ratio;
+  if (loss > 0 && get_release_time(segment_index) + 2 * link.rtt > segment.deadline) {
+    // No sender can learn in time which packets were lost. With k copies of each of n packets, all arrive with a
+    // probability of at most exp(-n * loss^k), which must reach 1/2. A run of losses counts as one.
+    const double run_count = size_bytes / kPacketSize / viewer.loss_burst_packets;
+    copy_count = std::max(copy_count, std::log(std::numbers::ln2 / run_count) / std::log(loss));
+  }
+  return {static_cast<std::int64_t>(size_bytes * copy_count)};
 }
 
 void DeliveryProver::add_requirement(const ViewerProfile& viewer, std::size_t segment_index) {
   const StreamSegment& segment = timeline_.get_segments()[segment_index];
-  const Link link = find_best_link(viewer, {segment.ingest_time, segment.deadline});
-  pool_demands_[segment_index].bytes +=
-      static_cast<std::int64_t>(static_cast<double>(segment.size_bytes) / link.delivery_ratio);
+  const RecordTime rtt = find_best_link(viewer, {segment.ingest_time, segment.deadline}).rtt;
+  pool_demands_[segment_index][segment.deadline - rtt] += compute_sent_size(viewer, segment_index);
 }
 
 std::string DeliveryProver::find_proof(const ViewerProfile& viewer, std::span<const std::size_t> required_indexes,
@@ -38,6 +63,14 @@ std::string DeliveryProver::find_proof(const ViewerProfile& viewer, std::span<co
   return {};
 }
 
+bool DeliveryProver::must_skip_first(const ViewerProfile& viewer, std::span<const std::size_t> required_indexes) {
+  for (std::size_t count = 1; count <= required_indexes.size() && !processes_.empty(); ++count) {
+    if (!find_cut_proof(viewer, required_indexes.first(count)).empty())
+      return count == 1 || find_cut_proof(viewer, required_indexes.subspan(1, count - 1)).empty();
+  }
+  return false;
+}
+
 std::string DeliveryProver::find_cut_proof(const ViewerProfile& viewer, std::span<const std::size_t> indexes) {
   const std::vector<StreamSegment>& segments = timeline_.get_segments();
   const StreamSegment& last = segments[indexes.back()];
@@ -51,27 +84,41 @@ std::string DeliveryProver::find_cut_proof(const ViewerProfile& viewer, std::spa
   }
 
   DataSize size;
-  DataSize pool_demand;
+  DataSize viewer_demand;
   for (const std::size_t index : indexes) {
     size.bytes += segments[index].size_bytes;
-    pool_demand += pool_demands_[index];
+    viewer_demand += compute_sent_size(viewer, index);
   }
-  const DataSize viewer_demand{static_cast<std::int64_t>(static_cast<double>(size.bytes) / link.delivery_ratio)};
   const Capacities& capacities = get_capacities(interval);
   const struct {
     const char* name;
     DataSize demand;
     DataSize capacity;
-  } cuts[] = {
-      {"the viewer's link", viewer_demand, link.rate * (interval.end_time - interval.start_time - link.one_way_delay)},
-      {"the seeders that reach the publisher", size, capacities.connected_seeders},
-      {"the eight largest seeders", viewer_demand, capacities.largest_senders},
-      {"the pool", pool_demand, capacities.pool}};
+  } cuts[] = {{"the viewer's link", viewer_demand, link.rate * (interval.end_time - interval.start_time - link.rtt)},
+              {"the seeders that reach the publisher", size, capacities.connected_seeders},
+              {"the eight largest seeders", viewer_demand, capacities.largest_senders}};
   for (const auto& [name, demand, capacity] : cuts) {
-    if (demand <= capacity) continue;
-    return fmt::format("{} can carry {:.1f} of the {:.1f} Mbit required from {} ms to {} ms", name,
-                       to_megabits(capacity), to_megabits(demand), interval.start_time.count(),
-                       interval.end_time.count());
+    if (demand > capacity) return format_cut_proof(name, demand, capacity, interval);
+  }
+  return find_pool_proof(indexes);
+}
+
+std::string DeliveryProver::find_pool_proof(std::span<const std::size_t> indexes) {
+  const auto [entry, is_new] = pool_proofs_.try_emplace(std::vector(indexes.begin(), indexes.end()));
+  if (!is_new) return entry->second;
+  PoolDemand demands;
+  for (const std::size_t index : indexes) {
+    for (const auto& [send_time, size] : pool_demands_[index]) demands[send_time] += size;
+  }
+  const RecordTime release_time = get_release_time(indexes.front());
+  DataSize demand;
+  for (const auto& [send_time, size] : demands) {
+    demand += size;
+    // That viewer's own link proves its skip, and says nothing about the others.
+    if (send_time <= release_time) demand = {};
+    const TimeInterval interval{release_time, std::max(send_time, release_time)};
+    if (const DataSize capacity = get_capacities(interval).pool; demand > capacity)
+      return entry->second = format_cut_proof("the pool", demand, capacity, interval);
   }
   return {};
 }
@@ -117,7 +164,7 @@ DeliveryProver::Link DeliveryProver::find_best_link(const ViewerProfile& viewer,
   for (const NodePeriod& period : timeline_.list_periods(NodeRole::kViewer, viewer.index, interval)) {
     link.rate = std::max(link.rate, period.link_rate.value_or(viewer.downlink_rate));
     link.delivery_ratio = std::max(link.delivery_ratio, 1 - period.compute_link_loss(viewer));
-    link.one_way_delay = std::min(link.one_way_delay, (period.rtt.value_or(viewer.rtt) - viewer.path_rtt) / 2);
+    link.rtt = std::min(link.rtt, period.rtt.value_or(viewer.rtt) - viewer.path_rtt);
   }
   return link;
 }

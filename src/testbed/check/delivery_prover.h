@@ -7,12 +7,15 @@ namespace braidcast {
 
 // Compares the required segments of each period with what one cut of the network can carry in it. A proof counts media
 // bytes alone, from the moment at which each is ingested, with the mean loss, no request and no repair round.
+// Delivery takes a whole round trip of the viewer's link: the viewer cannot know how that is divided between the two
+// directions, so one that played any later would violate `live_edge` on a link with all delay in the downlink.
 class DeliveryProver {
  public:
   // `timeline` must outlive the prover.
   explicit DeliveryProver(const RunTimeline& timeline);
 
   // The earliest time at which `viewer` could have a segment, and know that it was published at `publish_time`.
+  // It includes the uncertainty of the viewer's clock.
   [[nodiscard]] RecordTime compute_arrival_time(const ViewerProfile& viewer, std::size_t segment_index,
                                                 RecordTime publish_time);
   // Adds a segment that `viewer` must play to the demand on the pool.
@@ -21,8 +24,11 @@ class DeliveryProver {
   // are the ascending indexes of those that `viewer` must play. Call it after the last add_requirement.
   [[nodiscard]] std::string find_proof(const ViewerProfile& viewer, std::span<const std::size_t> required_indexes,
                                        std::size_t segment_index);
+  // Whether there is a proof for a prefix of `required_indexes`, but none for that prefix without its first segment.
+  [[nodiscard]] bool must_skip_first(const ViewerProfile& viewer, std::span<const std::size_t> required_indexes);
 
  private:
+  using PoolDemand = std::map<RecordTime, DataSize>;  // By the time until which seeders must send it.
   // What seeders can deliver in one period.
   struct Capacities {
     DataSize pool;
@@ -33,10 +39,13 @@ class DeliveryProver {
   struct Link {
     DataRate rate;
     double delivery_ratio = 0;
-    RecordTime one_way_delay = kNoRecordTime;
+    RecordTime rtt = kNoRecordTime;
   };
 
   [[nodiscard]] std::string find_cut_proof(const ViewerProfile& viewer, std::span<const std::size_t> indexes);
+  [[nodiscard]] std::string find_pool_proof(std::span<const std::size_t> indexes);
+  // What seeders must send for the whole segment to reach `viewer`.
+  [[nodiscard]] DataSize compute_sent_size(const ViewerProfile& viewer, std::size_t segment_index);
   [[nodiscard]] RecordTime get_release_time(std::size_t segment_index);
   [[nodiscard]] bool can_release(RecordTime time) const;
   [[nodiscard]] const Capacities& get_capacities(TimeInterval interval);
@@ -44,7 +53,8 @@ class DeliveryProver {
 
   const RunTimeline& timeline_;
   std::vector<ServerProcess> processes_;
-  std::vector<DataSize> pool_demands_;  // By segment index, with the viewers' losses.
+  std::vector<PoolDemand> pool_demands_;                                    // By segment index.
+  absl::flat_hash_map<std::vector<std::size_t>, std::string> pool_proofs_;  // By segment indexes.
   absl::flat_hash_map<std::size_t, RecordTime> release_times_;
   absl::flat_hash_map<std::pair<int, int>, Capacities> capacities_;  // By the period's start and end in milliseconds.
 };

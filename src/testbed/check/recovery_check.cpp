@@ -121,17 +121,39 @@ std::string RecoveryChecker::find_impossibility(FailureOutcome outcome) {
   return breaks_promise(outcome) ? std::string() : first_proof;
 }
 
+// A proof for several segments of a backlog exempts only the first, because skipping that one may suffice.
+void RecoveryChecker::exempt_backlog(FailureOutcome& outcome, ViewerSegmentSet& exempt_skips) {
+  std::vector<std::size_t>& required_indexes = outcome.required_indexes;
+  std::erase_if(outcome.skipped_indexes, [&](std::size_t index) {
+    const auto first = std::ranges::find(required_indexes, index);
+    if (!conditions_[index].outage_end_time ||
+        !prover_.must_skip_first(*outcome.viewer, {first, required_indexes.end()}))
+      return false;
+    required_indexes.erase(first);
+    exempt_skips.emplace(outcome.viewer, index);
+    return true;
+  });
+}
+
 void RecoveryChecker::report_violations(ViolationLog& violations) {
-  for (const FailureOutcome& outcome : violations_) {
+  ViewerSegmentSet exempt_skips;
+  for (FailureOutcome& outcome : violations_) {
+    exempt_backlog(outcome, exempt_skips);
+    if (!breaks_promise(outcome)) continue;
     const SenderFailure& failure = outcome.failure;
-    const RecordTime ingest_delay = timeline_.get_segments()[outcome.skipped_indexes.back()].ingest_time - failure.time;
+    const StreamSegment& last = timeline_.get_segments()[outcome.skipped_indexes.back()];
+    const RecordTime ingest_delay = last.ingest_time - failure.time;
     std::string detail = fmt::format("viewer {} skipped {} segments within 10 s after {} failed", outcome.viewer->index,
                                      outcome.skipped_indexes.size(), format_endpoint(failure.span->sender));
     if (ingest_delay > kRecoveryIngestLimit) {
       detail += fmt::format(", the last ingested {} ms after that", ingest_delay.count());
     }
+    if (const std::optional<RecordTime> end_time = conditions_[last.source_index].outage_end_time) {
+      detail += fmt::format(", due {} ms after an outage", (last.deadline - *end_time).count());
+    }
     violations.add_violation(Promise::kRecovery, failure.time, std::move(detail), find_impossibility(outcome));
   }
+  exempt_skip_counts_.at(static_cast<std::size_t>(RecoveryExemption::kPublicationOutage)) += std::ssize(exempt_skips);
 }
 
 std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerProfile& profile,

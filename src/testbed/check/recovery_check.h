@@ -49,11 +49,14 @@ class RecoveryChecker {
     absl::flat_hash_map<std::size_t, RecoveryExemption> exempt_skips;  // By segment index.
     absl::flat_hash_set<std::size_t> required_indexes;
   };
+  using ViewerSegmentSet = absl::flat_hash_set<std::pair<const ViewerProfile*, std::size_t>>;
 
   // Returns whether the check applied to any segment.
   bool check_failure(const ViewerRecord& viewer, const ViewerOutcome& outcome, const SenderFailure& failure,
                      ViewerTotals& totals);
   [[nodiscard]] static bool breaks_promise(const FailureOutcome& outcome);
+  // Moves to `exempt_skips` the segments that an outage held up until the network could not carry them in time.
+  void exempt_backlog(FailureOutcome& outcome, ViewerSegmentSet& exempt_skips);
   [[nodiscard]] std::string find_impossibility(FailureOutcome outcome);
   [[nodiscard]] std::optional<RecoveryExemption> find_exemption(const ViewerProfile& profile,
                                                                 const StreamSegment& segment);

@@ -35,12 +35,12 @@ class DeliveryProverTest : public ImpossibilityTest {
   }
 };
 
-TEST_F(DeliveryProverTest, LastByteNeedsHalfARoundTrip) {
-  get_viewer().profile.rtt = 6000ms;
+TEST_F(DeliveryProverTest, LastByteNeedsARoundTrip) {
+  get_viewer().profile.rtt = 3000ms;
   EXPECT_EQ(find_proof(), "");
-  get_viewer().profile.rtt = 6002ms;
+  get_viewer().profile.rtt = 3001ms;
   EXPECT_THAT(find_proof(), HasSubstr("due at 16000 ms cannot arrive before 16001 ms"));
-  get_viewer().profile.path_rtt = 2ms;  // Some path may add nothing.
+  get_viewer().profile.path_rtt = 1ms;  // Some path may add nothing.
   EXPECT_EQ(find_proof(), "");
 }
 
@@ -92,7 +92,7 @@ TEST_F(DeliveryProverTest, PoolMustSendTheBacklogOfAnOutageToAllThatItServed) {
   add_fault(NodeRole::kPublisher, 0, 11s, 15599ms);
   EXPECT_EQ(find_proof(), "");
   records.faults.back().end_time = 15601ms;
-  EXPECT_THAT(find_proof(), HasSubstr("the pool can carry"));
+  EXPECT_EQ(find_proof(), "no violation");      // After an outage, the proof is an exemption.
   records.viewers.back().sender_spans.clear();  // The promise does not apply to it.
   EXPECT_EQ(find_proof(), "");
 }

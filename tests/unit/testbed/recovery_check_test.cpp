@@ -150,15 +150,59 @@ TEST_F(RecoveryCheckTest, PathLossUsesNoneOfTheViewersLink) {
   EXPECT_EQ(count_exempt_skips("viewer_link"), 1);
 }
 
-// The segment needs 50 ms for one way and 80 ms for the transfer.
+// The segment needs 50 ms for one way, 50 ms for the uncertainty of the viewer's clock, and 80 ms for the transfer.
 TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTime) {
   get_viewer().profile.rtt = 100ms;
   skip_segment_published_at(12, 15990ms);
-  add_fault(NodeRole::kPublisher, 0, 11s, 15869ms);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15819ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.faults.back().end_time = 15872ms;
+  records.faults.back().end_time = 15822ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
   EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
+}
+
+// Without a repair round, 2.76 copies take 221 ms. With one, 1.11 copies take 89 ms.
+TEST_F(RecoveryCheckTest, LossNeedsCopiesOnlyIfNoRepairRoundIsLeft) {
+  get_viewer().profile.rtt = 300ms;
+  get_viewer().profile.loss = 0.1F;
+  skip_segment_published_at(12, 15990ms);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15475ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 15485ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  get_viewer().profile.loss_burst_packets = 4;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+
+  get_viewer().profile.rtt = 100ms;
+  records.faults.back().end_time = 15800ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 15801ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
+// From 15 s to 17 s, the link carries 12 of the 14 Mbit of the segments 12 and 13. It can carry either alone.
+TEST_F(RecoveryCheckTest, BacklogThatTheLinkCannotCarryExemptsOnlyItsFirstSegment) {
+  get_viewer().profile.downlink_rate = DataRate::from_mbps(6);
+  set_segment_size(13, kSegmentSize * 2.5);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15s);
+  skip_segment_published_at(12, 15100ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  skip_segment_published_at(13, 15100ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
+}
+
+// Five seeders of 10 Mbit/s need 400 ms to send a segment to five viewers, and must finish a round trip early.
+TEST_F(RecoveryCheckTest, OutageExemptsASegmentThatThePoolCannotSendToAllViewers) {
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(10);
+  get_viewer().profile.rtt = 100ms;
+  skip_segment_published_at(12, 15990ms);
+  for (int index = 1; index < 5; ++index) records.viewers.emplace_back(get_viewer()).profile.index = index;
+  add_fault(NodeRole::kPublisher, 0, 11s, 15499ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 5);
+  records.faults.back().end_time = 15501ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 5);
 }
 
 TEST_F(RecoveryCheckTest, ArrivalAfterAnOutageUsesTheRoundTripOfSetLink) {

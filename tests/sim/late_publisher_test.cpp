@@ -1,0 +1,36 @@
+// A seeder fails, and the only publisher is then cut off from 9.5 s until shortly before a deadline.
+#include <numeric>
+
+#include "sim/pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// The viewers have 10% loss and a round trip of 300 ms, and need 93 Mbit/s.
+Report simulate_return(int seed, double upload_cap_mbps, double return_s) {
+  return simulate_scenario(fmt::format(R"(seed = {}
+      duration_s = 18
+      seeders = [{{name = "edge", count = 8, upload_cap_mbps = {}}}]
+      viewers = [{{name = "home", count = 20, join_s = [0, 3], loss_percent = 10, rtt_ms = 300}}]
+      faults = [{{action = "kill", target = "edge", at_s = 8.4}},
+                {{action = "partition", target = "publisher", at_s = 9.5, duration_s = {}}}])",
+                                       seed, upload_cap_mbps, return_s - 9.5))
+      .report;
+}
+
+std::int64_t count_skips_from(const Report& report, int deadline_s) {
+  return std::reduce(report.skips_by_second.begin() + deadline_s, report.skips_by_second.end());
+}
+
+// The segment with 400 ms left is impossible to deliver, and must not delay the next.
+TEST(LatePublisherTest, ViewersSkipOnlyTheSegmentsThatCannotArrive) {
+  for (int seed = 1; seed <= 8; ++seed) EXPECT_TRUE(check_report(simulate_return(seed, 40, 13.6))) << seed;
+}
+
+// Nothing has announced the segment that is due at 17 s, and 1.1 s leave no round trip for a request.
+TEST(LatePublisherTest, JobsWaitForAPredictedSegment) {
+  EXPECT_EQ(count_skips_from(simulate_return(1, 140, 15.9), 17), 0);
+}
+
+}  // namespace
+}  // namespace braidcast
