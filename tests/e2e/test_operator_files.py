@@ -93,3 +93,18 @@ def test_events_stay_whole_lines_and_block_no_seeder(deployment, sample_path, tm
     assert torn_path.read_text().splitlines()[1] == EVENT_LINE[:20]
     with fifo_path.open() as fifo:
         assert json.loads(fifo.readline())["event"] == "stored"
+
+
+def test_high_skip_limit_does_not_permit_unstarted_viewers(tmp_path):
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text("""
+        name = "full"
+        seed = 1
+        duration_s = 15
+        stream = {bitrate_kbps = 4000}
+        seeders = [{name = "edge", count = 4, upload_cap_mbps = 50}]
+        viewers = [{name = "all", count = 60, join_s = [0, 2], rtt_ms = 20, max_skip_ratio = 0.9}]
+        """)
+    result = run_braidcast("sim", scenario_path, "--report", tmp_path / "report.json")
+    assert json.loads((tmp_path / "report.json").read_text())["unstarted_viewers"] > 0
+    assert result.returncode == 1

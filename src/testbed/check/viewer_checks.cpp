@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -12,6 +13,9 @@ constexpr RecordTime kStartupAllowance = 5s;
 constexpr RecordTime kSkipReportLimit = 1s;
 // A viewer that has sent nothing for this long is not cut off; it has stopped trying.
 constexpr RecordTime kMaxRetryInterval = 10s;
+// A viewer without a fault learns of the stream within this, even from full seeders, which answer only some Hellos.
+constexpr RecordTime kMaxLearnDuration = 20s;
+constexpr RecordTime kMaxSegmentInterval = 3s;  // Between two deadlines, unless the input has stopped.
 
 // When one viewer learned that each segment exists. Numbers are consecutive within an epoch, so a segment also shows
 // the earlier ones of its epoch. It shows the one that its epoch follows too, but not where that one's epoch began.
@@ -52,6 +56,25 @@ class SegmentKnowledge {
   std::set<SegmentNumber> known_epochs_;
   std::map<std::pair<SegmentNumber, SegmentNumber>, RecordTime> learn_times_;  // By epoch and number.
 };
+
+// The end of the first kMaxLearnDuration from `segment` on in which segments were published without a break and no
+// fault affected the viewer, or kNoRecordTime.
+RecordTime compute_learn_limit(const RunTimeline& timeline, const ViewerRecord& viewer, const StreamSegment& segment) {
+  const std::span<const FaultRecord> faults = timeline.get_faults(NodeRole::kViewer, viewer.profile.index);
+  TimeInterval interval{segment.deadline, segment.deadline};
+  for (const StreamSegment& later : timeline.find_numbered_segments(segment.segment, UINT64_MAX)) {
+    // Of an earlier epoch, a viewer may never learn more than the last segment.
+    if (later.epoch != segment.epoch) break;
+    const bool follows_gap = later.deadline - std::exchange(interval.end_time, later.deadline) > kMaxSegmentInterval;
+    const auto overlaps_interval = [&](const FaultRecord& fault) {
+      return interval.overlaps_interval({fault.start_time, fault.end_time});
+    };
+    if (follows_gap || !later.is_published() || std::ranges::any_of(faults, overlaps_interval))
+      interval.start_time = later.deadline;
+    if (interval.end_time - interval.start_time >= kMaxLearnDuration) return interval.end_time;
+  }
+  return kNoRecordTime;
+}
 
 // A paused viewer reports when it continues. A partitioned one runs, and can report what it has learned.
 RecordTime compute_report_limit(const RunTimeline& timeline, const ViewerRecord& viewer, RecordTime due_time) {
@@ -155,6 +178,9 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, con
     if (has_stopped_trying && segment->is_published() && segment->deadline > viewer.last_send_time) {
       learn_time = std::min(learn_time, segment->deadline);
     }
+    if (learn_time > segment->deadline + kMaxLearnDuration) {
+      learn_time = std::min(learn_time, compute_learn_limit(timeline, viewer, *segment));
+    }
     if (learn_time == kNoRecordTime) {
       unknown_count += !is_reported;
       continue;
@@ -165,11 +191,12 @@ int check_deadlines(const RunTimeline& timeline, const ViewerRecord& viewer, con
         Promise::kDeadline, segment->deadline,
         is_reported
             ? fmt::format(
-                  "viewer {} reported segment {} as skipped {} ms after its deadline; it learned of it at {} ms",
+                  "viewer {} reported segment {} as skipped {} ms after its deadline; it could know of it at {} ms",
                   viewer.profile.index, segment->segment, (report->report_time - segment->deadline).count(),
                   learn_time.count())
-            : fmt::format("viewer {} neither played segment {} nor reported it as skipped; it learned of it at {} ms",
-                          viewer.profile.index, segment->segment, learn_time.count()));
+            : fmt::format(
+                  "viewer {} neither played segment {} nor reported it as skipped; it could know of it at {} ms",
+                  viewer.profile.index, segment->segment, learn_time.count()));
   }
   return unknown_count;
 }

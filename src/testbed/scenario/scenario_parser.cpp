@@ -29,8 +29,6 @@ constexpr ValueLimits kReportLimits{0, 1e9};
 constexpr double kMinRepeatIntervalSeconds = 0.01;
 // A run ends 2 s after the last deadline of the earlier feed.
 constexpr ValueLimits kFeedOffsetLimits{-2000, 2000};
-// A group that may lose this much of the stream need not start either.
-constexpr double kMinSkipRatioWithRefusals = 0.5;
 
 // A site has no role.
 using TargetRoles = std::map<std::string, std::optional<NodeRole>, std::less<>>;
@@ -100,7 +98,22 @@ SeederGroup read_seeder_group(TableReader& reader, TargetRoles& targets) {
   return group;
 }
 
-ViewerGroup read_viewer_group(TableReader& reader, TargetRoles& targets) {
+// Version 0.1.0 had no `expects_refusals`. Its overload scenarios end with a group that joins after the earlier ones,
+// takes the audience beyond the seeders' caps, and may skip at least half of the stream.
+bool is_excess_audience(const ViewerGroup& group, const Scenario& scenario) {
+  double viewer_count = group.count;
+  for (const ViewerGroup& earlier : scenario.viewers) {
+    if (earlier.join_s.high >= group.join_s.low) return false;
+    viewer_count += earlier.count;
+  }
+  DataRate capacity;
+  for (const SeederGroup& seeders : scenario.seeders)
+    capacity += DataRate::from_mbps(seeders.upload_cap_mbps.high * seeders.count);
+  return !scenario.viewers.empty() && group.limits.max_skip_ratio >= 0.5 &&
+         DataRate::from_kbps(scenario.stream.bitrate_kbps * viewer_count) > capacity;
+}
+
+ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, TargetRoles& targets) {
   ViewerGroup group;
   read_group_name(reader, NodeRole::kViewer, targets, group.name);
   reader.read_value("count", kViewerCountLimits, group.count);
@@ -138,7 +151,7 @@ ViewerGroup read_viewer_group(TableReader& reader, TargetRoles& targets) {
   reader.read_value("max_startup_p99_ms", kReportLimits, group.limits.max_startup_p99_ms);
   reader.read_value("max_sender_changes_per_viewer_s", kReportLimits, group.limits.max_sender_changes_per_viewer_s);
   reader.read_value("max_tcp_share_ratio", kReportLimits, group.limits.max_tcp_share_ratio);
-  group.expects_refusals = group.limits.max_skip_ratio >= kMinSkipRatioWithRefusals;
+  group.expects_refusals = is_excess_audience(group, scenario);
   reader.read_value("expects_refusals", group.expects_refusals);
   reader.reject_unknown_keys();
   reader.require_keys({"name", "count"});
@@ -229,7 +242,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   std::vector<TableReader> faults = reader.read_table_array("faults");
   reader.reject_unknown_keys();
   for (TableReader& group : seeders) scenario.seeders.push_back(read_seeder_group(group, targets));
-  for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, targets));
+  for (TableReader& group : viewers) scenario.viewers.push_back(read_viewer_group(group, scenario, targets));
   targets.emplace(kActivePublisherTarget, NodeRole::kPublisher);  // Unless a group has that name.
   for (TableReader& fault_reader : faults) {
     const Fault& fault = scenario.faults.emplace_back(read_fault(fault_reader, targets));

@@ -81,11 +81,10 @@ TEST_F(LoadCountTest, KnownIssueSingleHolderIsNoViolation) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_violations(Promise::kReplication), 0), "kReplication");
 }
 
-// Expected failure: the checker takes a viewer that sends but learns of no segment to be cut off.
-TEST_F(LoadCountTest, KnownIssueViewerThatReceivesNothingNeedsNoSkipReport) {
+TEST_F(LoadCountTest, ViewerThatReceivesNothingWhileOthersPlayViolatesDeadline) {
   add_contents(kFirstNumber, 0, kSegmentCount);
   get_viewer().played_runs[0].count = 10;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(count_violations(Promise::kDeadline), 0), "kDeadline");
+  EXPECT_EQ(count_violations(Promise::kDeadline), 10);  // The segments 10 to 19 are followed by 20 s of others.
 }
 
 TEST_F(LoadCountTest, ExpectedRefusalsExemptOnlyTheTimeBeforeTheFirstPlay) {

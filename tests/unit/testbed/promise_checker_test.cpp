@@ -94,6 +94,19 @@ TEST_F(PromiseCheckerTest, SupersededSegmentNeedsAReportIfTheViewerLearnedOfIt) 
   EXPECT_EQ(count_violations(Promise::kDeadline), 1 + kGapViolation);
 }
 
+TEST_F(PromiseCheckerTest, ViewerThatReceivesNothingIsCutOffOnlyByAFault) {
+  get_viewer().played_runs[0].count = 10;
+  EXPECT_EQ(count_violations(Promise::kDeadline), 10);
+  // The last segment is due at 43 s.
+  add_fault(NodeRole::kViewer, 0, 11s, 23s).process_state = FaultRecord::ProcessState::kRunning;
+  EXPECT_EQ(count_violations(Promise::kDeadline), 10);
+  records.faults.back().end_time = 23001ms;
+  EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+  records.faults.clear();
+  records.publishers[0].segments[25].publish_time = kNoRecordTime;
+  EXPECT_EQ(count_violations(Promise::kDeadline), 0);
+}
+
 TEST_F(PromiseCheckerTest, OfAnEpochThatTheViewerMissedOnlyTheLastSegmentIsKnown) {
   records.publishers[0].segments.resize(10);
   add_epoch(kSecondEpoch, kFirstNumber + 9, 10, 20);

@@ -47,6 +47,18 @@ TEST(ScenarioTest, AppliesTheDocumentedDefaults) {
   EXPECT_EQ(world.get_live_delay(), 4s);
 }
 
+TEST(ScenarioTest, OnlyTheExcessAudienceOfAnOverloadExpectsRefusalsByDefault) {
+  const auto expects_refusals = [](const std::string& keys) {
+    return parse_extended_scenario("[[viewers]]\nname = 'late'\n" + keys).viewers.back().expects_refusals;
+  };
+  EXPECT_TRUE(expects_refusals("count = 101\njoin_s = 5\nmax_skip_ratio = 0.5"));
+  EXPECT_FALSE(expects_refusals("count = 101\njoin_s = 5\nmax_skip_ratio = 0.5\nexpects_refusals = false"));
+  EXPECT_FALSE(expects_refusals("count = 100\njoin_s = 5\nmax_skip_ratio = 0.5"));
+  EXPECT_FALSE(expects_refusals("count = 101\njoin_s = 0\nmax_skip_ratio = 0.5"));
+  EXPECT_FALSE(expects_refusals("count = 101\njoin_s = 5\nmax_skip_ratio = 0.4"));
+  EXPECT_FALSE(parse_extended_scenario("max_skip_ratio = 0.9").viewers.back().expects_refusals);
+}
+
 TEST(ScenarioTest, AcceptsAByteOrderMarkAndCrlf) {
   const Scenario scenario = parse_scenario(
       "\xEF\xBB\xBF"
