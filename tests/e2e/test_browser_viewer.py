@@ -58,6 +58,30 @@ def test_worst_link_skips_nothing_through_kills_a_takeover_and_a_hidden_tab(depl
 
 
 @pytest.mark.parametrize("kind", BROWSERS)
+def test_hidden_tab_follows_an_end_a_restart_of_the_pool_and_the_next_stream(
+        deployment, site, sample_path, long_sample_path, kind):
+    seeders = start_seeders_behind_link(deployment, 3, loss=0, rtt_ms=20)
+    site.write_config(seeders[0].public_address)
+    browser = site.start_browser(kind, hide_at=1, show_at=10)
+    wait_for_status(browser, "Waiting")
+    first_publisher = deployment.start_publisher(sample_path)
+    assert wait_for_status(browser, "Ended")["is_hidden"]
+    first_publisher.wait(60)
+    for seeder in seeders:
+        seeder.kill()
+        seeder.wait()
+    assert wait_for_status(browser, "No connection")["is_hidden"]
+    for seeder in seeders:
+        start_relayed_seeder(deployment, seeder.address, seeder.public_address)
+    publisher = deployment.start_publisher(long_sample_path)
+    wait_until(lambda: not wait_for_status(browser, "Live")["is_hidden"], "a picture in the visible tab", 60)
+    published = {event["segment"]: event["sha256"] for event in publisher.read_events("published")}
+    played = [event for event in browser.read_events("played") if event["segment"] in published]
+    assert played[0]["is_hidden"]
+    assert all(event["sha256"] == published[event["segment"]] for event in played)
+
+
+@pytest.mark.parametrize("kind", BROWSERS)
 def test_narrow_link_plays_until_the_token_expires(deployment, site, long_sample_path, kind):
     seeders = start_seeders_behind_link(deployment, 5, "--threads", 2, loss=0.01, rtt_ms=60, downlink_mbps=6)
     publisher = deployment.start_publisher(long_sample_path)

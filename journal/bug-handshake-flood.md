@@ -1,0 +1,10 @@
+# A flood of handshakes delays browsers at the same address
+
+Found by an independent test of access. One address can no longer exclude browsers at others.
+
+**Cause.** A seeder spends a bounded share of its cap on sessions that have shown no token, and divides it by address.
+
+**Open.** The token arrives only after the QUIC handshake. Before that, a browser and a flood at its address send the
+same kind of packets, so any bound on the flood also applies to the browser. No bound would break the cap.
+
+**Test.** `WebTransportTest.KnownIssueFloodOfHandshakesDelaysABrowser`.
