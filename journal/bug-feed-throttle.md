@@ -8,10 +8,7 @@ An independent test of the remedy for [slow servers](bug-slow-servers-counted-as
 | `feed_throttle_starves_small_seeders` | It also applied to seeders that cannot copy the stream. | It does not. |
 | `slow_publishers_keep_alternating` | A publisher yielded when its own probe for more feeds failed. | After a stall that no standby ended, it yields only to one of 5 s. Exempting stalls under the throttle did not help: its steps had already passed the pool's size. |
 
-**Open.** `stall_hands_stream_to_slow_standby`: a short congestion of the active publisher passes the stream to a standby whose own
-uplink is slower than the stream, which costs 1 to 3 s until it is passed back. A standby sends no media, so nothing shows its rate.
-The congestion lasts 2.3 s, and waiting that long before every takeover would cost a segment whenever it does not end. A standby
-that measured its uplink would avoid both; that was not attempted.
+A [measurement of the uplink](bug-slow-uplink-stops-small-seeders.md) has since replaced the throttle.
 
 **Cost.** For 5 minutes after such a stall, a takeover from that publisher for a slow link takes 5 s longer. Its probes still delay
 commits by up to 2.3 s, and the two takeovers at the start cost up to four segments.

@@ -141,7 +141,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   require_type(reader, ControlType::kHeartbeatReply);
   read_session(reader, reply);
   bool has_update = false;
-  reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays);
+  reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays, reply.is_uplink_limited);
   reply.heartbeat_interval = Duration{reader.read_u32()};
   reply.fed_count = reader.read_u16();
   reply.member_endpoint = reader.read_endpoint();
@@ -226,6 +226,14 @@ void read_fields(WireReader& reader, UplinkProbe& probe) {
   reader.skip_mac();
 }
 
+void read_fields(WireReader& reader, DeliveryCount& count) {
+  require_type(reader, ControlType::kDeliveryCount);
+  count = {reader.read_bounded(DeliveryCount::Kind::kNotice), reader.read_u64(), TimePoint{reader.read_duration()},
+           DataSize{static_cast<std::int64_t>(reader.read_u64())}};
+  reader.require_condition(count.received_size.bytes >= 0);
+  reader.skip_mac();
+}
+
 }  // namespace
 
 void sign_record(EpochRecord& record, const Signer& signer) {
@@ -298,8 +306,8 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
 ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kHeartbeatReply, buffer);
   write_session(writer, reply);
-  writer.write_u8(
-      pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value(), reply.needs_relays));
+  writer.write_u8(pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value(), reply.needs_relays,
+                             reply.is_uplink_limited));
   write_interval(writer, reply.heartbeat_interval);
   writer.write_u16(reply.fed_count);
   writer.write_endpoint(reply.member_endpoint);
@@ -380,6 +388,15 @@ ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuff
   return writer.append_mac(key);
 }
 
+ByteView encode_message(const DeliveryCount& count, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kDeliveryCount, buffer);
+  writer.write_u8(static_cast<std::uint8_t>(count.kind));
+  writer.write_u64(count.id);
+  writer.write_duration(count.arrival_time.time_since_epoch());
+  writer.write_u64(count.received_size.bytes);
+  return writer.append_mac(key);
+}
+
 template <typename Message>
 std::optional<Message> decode_control_message(ByteView payload) {
   WireReader reader(payload);
@@ -396,5 +413,6 @@ template std::optional<Reminder> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
 template std::optional<Inventory> decode_control_message(ByteView);
 template std::optional<UplinkProbe> decode_control_message(ByteView);
+template std::optional<DeliveryCount> decode_control_message(ByteView);
 
 }  // namespace braidcast

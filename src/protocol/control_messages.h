@@ -18,6 +18,7 @@ enum class ControlType : std::uint8_t {
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
   kReminder,
+  kDeliveryCount,
 };
 
 constexpr bool is_control_message(ByteView payload) {
@@ -176,6 +177,7 @@ struct HeartbeatReply {
   bool needs_relays = false;      // Too few seeders reach it directly to begin an epoch.
   Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
+  bool is_uplink_limited = false;  // Its link carries no more feeds than `fed_count`.
 
   bool operator==(const HeartbeatReply&) const = default;
 };
@@ -238,7 +240,7 @@ struct Inventory {
   bool operator==(const Inventory&) const = default;
 };
 
-// From one seeder to another, to measure the sender's link. See UplinkProber.
+// From one seeder to another, to measure the sender's link. See UplinkProber. Publishers send only padding.
 struct UplinkProbe {
   enum class Kind : std::uint8_t { kPadding, kRequest, kAnswer };
   static constexpr std::size_t kMinSize = 26;  // Without padding. An answer has none.
@@ -251,6 +253,22 @@ struct UplinkProbe {
   bool operator==(const UplinkProbe&) const = default;
 };
 
+// Between a publisher and a seeder, to measure the publisher's link. See DeliveryMeter.
+struct DeliveryCount {
+  enum class Kind : std::uint8_t {
+    kQuery,
+    kAnswer,
+    kNotice,  // To a standby: the active publisher sends queries, and may soon yield.
+  };
+
+  Kind kind = Kind::kQuery;
+  std::uint64_t id = 0;      // Random in a query, and repeated in its answer.
+  TimePoint arrival_time{};  // In an answer: of the query, on the seeder's clock.
+  DataSize received_size;    // In an answer: the IP bytes from that publisher's address so far.
+
+  bool operator==(const DeliveryCount&) const = default;
+};
+
 MacKey derive_control_key(const SeederKey& key);
 
 ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer);
@@ -261,6 +279,7 @@ ByteView encode_message(const Reminder& reminder, const MacKey& key, MessageBuff
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const DeliveryCount& count, const MacKey& key, MessageBuffer& buffer);
 
 // As decode_message, for the messages above.
 template <typename Message>

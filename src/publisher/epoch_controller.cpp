@@ -61,8 +61,8 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
   return true;
 }
 
-std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time,
-                                                         const InputState& input) {
+std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time, const InputState& input,
+                                                         bool has_sufficient_uplink) {
   const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
   if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
@@ -74,6 +74,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   is_on_standby_ |= config_.is_standby ||
                     (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
+  if (!has_sufficient_uplink) return std::nullopt;
   if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
   } else if (should_begin_epoch(now, input)) {

@@ -50,7 +50,8 @@ class EpochController {
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
   bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
-  std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input);
+  std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input,
+                                          bool has_sufficient_uplink);
   void record_commit(const Commit& commit);
   // For an own epoch that has just ended. One that only stalled delays the next takeover from a stalled publisher,
   // because the cause is then not that publisher's alone.

@@ -1,7 +1,7 @@
 #include "publisher/feed_selection.h"
 
 #include <algorithm>
-#include <climits>
+#include <functional>
 #include <vector>
 
 namespace braidcast {
@@ -16,8 +16,6 @@ constexpr double kBacklogShare = 0.08;
 constexpr double kMaxShare = 0.8;
 // Below this multiple of the stream rate, one copy to a peer would take over a quarter of a seeder's cap.
 constexpr double kSmallCapRatio = 4;
-// Below this multiple, a seeder cannot supply one peer and also recover from a backlog.
-constexpr double kMinForwardingCapRatio = 1.5;
 // The largest quorum and one spare.
 constexpr int kQuorumFeedCount = 6;
 // A replacement costs two handshakes, so measurement noise must not cause one.
@@ -26,14 +24,11 @@ constexpr double kReplacementScoreRatio = 2;
 constexpr Duration kRttScale = 20ms;
 // A part of 64 packets needs a second round trip at a few percent of loss.
 constexpr double kLossWeight = 20;
-// The steps of a FeedThrottle. The first is short, because one stall may have had another cause.
-constexpr Duration kMinStepDuration = 2s;
-constexpr Duration kMaxStepDuration = 64s;
-constexpr int kStepCount = 16;
 
-double compute_score(const Registration* registration) {
+double compute_feed_score(bool compares_links, const Registration* registration) {
   const Heartbeat& heartbeat = registration->heartbeat;
   if (heartbeat.is_draining) return 0;  // Its peers no longer fetch from it.
+  if (!compares_links) return heartbeat.upload_cap.to_mbps();
   return heartbeat.upload_cap.to_mbps() / (to_seconds(heartbeat.rtt + kRttScale) * (1 + kLossWeight * heartbeat.loss));
 }
 
@@ -49,30 +44,14 @@ int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_
 
 bool can_copy_stream(DataRate upload_cap, DataRate stream_rate) { return upload_cap >= stream_rate * kSmallCapRatio; }
 
-bool can_forward_stream(DataRate upload_cap, DataRate stream_rate) {
-  return upload_cap >= stream_rate * kMinForwardingCapRatio;
-}
-
-void FeedThrottle::set_limit(TimePoint now, int limit) {
-  if (const int previous_limit = get_limit(now); previous_limit > limit_) {
-    step_duration_ = previous_limit == INT_MAX ? kMinStepDuration : std::min(2 * step_duration_, kMaxStepDuration);
-  }
-  limit_ = limit;
-  start_time_ = now;
-}
-
-int FeedThrottle::get_limit(TimePoint now) const {
-  if (now >= start_time_ + kStepCount * step_duration_) return INT_MAX;
-  return limit_ + (1 << (now - start_time_) / step_duration_) / 2;
-}
-
 bool can_be_fed(const Registration& registration) { return registration.is_live && !registration.is_relayed; }
 
 bool is_feed_candidate(const Registration& registration) {
   return can_be_fed(registration) && registration.feed_resume_time == kDistantPast;
 }
 
-int select_fed_seeders(Registrations& registrations, int feed_limit) {
+int select_fed_seeders(Registrations& registrations, int feed_limit, bool compares_links) {
+  const auto compute_score = std::bind_front(compute_feed_score, compares_links);
   if (std::ranges::none_of(registrations, is_feed_candidate, &Registrations::value_type::second)) {
     for (auto& [source, registration] : registrations) registration.feed_resume_time = kDistantPast;
   }

@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kEpochStartDelay = 1s;
 constexpr Duration kFeedTrialDuration = 5s;
 constexpr Duration kCatchUpDuration = 10s;  // New fed seeders have a backlog, which a small cap sends slowly.
-constexpr Duration kMaxCopyDuration =
-    400ms;  // From the fed seeders to a third holder, in a pool that suits a throttle.
 constexpr Duration kTakeoverDuration = 700ms;
 constexpr Duration kRecoveryMemory = 5min;  // Longer than the time between two probes that fail.
 constexpr Duration kMaxProbeStallDuration = 5s;
@@ -41,18 +39,13 @@ void ProgressMonitor::check_pending_segment(TimePoint now, SegmentNumber segment
   if (!registry_.has_responsive_seeders(now)) wait_start_time_ = std::max(wait_start_time_, now);
   // Peers pass a segment on more slowly than the publisher.
   const bool has_left_publisher = holder_count > 0 && holder_count >= registry_.get_fed_count();
-  copy_start_time_ = has_left_publisher ? std::min(copy_start_time_, now) : kNever;
-  if (now - copy_start_time_ >= kMaxCopyDuration && registry_.try_cancel_throttle(now)) {
-    // The throttle itself is the cause of the delay.
-    wait_start_time_ = now + kEpochStartDelay;
-  }
   const Duration timeout =
       has_left_publisher ? std::clamp(2 * commit_delay_, stall_timeout_, 2 * stall_timeout_) : stall_timeout_;
   if (now - std::max(finish_time, wait_start_time_) < (now < catch_up_end_time_ ? 2 * stall_timeout_ : timeout)) return;
   wait_start_time_ = now;
   const bool has_recent_commit = now - trial_start_time_ < kFeedTrialDuration;
   if (!has_recent_commit) trial_start_time_ = now;
-  registry_.reduce_feeds(now, epoch_, segment, has_recent_commit);
+  registry_.replace_feeds(now, epoch_, segment, has_recent_commit);
   // A standby might feed the same seeders, so it first tries others itself.
   if (has_left_publisher && !std::exchange(has_replaced_feeds_, true)) {
     catch_up_end_time_ = now + kCatchUpDuration;
@@ -73,7 +66,6 @@ void ProgressMonitor::record_commit(TimePoint now, const Commit& commit) {
   timely_count_ = commit.commit_delay < stall_timeout_ ? std::min(timely_count_ + 1, kMinTimelyCount) : 0;
   commit_delay_ = commit.commit_delay;
   has_replaced_feeds_ = false;
-  copy_start_time_ = kNever;
   has_kept_up_ |= timely_count_ == kMinTimelyCount;
   if (timely_count_ == 0 || !std::exchange(is_stalled_, false)) return;
   if (now - stall_time_ >= kTakeoverDuration) recovery_time_ = now;

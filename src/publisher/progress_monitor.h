@@ -9,7 +9,7 @@ namespace braidcast {
 
 // Judges the active publisher and its seeders by the segments that they complete, because a slow node still exchanges
 // heartbeats. If three seeders hold a segment, the ones that delay its quorum are lagging. If fewer do, the publisher
-// is stalled: it feeds fewer seeders, and lets a standby take over.
+// is stalled: it feeds other seeders, and lets a standby take over.
 class ProgressMonitor {
  public:
   // The references must outlive the monitor.
@@ -40,8 +40,7 @@ class ProgressMonitor {
   ReplicatedSegment pending_segment_;
   std::deque<ReplicatedSegment> published_segments_;  // Whose late seeders are not known yet.
   TimePoint wait_start_time_{};                       // An earlier wait has another cause than a slow link.
-  TimePoint trial_start_time_{};        // The latest commit, or the latest replacement of the last fed seeder.
-  TimePoint copy_start_time_ = kNever;  // Since when only the peers of the fed seeders lack the pending segment.
+  TimePoint trial_start_time_{};  // The latest commit, or the latest replacement of the last fed seeder.
   TimePoint stall_time_{};
   TimePoint recovery_time_ = kDistantPast;  // The end of the latest stall in which a standby could have taken over.
   TimePoint catch_up_end_time_ = kDistantPast;

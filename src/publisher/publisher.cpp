@@ -21,6 +21,7 @@ constexpr Duration kMinSegmentLifetime = 4s;
 // Seeders that start together with the publisher have registered by then.
 constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
+constexpr Duration kMaxFeedDelay = 250ms;  // From the end of a segment. Then it measures its uplink.
 constexpr Duration kBacklogDuration = 2s;  // After a takeover.
 
 }  // namespace
@@ -32,16 +33,18 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
       output_(output),
       signer_(derive_signer(config.key)),
       control_key_(derive_control_key(derive_seeder_key(config.key))),
+      delivery_meter_(config.entropy, output),
       server_({.key = derive_seeder_key(config.key),
                .entropy = derive_secret(config.entropy, "server"),
                .upload_cap = config.upload_cap,
                .accepts_viewers = false,
                .unix_time_offset = config.unix_time_offset,
                .process_id = derive_random_seed(config.entropy, "process ID")},
-              output),
+              delivery_meter_),
       revocations_(derive_seeder_key(config.key), config.upload_cap, config.revocation_storage, config.entropy,
                    std::bind_front(&Server::send_message, &server_)),
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
+      uplink_(control_key_, config.upload_cap, delivery_meter_, server_, registry_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
       epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
                          config.saved_epoch, config.save_epoch},
@@ -101,10 +104,12 @@ void Publisher::process_timeouts(TimePoint now) {
   }
   mirror_.process_timeouts(now);
   server_.process_timeouts(now);
+  uplink_.send_padding(now);
 }
 
 TimePoint Publisher::get_next_timeout() const {
-  return std::min({next_update_time_, mirror_.get_next_timeout(), server_.get_next_timeout()});
+  return std::min(
+      {next_update_time_, mirror_.get_next_timeout(), server_.get_next_timeout(), uplink_.get_next_timeout()});
 }
 
 void Publisher::receive_control_message(TimePoint now, const Datagram& datagram) {
@@ -119,6 +124,8 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     if (auto& age = heartbeat->newest_commit_age) *age += now - std::min(datagram.arrival_time, now);
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
+  } else if (const auto count = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
+    uplink_.receive_message(now, datagram.source, *count);
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     const auto relayed_heartbeat = authenticate_control_message<Heartbeat>(relay->message, control_key_);
     if (!relayed_heartbeat) return;
@@ -150,6 +157,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (has_stepped_down) {
     epoch_controller_.record_outcome(progress_.is_stalled(), progress_.has_kept_up());
     progress_.set_epoch(now, 0);
+    uplink_.set_active(now, false);
     sequencer_.end_epoch();
     handover_.end_epoch();
     update_content(now);
@@ -218,6 +226,9 @@ void Publisher::check_progress(TimePoint now) {
   const std::optional<SegmentNumber> segment = pipeline_.get_segment_awaiting_quorum();
   if (segment) progress_.check_pending_segment(now, *segment, pipeline_.get_finish_time());
   progress_.check_published_segments(now, segment || pipeline_.has_open_segment());
+  const bool has_late_feeds = segment && now - pipeline_.get_finish_time() >= kMaxFeedDelay &&
+                              registry_.has_late_feeds(now, get_epoch(), *segment);
+  uplink_.update_estimate(now, pipeline_.get_stream_rate(), has_late_feeds);
 }
 
 // While it is cut off or lacks seeders, it keeps the fed seeders' connections. Each heartbeat then causes a Status to
@@ -249,11 +260,13 @@ void Publisher::update_epoch(TimePoint now) {
   const Commit* own_predecessor = sequencer_.find_own_predecessor(now);
   input_.own_predecessor = own_predecessor == nullptr ? 0 : own_predecessor->descriptor.segment;
   const bool was_on_standby = epoch_controller_.is_on_standby();
-  if (const auto record = epoch_controller_.update_state(now, read_clock(now).time, input_)) {
+  if (const auto record =
+          epoch_controller_.update_state(now, read_clock(now).time, input_, !uplink_.is_insufficient(now))) {
     const auto is_held = [&](const Commit& commit) {
       return epoch_controller_.is_segment_held(now, commit.descriptor);
     };
     progress_.set_epoch(now, record->epoch);
+    uplink_.set_active(now, true);
     sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset());
     update_content(now);
     send_notice(now, {.epoch_record = record});

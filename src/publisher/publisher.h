@@ -7,6 +7,7 @@
 #include "publisher/handover.h"
 #include "publisher/input_sequencer.h"
 #include "publisher/progress_monitor.h"
+#include "publisher/uplink_monitor.h"
 #include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
 #include "serve/revocation_exchange.h"
@@ -110,9 +111,11 @@ class Publisher : public Node {
   NodeOutput& output_;
   Signer signer_;
   MacKey control_key_;
+  DeliveryMeter delivery_meter_;
   Server server_;
   RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.
   SeederRegistry registry_;
+  UplinkMonitor uplink_;
   VerdictTable verdict_table_{registry_.get_registrations(), output_};
   // A standby then has time to publish the stalled segment.
   ProgressMonitor progress_{input_config_.max_segment_age / 4, registry_, output_};

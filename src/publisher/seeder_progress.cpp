@@ -11,10 +11,6 @@ constexpr Duration kConnectionDelay = 1s;  // A distant seeder that has returned
 constexpr Duration kMaxLateFeedDuration = 3s;
 constexpr Duration kFeedSuspensionDuration = 30s;
 constexpr Duration kThrottledSuspensionDuration = 5s;  // The publisher's link is then the likelier cause.
-constexpr int kFeedReductionFactor = 4;
-// A stall this soon after the end of a throttle shows that the uplink is still slow.
-constexpr Duration kStallRecurrenceInterval = 10s;
-constexpr Duration kThrottleRetentionDuration = 5min;
 
 }  // namespace
 
@@ -45,45 +41,27 @@ void SeederRegistry::assess_seeders(TimePoint now, const ReplicatedSegment& segm
   }
 }
 
-void SeederRegistry::reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit) {
+void SeederRegistry::replace_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit) {
+  // A slow link has no room for the backlog of new fed seeders.
+  if (is_uplink_limited() && has_recent_commit) return;
   std::vector<Registration*> holders;
   std::vector<Registration*> late_seeders;
   for (auto& [source, registration] : registrations_) {
     if (registration.is_fed)
       (registration.holds_segment(epoch, segment) ? holders : late_seeders).push_back(&registration);
   }
-  const Duration duration = is_feed_throttled() ? kThrottledSuspensionDuration : kFeedSuspensionDuration;
+  const Duration duration = is_uplink_limited() ? kThrottledSuspensionDuration : kFeedSuspensionDuration;
   const auto replace_seeder = [&](Registration* registration) {
     if (feed_limit_ < direct_count_) registration->feed_resume_time = now + duration;
   };
-  // Small seeders copy slowly, so fewer feeds cost them more than a short congestion does.
-  const bool is_stall_persistent = !has_recent_commit || now - throttle_time_ < kThrottleRetentionDuration;
   if (late_seeders.empty()) {
     std::ranges::for_each(holders, replace_seeder);  // They do not pass it on.
-  } else if (!can_pool_copy_ && !(can_pool_forward_ && is_stall_persistent)) {
-    return;
-  } else if (holders.empty() && late_seeders.size() > 1) {
-    // The publisher's own link is the likely cause.
-    if (!can_pool_copy_ && now - throttle_cancel_time_ < kStallRecurrenceInterval)
-      next_throttle_cancel_time_ = now + kThrottleRetentionDuration;
-    throttle_time_ = now;
-    feed_throttle_.set_limit(now,
-                             (static_cast<int>(late_seeders.size()) + kFeedReductionFactor - 1) / kFeedReductionFactor);
-  } else if (!holders.empty() || !has_recent_commit) {
+  } else if ((can_pool_copy_ && !holders.empty()) || !has_recent_commit) {
     std::ranges::for_each(late_seeders, replace_seeder);
   }
 }
 
-bool SeederRegistry::try_cancel_throttle(TimePoint now) {
-  if (!is_feed_throttled() || now < next_throttle_cancel_time_) return false;
-  reset_progress();
-  throttle_time_ = throttle_cancel_time_ = now;
-  return true;
-}
-
 void SeederRegistry::reset_progress() {
-  feed_throttle_ = {};
-  throttle_time_ = throttle_cancel_time_ = next_throttle_cancel_time_ = kDistantPast;
   for (auto& [source, registration] : registrations_) {
     set_required_timely_count(registration, 0);
     registration.late_start_time = kNever;
@@ -94,6 +72,15 @@ void SeederRegistry::reset_progress() {
 int SeederRegistry::count_holders(SegmentNumber epoch, SegmentNumber segment) const {
   return static_cast<int>(std::ranges::count_if(
       registrations_, [&](const auto& entry) { return entry.second.holds_segment(epoch, segment); }));
+}
+
+bool SeederRegistry::has_late_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment) const {
+  int late_count = 0;
+  for (const auto& [source, registration] : registrations_) {
+    late_count += registration.is_fed && !registration.holds_segment(epoch, segment) &&
+                  !registration.is_route_silent(now) && now - registration.session_start_time >= kMaxLateFeedDuration;
+  }
+  return late_count > 0 && 3 * late_count >= fed_count_;
 }
 
 bool SeederRegistry::has_responsive_seeders(TimePoint now) const {

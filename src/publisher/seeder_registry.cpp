@@ -87,6 +87,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   reply.is_fed = is_fed;
   // After its start or a silence, the others may simply not have registered yet.
   reply.needs_relays = direct_count_ < kMinHolderCount && now - contact_start_time_ >= kFastHeartbeatInterval;
+  reply.is_uplink_limited = is_uplink_limited();
   reply.fed_count = static_cast<std::uint16_t>(std::min(fed_count_, UINT16_MAX));
   reply.heartbeat_interval = registration.heartbeat_interval;
   reply.member_endpoint = registration.member_endpoint;
@@ -145,12 +146,10 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   }
   const DataRate mean_cap = total_cap / std::max(1, live_count_);
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
-  can_pool_forward_ = can_forward_stream(mean_cap, stream_rate);
-  cap_feed_limit_ = compute_feed_limit(config_.upload_cap, stream_rate, mean_cap, has_backlog);
-  feed_limit_ = std::min(cap_feed_limit_, feed_throttle_.get_limit(now));
+  feed_limit_ = compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.
   const int limit = is_regaining_contact() ? std::clamp(fed_count_, 1, feed_limit_) : feed_limit_;
-  fed_count_ = select_fed_seeders(registrations_, limit);
+  fed_count_ = select_fed_seeders(registrations_, limit, !is_uplink_limited());
 }
 
 bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {

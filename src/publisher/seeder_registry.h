@@ -30,6 +30,11 @@ class SeederRegistry {
   void await_relayed_seeders(TimePoint now);
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate, bool has_backlog = false);
+  // What the link carries, at most the upload cap. It limits the fed seeders.
+  void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
+  [[nodiscard]] bool is_uplink_limited() const {
+    return uplink_rate_ < config_.upload_cap && feed_limit_ < direct_count_;
+  }
 
   // For the ProgressMonitor; these are in seeder_progress.cpp.
   // Marks the seeders that are late with a segment that still awaits its quorum.
@@ -37,18 +42,17 @@ class SeederRegistry {
   // Call it once for each published segment, when its acknowledgements are due.
   void assess_seeders(TimePoint now, const ReplicatedSegment& segment);
   // For a `segment` that does not reach three seeders.
-  void reduce_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit);
-  // Feeds all seeders again, unless that has recently stalled a pool of small seeders, whose copies are always slow.
-  bool try_cancel_throttle(TimePoint now);
+  void replace_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit);
   void reset_progress();
-  // Whether it feeds fewer seeders than its cap allows, because of reduce_feeds.
-  [[nodiscard]] bool is_feed_throttled() const { return feed_limit_ < std::min(cap_feed_limit_, direct_count_); }
   [[nodiscard]] int count_holders(SegmentNumber epoch, SegmentNumber segment) const;
+  // Whether a third of the fed seeders lack `segment`, without having just started.
+  [[nodiscard]] bool has_late_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment) const;
   // False while failures or restarts of seeders explain that a segment has under three holders.
   [[nodiscard]] bool has_responsive_seeders(TimePoint now) const;
 
   // Whether it hears no seeder or has too few, and had enough within the last kRetentionDuration.
   [[nodiscard]] bool is_awaiting_seeders(TimePoint now) const;
+  [[nodiscard]] bool can_pool_copy() const { return can_pool_copy_; }
   [[nodiscard]] int get_live_count() const { return live_count_; }
   [[nodiscard]] int get_lagging_count() const { return lagging_count_; }
   [[nodiscard]] int get_fed_count() const { return fed_count_; }
@@ -105,13 +109,8 @@ class SeederRegistry {
   TimePoint next_scan_time_ = kDistantPast;
   int fed_count_ = 0;
   int feed_limit_ = 0;
-  int cap_feed_limit_ = 0;  // Without the throttle.
+  DataRate uplink_rate_ = config_.upload_cap;
   bool can_pool_copy_ = false;
-  bool can_pool_forward_ = false;
-  FeedThrottle feed_throttle_;
-  TimePoint throttle_time_ = kDistantPast;  // When the throttle was last set or cancelled.
-  TimePoint throttle_cancel_time_ = kDistantPast;
-  TimePoint next_throttle_cancel_time_ = kDistantPast;
   TimePoint last_heartbeat_time_ = kDistantPast;
   TimePoint sufficiency_time_ = kDistantPast;  // Of the last heartbeat that found kMinHolderCount seeders live.
   TimePoint contact_start_time_{};             // The end of the last silence from every seeder.

@@ -35,9 +35,10 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publishers.is_origin_responsive;
   // Live fetches would take each segment from a sole holder once for every seeder.
   const bool has_origin = publishers.is_origin_responsive && !awaits_origin;
-  const bool is_spare_only = !publishers.is_origin_responsive && owner_reply != nullptr &&
-                             owner_reply->fed_count >= kMinSufficientFedCount &&
-                             upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
+  const bool is_spare_only =
+      !publishers.is_origin_responsive && owner_reply != nullptr &&
+      owner_reply->fed_count >= (owner_reply->is_uplink_limited ? kMinHolderCount : kMinSufficientFedCount) &&
+      upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
   const bool is_invited = !monitor_.find_invitations(now).empty();
   const bool fetches_live = has_origin || (!is_spare_only && !is_invited);
   // The origin lacks the segments that its predecessor left unpublished.

@@ -46,6 +46,7 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, capped_output_),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       publishers_(config.publishers),
+      delivery_counter_(control_key_, config.upload_cap, config.publishers, capped_output_),
       revocations_(config.key, config.upload_cap, config.revocation_storage, config.entropy,
                    std::bind_front(&Server::send_message, &server_)) {}
 
@@ -71,6 +72,7 @@ void Seeder::receive_datagram(TimePoint now, const Datagram& datagram) {
   advance_time(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kRequest || type == MessageType::kHello) return server_.receive_datagram(now, datagram);
+  delivery_counter_.count_datagram(datagram);
   if (type == MessageType::kCorruptionReport) {
     if (const auto report = server_.accept_corruption_report(now, datagram)) forward_corruption_report(now, *report);
   } else if (is_control_message(datagram.payload)) {
@@ -191,6 +193,8 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     publisher_client_.set_upload_cap(prober_.get_rate());
     monitor_.set_upload_cap(prober_.get_rate());
     update_content(now);
+  } else if (const auto query = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
+    delivery_counter_.answer_query(now, datagram, *query, publisher_client_.get_origin(now) == datagram.source);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   } else if (const auto reminder = decode_control_message<Reminder>(datagram.payload)) {

@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "protocol/node.h"
 #include "replicate/replicator.h"
+#include "seeder/delivery_counter.h"
 #include "seeder/publisher_client.h"
 #include "seeder/viewer_counter.h"
 #include "serve/revocation_exchange.h"
@@ -52,6 +53,7 @@ class Seeder : public Node, private FetchObserver {
   [[nodiscard]] PublisherClient& get_publisher_client() { return publisher_client_; }
   void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
     publishers_ = publishers;
+    delivery_counter_.set_publishers(publishers);
     publisher_client_.set_publishers(now, publishers);
   }
   // For a report that the server of another thread has received.
@@ -110,6 +112,7 @@ class Seeder : public Node, private FetchObserver {
   HolderMonitor monitor_;
   SourceSelector selector_;
   std::vector<Endpoint> publishers_;
+  DeliveryCounter delivery_counter_;
   RevocationExchange revocations_;
   ViewerCounter viewer_counter_{control_key_, capped_output_};
   Denials denials_;

@@ -36,6 +36,11 @@ class PacedOutput final : public TransportBudget {
   // Requires get_burst_time <= `now`. Returns the size in IP bytes.
   DataSize send_burst(TimePoint now, const Burst& burst, int packet_count);
 
+  // Whether the owner can send a full packet now, which no media or queued message needs.
+  [[nodiscard]] bool has_spare_rate(TimePoint now) const {
+    return !has_media_backlog_ && owner_queue_.messages.empty() && get_burst_time(1) <= now;
+  }
+
   // When a lone Status or a handshake reply may be sent. While media waits, they get only a share of the rate.
   [[nodiscard]] TimePoint get_control_time() const;
   void set_media_backlog(bool has_backlog) { has_media_backlog_ = has_backlog; }

@@ -60,6 +60,9 @@ class Server {
   void send_message(TimePoint now, const Endpoint& destination, ByteView message) {
     output_.send_owner_message(now, destination, message);
   }
+  // For an owner that has measured the link itself, which explains the loss that clients report.
+  void restart_capacity_estimate(TimePoint now) { estimator_.restart_estimate(now); }
+  [[nodiscard]] bool has_spare_rate(TimePoint now) const { return output_.has_spare_rate(now); }
 
   [[nodiscard]] ProcessId get_process_id() const { return process_id_; }
   [[nodiscard]] PacedOutput& get_output() { return output_; }

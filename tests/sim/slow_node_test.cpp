@@ -103,16 +103,25 @@ TEST(SlowNodeTest, OnlyPublisherFeedsFewerSmallSeedersOverASlowUplink) {
   expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/10, /*uplink_mbps=*/20), 10);
 }
 
-// Expected failure: the publisher keeps feeding all seeders if their mean cap is under 1.5 times the stream's rate.
-TEST(SlowNodeTest, KnownIssueSlowUplinkStopsAPoolWithCapsNearTheStreamRate) {
-  const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/20);
+TEST(SlowNodeTest, SlowUplinkFeedsAPoolWithCapsNearTheStreamRate) {
+  expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/20), 10);
+}
+
+TEST(SlowNodeTest, UplinkForOneCopySustainsTheStream) {
+  expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/25, /*uplink_mbps=*/6), 10);
+}
+
+// Expected failure: a fed seeder gets the whole stream, so one with a cap below its rate cannot pass it on.
+TEST(SlowNodeTest, KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate) {
+  const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/6);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
 }
 
-// Expected failure: an uplink that carries only one copy of the stream does not sustain publication to 12 seeders.
-TEST(SlowNodeTest, KnownIssueUplinkForOneCopySkipsMostSegments) {
-  const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/25, /*uplink_mbps=*/6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
+TEST(SlowNodeTest, RandomLossIsNotTakenForASlowUplink) {
+  const SimulationResult result = simulate_pool(
+      false, 3, R"({action = "set_link", target = "publisher", at_s = 7.4, loss_percent = 30, rtt_ms = 60})");
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+  EXPECT_THAT(collect_log(result, 0), testing::Not(HasSubstr("the uplink delivers")));
 }
 
 TEST(SlowNodeTest, PublishersDoNotAlternateWhenNeitherCanPublish) {
@@ -147,12 +156,11 @@ TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(result.find_events<PublishedEvent>(0).back().second.holder_count, 5), "");
 }
 
-// Expected failure: a stalled publisher yields without knowing whether the standby's uplink carries the stream.
-TEST(SlowNodeTest, KnownIssueShortStallHandsTheStreamToASlowStandby) {
+TEST(SlowNodeTest, ShortStallDoesNotHandTheStreamToASlowStandby) {
   const SimulationResult result = simulate_pool(true, 3, R"(
       {action = "set_link", target = "standby", at_s = 1, uplink_mbps = 1},
       {action = "set_link", target = "publisher", at_s = 7.1, duration_s = 2.3, uplink_mbps = 1})");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.total.skipped_segments, 0), "");
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
 }
 
 TEST(SlowNodeTest, SlowPublishersDoNotYieldForTheirOwnProbes) {

@@ -122,6 +122,7 @@ TEST(ControlMessageTest, UplinkProbeHasAnySizeUpToADatagram) {
   expect_authenticated_round_trip(answer);
   EXPECT_EQ(encode_bytes(answer).size(), UplinkProbe::kMinSize);
   expect_authenticated_round_trip(UplinkProbe{.padding_size = kPacketSize - UplinkProbe::kMinSize});
+  expect_authenticated_round_trip(DeliveryCount{DeliveryCount::Kind::kAnswer, 1, TimePoint{2s}, DataSize{3}});
 }
 
 TEST(ControlMessageTest, LargestReplyFitsARelay) {
