@@ -9,7 +9,7 @@ of the first run, any lag below 20 s made the second a copy.
 **Fix.** A sender that starts after its predecessor has stopped is a copy only up to the documented lag of 1 s, plus
 250 ms for jitter. Senders that were active at the same time are still aligned at a larger lag.
 
-**Cost.** A real copy that starts that late and lags further repeats media, after a discontinuity.
+**Cost.** A real copy that starts that late and lags further [repeated media](bug-late-copy-repeats-media.md).
 
 **Tests.** `FeedCopyTest.RestartWithTheSameClipIsNoCopyAlthoughTheFirstRunLacksItsStart`, and
 `LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt` for the other side of the limit.

@@ -80,7 +80,7 @@ class Input::Reader {
       data.runs = loss_detector_.take_runs(data.is_end ? kNever : data.horizon);
     }
     for (PacketRun& run : data.runs) forward_run(std::move(run));
-    report_held_media();
+    report_held_media(std::max(data.held_media_time, loss_detector_.get_last_media_time()));
     input_time_ = std::max(input_time_, std::min(data.horizon, loss_detector_.get_hold_time()));
     if (data.is_end) {
       segmenter_.append_packets(input_time_, gate_.flush_queue({}).packets);
@@ -106,8 +106,7 @@ class Input::Reader {
   }
 
   // Within a gap the input counts as idle, so that a standby takes over.
-  void report_held_media() {
-    const TimePoint time = loss_detector_.get_last_media_time();
+  void report_held_media(TimePoint time) {
     if (segmenter_.is_in_gap() || time < std::max(last_media_time_, hold_report_time_) + kHoldReportInterval) return;
     hold_report_time_ = time;
     context_.handle_event(InputHold{time});

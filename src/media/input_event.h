@@ -33,7 +33,7 @@ struct InputGap {
 // sender sent.
 struct InputLoss {};
 
-// Media has arrived, and waits until later packets confirm that nothing is missing before it.
+// Media has arrived, and waits for a missing packet, or until later packets confirm that none is missing.
 struct InputHold {
   TimePoint arrival_time{};
 };

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxSenderCount = 8;
 constexpr Duration kMinRestartDuration = 300ms;
 constexpr Duration kMaxCopyLag = 1s;
 constexpr Duration kMaxCopyJitter = 250ms;
+constexpr Duration kMaxLateCopyLag = 12s;  // The same limit as between the feeds of two publishers.
 
 }  // namespace
 
@@ -49,6 +50,7 @@ void Feed::receive_message(const SenderMessage& message, const std::optional<Rtp
   senders_.emplace(message.sender, rtp_packet ? rtp_packet->ssrc : 0);
   last_message_time_ = message.arrival_time;
   if (rtp_ && rtp_packet) {
+    if (rtp_media_detector_.read_packets(rtp_packet->payload)) rtp_media_time_ = message.arrival_time;
     rtp_->receive_packet(message.arrival_time, *rtp_packet);
     process_timeouts(message.arrival_time);
   } else {
@@ -76,9 +78,13 @@ TimePoint Feed::get_alignment_time() const {
 }
 
 void Feed::continue_from(const Feed& previous) {
-  // An encoder that restarts with the same file sends the same bytes again. Only the lag tells it from a copy that
-  // starts to arrive after `previous` has stopped, because the start of `previous` may be missing.
-  const Duration max_lag = has_overlap(previous) ? Duration::max() : kMaxCopyLag + kMaxCopyJitter;
+  // An encoder that restarts with the same file sends the same bytes again. Its lag is about the time between the
+  // starts of both feeds, either of which may lack its first datagrams. A copy starts within the stream, and so lags
+  // less.
+  const Duration tolerance = kMaxCopyLag + kMaxCopyJitter;
+  const Duration restart_lag = first_media_time_ - std::min(previous.first_media_time_, first_media_time_);
+  const Duration max_lag =
+      has_overlap(previous) ? Duration::max() : std::clamp(restart_lag - tolerance, tolerance, kMaxLateCopyLag);
   const bool is_replay = !has_overlap(previous) && index_.has_same_start(previous.index_) &&
                          first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
   const auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);

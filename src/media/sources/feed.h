@@ -50,6 +50,10 @@ class Feed {
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // The arrival time of the oldest message that is not yet in the queue, or kNever.
   [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
+  // See SourceData::held_media_time.
+  [[nodiscard]] TimePoint get_held_media_time() const {
+    return get_horizon() == kNever ? kDistantPast : rtp_media_time_;
+  }
   [[nodiscard]] Duration get_max_wait(TimePoint time) const { return rtp_ ? rtp_->get_max_wait(time) : Duration{}; }
   [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
   // Whether both had media at the same time, and so are not one sender that restarted or changed its address.
@@ -68,6 +72,8 @@ class Feed {
   std::set<std::pair<std::string, std::uint32_t>>
       senders_;  // Addresses and SSRCs. Copies may differ in both (RFC 7198).
   std::optional<RtpReceiver> rtp_;
+  MediaDetector rtp_media_detector_;  // Reads the packets in the order of their arrival.
+  TimePoint rtp_media_time_ = kDistantPast;
   DuplicateFilter duplicate_filter_;
   PacketFramer framer_;
   Bytes first_fragment_;  // The bytes before the first whole packet.

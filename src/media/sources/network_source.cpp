@@ -28,6 +28,7 @@ SourceData NetworkSource::read_data(Duration timeout) {
   const auto take_runs = [&] {
     if (!has_current_feed_) return;
     feeds_.front().take_runs(data.runs);
+    data.held_media_time = feeds_.front().get_held_media_time();
     data.discarded_size += feeds_.front().take_discarded_size();
   };
   take_runs();

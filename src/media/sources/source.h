@@ -9,7 +9,8 @@ struct SourceData {
   std::vector<PacketRun> runs;
   // All input that arrived before this time has been returned. It lags while there is a backlog.
   TimePoint horizon = kDistantPast;
-  std::size_t discarded_size = 0;  // Bytes that belong to no whole packet.
+  TimePoint held_media_time = kDistantPast;  // The latest arrival of media, if packets wait for a missing one.
+  std::size_t discarded_size = 0;            // Bytes that belong to no whole packet.
   bool is_end = false;
 };
 

@@ -163,6 +163,12 @@ void InputLossDetector::check_frame(const Frame& frame) {
 }
 
 void InputLossDetector::advance_window(PidState& state, TsPacket packet, bool is_media) {
+  // A pause of over a frame within a PES packet may be a loss of 16 packets, which only its declared length can show.
+  if (!packet.starts_unit() && !state.window.is_complete && state.window.loss_index == kNoIndex &&
+      last_ingest_time_ - state.window.start_time > kMinPauseVariation + kPauseJitter &&
+      length_checker_.has_unconfirmed_length(packet.get_pid())) {
+    return;
+  }
   Window window = open_window();
   if (packet.starts_unit() && state.window.start_time != kDistantPast && state.window.loss_index == kNoIndex) {
     state.pauses.push_back(window.start_time - state.window.start_time);

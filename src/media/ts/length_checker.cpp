@@ -43,6 +43,12 @@ std::optional<bool> LengthChecker::is_pes_complete(std::uint16_t pid) const {
   return remaining_size < 0 ? std::nullopt : std::optional(remaining_size == 0);
 }
 
+bool LengthChecker::has_unconfirmed_length(std::uint16_t pid) const {
+  const auto entry = pes_states_.find(pid);
+  return entry != pes_states_.end() && entry->second.match_count >= kMinMatchCount &&
+         entry->second.remaining_size.value_or(0) != 0;
+}
+
 void LengthChecker::record_discontinuity() {
   for (auto& [pid, state] : pes_states_) state.remaining_size.reset();
   for (auto& [pid, state] : pcr_states_) state.pcr.reset();

@@ -20,6 +20,8 @@ class LengthChecker {
   Result read_packet(TsPacket packet);
   // Whether the latest PES packet on `pid` has ended, if its length tells.
   [[nodiscard]] std::optional<bool> is_pes_complete(std::uint16_t pid) const;
+  // Whether that packet declares a reliable length, and has another one so far.
+  [[nodiscard]] bool has_unconfirmed_length(std::uint16_t pid) const;
   // Forgets the open PES packets and PCR intervals, so that a known loss or splice is not reported again.
   void record_discontinuity();
 

@@ -7,7 +7,7 @@
 namespace braidcast {
 namespace {
 
-constexpr Duration kMarkerLifetime = 10s;
+constexpr Duration kMarkerLifetime = 12s;  // The longest lag of a copy.
 constexpr Duration kMaxLagVariation = 500ms;
 
 }  // namespace

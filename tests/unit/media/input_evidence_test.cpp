@@ -414,6 +414,24 @@ TEST_F(FeedCopyTest, LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt) 
   }
 }
 
+TEST_F(FeedCopyTest, LateCopyThatStartsWithinTheStreamAfterTheFirstSenderStopsRepeatsNothing) {
+  encode_until(18s);
+  const Datagrams originals = datagrams;
+  for (const Duration lag : {1500ms, 3000ms, 11'900ms}) {
+    SCOPED_TRACE(testing::Message() << "lag_ms=" << lag / 1ms);
+    datagrams = originals;
+    datagrams.erase(find_datagram(14'500ms), datagrams.end());
+    add_copy(originals, 14'700ms - lag, lag);
+    expect_exact_delivery(join_datagrams(originals));
+  }
+}
+
+TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheSecondRunLacksItsStart) {
+  encode_until(4s);
+  add_copy(Datagrams(datagrams), 1s, 4100ms);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+}
+
 TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {
   while (time < 4s) {
     encode_until(time + 40ms);
@@ -457,6 +475,23 @@ TEST_F(RtpRecoveryTest, NewFasterPathRepairsLossesFromItsFirstPacket) {
   for (const Duration loss_time : {2400ms, 2600ms}) datagrams.erase(find_datagram(loss_time));
   add_copy(originals, 2400ms, -400ms);
   expect_exact_delivery(source);
+}
+
+TEST_F(RtpRecoveryTest, MediaThatWaitsForTheSlowerPathIsAnnounced) {
+  encode_until(4s);
+  add_rtp_headers(datagrams);
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(2s));
+  add_copy(originals, 0s, 450ms);
+  ScriptedSource source;
+  for (const TimedDatagram& datagram : datagrams) source.add_message(datagram.time, datagram.sender, datagram.bytes);
+  std::set<TimePoint> held_media_times;
+  for (SourceData data; data.horizon < TimePoint{5s}; data = source.read_data(10ms)) {
+    if (data.held_media_time > TimePoint{1s}) held_media_times.insert(data.held_media_time);
+  }
+  for (Duration frame_time = 2s; frame_time < 2450ms; frame_time += 40ms)
+    ASSERT_TRUE(held_media_times.contains(TimePoint{frame_time})) << "frame_time_ms=" << frame_time / 1ms;
+  EXPECT_LE(*held_media_times.rbegin(), TimePoint{2450ms});
 }
 
 TEST_F(RtpRecoveryTest, FirstPacketMayArriveLate) {
@@ -507,12 +542,17 @@ TEST_F(ConstantRateTest, DuplicatedNullPacketsAreDiscarded) {
 // unchanged, so it cannot report the fault of the first.
 class UndetectableFaultTest : public InputEvidenceTest {
  protected:
-  // Encodes 2 s. `removed_size` bytes are taken from the middle of one picture before it is multiplexed.
-  void encode_clip(std::ptrdiff_t removed_size) {
+  // Returns the datagrams so far.
+  Datagrams restart_encoder() {
     random = Random(1);
     builder = {};
-    datagrams.clear();
     time = 0s;
+    return std::exchange(datagrams, {});
+  }
+
+  // Encodes 2 s. `removed_size` bytes are taken from the middle of one picture before it is multiplexed.
+  void encode_clip(std::ptrdiff_t removed_size) {
+    restart_encoder();
     picture_size = 5000;
     encode_until(kFaultTime);
     Bytes picture = encode_picture(false);
@@ -550,6 +590,21 @@ TEST_F(UndetectableFaultTest, KnownIssueLossOf16PacketsOnPlainUdpIsNotReported) 
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
 }
 
+TEST_F(UndetectableFaultTest, LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWithALaterStartOfIt) {
+  encode_until(2s);
+  datagrams.erase(find_datagram(120ms) - 1);
+  const Datagrams received = restart_encoder();
+
+  audio_interval = 1ms;  // Sends no audio.
+  encode_until(120ms);
+  draw_bytes(300);
+  audio_interval = 200ms;
+  builder.counters[builder.audio_pid] = 2;  // A counter may start at any value.
+  encode_until(2s);
+  EXPECT_TRUE(datagrams == received);
+  expect_exact_delivery(join_datagrams(datagrams));
+}
+
 // Expected failure: no earlier packet of that PID gives its counter a value to continue.
 TEST_F(UndetectableFaultTest, KnownIssueLossOfTheFirstPacketsOfAPidIsNotReported) {
   encode_until(2s);
@@ -558,12 +613,51 @@ TEST_F(UndetectableFaultTest, KnownIssueLossOfTheFirstPacketsOfAPidIsNotReported
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
 }
 
+TEST_F(UndetectableFaultTest, SwapOfDatagramsWithoutACommonPidEqualsAnIntactStreamWithAnotherInterleaving) {
+  encode_until(3s);
+  std::swap(find_datagram(kFaultTime)[-1].bytes, find_datagram(kFaultTime)->bytes);
+  const Datagrams received = restart_encoder();
+
+  encode_until(kFaultTime - 40ms);
+  send_packets(builder.build_pes(builder.video_pid, time + clock_offset, encode_picture(false)));
+  const Bytes audio = builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300));
+  const Bytes video = builder.build_pes(builder.video_pid, kFaultTime + clock_offset, encode_picture(false));
+  send_packets(ByteView(video).first(4 * kTsPacketSize));
+  time = kFaultTime;
+  send_packets(audio);
+  send_packets(ByteView(video).subspan(4 * kTsPacketSize));
+  time += 40ms;
+  encode_until(3s);
+  EXPECT_TRUE(datagrams == received);
+  expect_exact_delivery(join_datagrams(datagrams));
+}
+
 // Expected failure: both orders of an audio and a video datagram are valid multiplexes.
 TEST_F(UndetectableFaultTest, KnownIssueSwapOfDatagramsWithoutACommonPidIsNotReported) {
   encode_until(3s);
   const SourceStream source(join_datagrams(datagrams));
   std::swap(find_datagram(kFaultTime)[-1].bytes, find_datagram(kFaultTime)->bytes);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+TEST_F(UndetectableFaultTest, DuplicateOfTablesWithConstantCountersEqualsAnIntactStreamThatRepeatsThem) {
+  separates_tables = true;
+  const auto encode_stream = [&](bool repeats_tables) {
+    const auto reset_counters = [&] { builder.counters[kPatPid] = builder.counters[builder.pmt_pid] = 0; };
+    while (time < 3s) {
+      reset_counters();
+      if (repeats_tables && time == 1400ms) send_packets(builder.build_tables());
+      reset_counters();
+      encode_until(time + 200ms);
+    }
+  };
+  encode_stream(false);
+  datagrams.insert(find_datagram(1400ms), *find_datagram(1400ms));
+  const Datagrams received = restart_encoder();
+
+  encode_stream(true);
+  EXPECT_TRUE(datagrams == received);
+  expect_exact_delivery(join_datagrams(datagrams));
 }
 
 // Expected failure: with constant counters, the muxer itself repeats that datagram.
@@ -576,6 +670,24 @@ TEST_F(UndetectableFaultTest, KnownIssueDuplicateOfTablesWithConstantCountersIsP
   const SourceStream source(join_datagrams(datagrams));
   datagrams.insert(find_datagram(1400ms), *find_datagram(1400ms));
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
+}
+
+// No wait suffices in general: the next packet of a sparse PID may follow the deadline of the segment with the hole.
+TEST_F(UndetectableFaultTest, LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle) {
+  const auto encode_stream = [&](std::initializer_list<Duration> subtitle_times) {
+    for (const Duration subtitle_time : subtitle_times) {
+      encode_until(subtitle_time);
+      send_packets(builder.build_pes(0x100, time + clock_offset, Bytes(100)));
+    }
+    encode_until(8s);
+  };
+  encode_stream({400ms, 1400ms, 2400ms});
+  datagrams.erase(find_datagram(2400ms));
+  const Datagrams received = restart_encoder();
+
+  encode_stream({400ms, 1400ms});
+  EXPECT_TRUE(datagrams == received);
+  expect_exact_delivery(join_datagrams(datagrams));
 }
 
 // Expected failure: the counter jumps after kMaxHoldDuration, when the segment with the hole is already published.
@@ -597,6 +709,21 @@ TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
   }
   encode_until(5s);
   EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
+}
+
+TEST_F(UndetectableFaultTest, LossOfWholePicturesEqualsAnIntactStreamWithASplice) {
+  audio_interval = 1s;
+  table_interval = 1s;
+  picture_size = 2850;  // 16 packets.
+  encode_until(3s);
+  datagrams.erase(find_datagram(1200ms), find_datagram(1480ms));
+  const Datagrams received = restart_encoder();
+
+  encode_until(1200ms);
+  for (; time < 1480ms; time += 40ms) encode_picture(false);  // Removed before the muxer.
+  encode_until(3s);
+  EXPECT_TRUE(datagrams == received);
+  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(840ms));  // The previous picture may lack its end.
 }
 
 // Expected failure: frame_num and the timestamps skip as they do after a loss of 16 packets.

@@ -1,7 +1,6 @@
 #include "media/ts/input_loss_detector.h"
 
 #include <bitstream/mpeg/aac.h>
-#include <gtest/gtest-spi.h>
 
 #include "segmenter_fixture.h"
 
@@ -146,17 +145,17 @@ TEST_F(HiddenLossTest, AudioTimestampsShowALostPesPacket) {
 TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
   send_audio(165);
   end_input();
-  // The loss may lie on either side of the keyframe at 1.92 s, which separates the two PES packets.
-  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 2));
-  EXPECT_THAT(recorder.gaps, ElementsAre(1ms, 1ms));
-  EXPECT_EQ(recorder.segments.at(1).duration, 920ms);
+  // Each frame from the pause of the audio to its next PES packet is a keyframe, and a packet may be missing before it.
+  const std::set damaged_indexes(recorder.damaged_indexes.begin(), recorder.damaged_indexes.end());
+  EXPECT_THAT(damaged_indexes, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  EXPECT_EQ(recorder.gaps, std::vector<Duration>(8, 1ms));
+  EXPECT_EQ(recorder.segments.at(1).duration, 680ms);
   EXPECT_EQ(recorder.segments.at(2).duration, 40ms);
 }
 
-// Expected failure: the audio packets after the loss have matching counters, and are passed on before their PES ends.
-TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleWithinAnInterleavedPesPacket) {
+TEST_F(HiddenLossTest, GapCoversTheHoleWithinAnInterleavedPesPacket) {
   send_audio(165);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(recorder.segments.at(1).duration, 810ms), "duration");
+  EXPECT_LT(recorder.segments.at(1).duration, 810ms);
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

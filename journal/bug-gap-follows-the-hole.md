@@ -1,0 +1,16 @@
+# On plain UDP, a gap could follow the hole
+
+Found by reading, with the fix for [played losses](bug-input-loss-played.md).
+
+**Cause.** The evidence for a loss arrived after the segment with the hole had been passed on.
+
+| loss | outcome |
+| --- | --- |
+| 16 packets within a PES packet that spans frames | Fixed. After a pause of over 50 ms within a PES packet of declared length, its counter confirms nothing until the length fits. Waiting for every such packet would delay most cuts of a constant-rate multiplex. |
+| a subtitle | No wait suffices. Until the next subtitle, which may follow the deadline, the datagrams equal those of an intact stream. |
+| a whole audio PES packet, sent early and just before a cut | Open. Only a wait for audio at every cut covers it, and [half of that wait](bug-udp-hold-delays-publication.md) already cost viewers with a short live delay 14 of 22 segments. The publisher does not know their delay. |
+
+A splice without an IDR picture stays a gap, because it equals a loss of whole pictures of 16 packets each.
+
+**Tests.** `HiddenLossTest.GapCoversTheHoleWithinAnInterleavedPesPacket`. Each `UndetectableFaultTest` with `EqualsAnIntactStream`
+in its name multiplexes a second source that gives the same datagrams at the same times.
