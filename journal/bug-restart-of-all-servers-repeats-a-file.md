@@ -8,7 +8,14 @@ Found by trying variants of the takeover fixes on real processes.
 
 **Fix.** A viewer whose commits are overdue answers such a seeder's Welcome with a Reminder too. That costs one datagram for each Welcome.
 
-**What remains.** A publisher that starts within about 2 s of the failure, or before any viewer has reconnected, precedes the
-Reminder. Waiting for it would delay the start of every stream.
+A publisher that started within about 2 s of the failure still preceded the Reminder. One on a file now waits up to 3 s
+for it, if it has a saved epoch and the seeders know none.
 
-**Tests.** `SuccessionTest.ViewersTellARestartedPoolWhereTheStreamHasStopped` and `KnownIssueImmediateRestartOfAllServersRepeatsAFile`.
+**Cost.** With used keys and a new pool that no viewer waits for, a file starts 2.7 s later.
+
+**What remains.** A publisher without a saved epoch does not wait, because that would delay every first stream. Nor does one
+on a live feed, which would lose media or add delay. A viewer that is cut off for those 3 s comes too late. Saving each commit
+on disk was rejected untried: a file that is started again for a new audience would begin in its middle.
+
+**Tests.** `SuccessionTest.ViewersTellARestartedPoolWhereTheStreamHasStopped`, `ImmediateRestartOfAllServersContinuesAFile` and
+`KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile`.

@@ -10,8 +10,12 @@ finished before the segmenter did. The search by position also accepted any iter
 
 **Fix.** Such segments count. A match by position must be within 20 ms; otherwise the search by timestamp decides.
 
-**Still open.** Earlier media that lasts a whole number of iterations to within 20 ms, and the second change of publisher.
-Both need the position in the file in each commit, which is a change of the wire format.
+**Second fix.** That left earlier media of a whole number of iterations, and the second change of publisher, for which the
+epoch's length says nothing. Each commit now has the position of its input's first byte, which a live copy inherits. The
+search starts there, at any size of the file, and the count of segments is gone.
 
-**Tests.** `SuccessionTest.LoopedFileOmitsNoIterationAfterAnEarlierStream`, and the expected failures
-`KnownIssueEarlierStreamOfExactlyOneIterationCostsAnIteration` and `KnownIssueSecondSuccessorRepeatsALoopedFileAfterAnEarlierStream`.
+**Cost.** A commit with a history has 8 bytes more, and one whose input did not begin the timeline now needs a history:
+193 bytes instead of 161. If only a live feed that began in a later iteration has been published, nothing tells which.
+
+**Tests.** `SuccessionTest.LoopedFileOmitsNoIterationAfterAnEarlierStream`, `EarlierStreamOfExactlyOneIterationCostsNoIteration`
+and `SecondSuccessorContinuesALoopedFileAfterAnEarlierStream`.

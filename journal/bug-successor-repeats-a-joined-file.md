@@ -15,7 +15,7 @@ Every pass reads the descriptor that was opened at the start.
 
 **Cost.** An unrelated file is read for 128 MiB, or up to the stream's position and timestamp, before it starts. Reading all of
 it was rejected, because that would delay every large file after an unfinished stream. A that follows B plays from its start. A
-looped file can still continue in the wrong iteration if its timeline began before it and it has changed publishers already.
+looped file needed [further fixes](bug-successor-omitted-iterations.md).
 
 **Tests.** `SuccessionTest.FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream`,
 `LoopedFileContinuesInTheSameIterationAfterAnEarlierStream`, `FileThatAnotherHasReplacedPlaysFromItsStart`, and

@@ -24,6 +24,9 @@ follow the newest commit's, within 12 s of the expected ones, for the same clock
 of its paths, the successor sees the same times and 10 s are missing, so arrival times would hide 8 s. Only a late clock that
 began after the failure counts as a restarted encoder (`RestartTest`). The rest is
 `SuccessionTest.KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap`.
+`EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservations` runs both histories: the successor has the same input, and
+the commits differ only in the digests of bytes that it never receives. A signed hash of the tables or parameter sets would not
+separate two encoders with the same settings, which a backup usually has.
 
 **Tests.** `SuccessionTest.NewPublisherOnALaterFeedRepeatsNothing`, `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished`,
 `GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps`, `RandomPublishersOfOneSourcePlayOrReportEachFrameOnce`, and

@@ -13,7 +13,7 @@ constexpr Duration kMaxUnpacedDuration = 8s;
 // Beyond this size, the search ends once it has passed the stream's position and timestamp. Reading all of a large
 // unrelated file would delay its start.
 constexpr InputOffset kMinSearchSize = 128 << 20;
-// If a file began the timeline, only its segments without a frame shift the positions, by a millisecond each.
+// Between two readers of one file, only segments without a frame shift the positions, by a millisecond each.
 constexpr Duration kMaxPositionError = 20ms;
 
 bool is_same_offset(std::optional<Duration> first, std::optional<Duration> second) {
@@ -57,7 +57,7 @@ void FileFollower::follow_match() {
 
 void FileFollower::begin_search() {
   state_ = State::kSearchingByPosition;
-  position_offset_ = 0s;
+  position_offset_ = locator_.get_newest_commit()->history.input_origin;
   early_match_offset_.reset();
   search_start_position_ = buffer_.get_finished_position();
   needs_restart_ = buffer_.get_begin_offset() > 0;
@@ -85,12 +85,12 @@ bool FileFollower::accept_match(const CommitLocator::Record& anchor) {
       std::ranges::none_of(buffer_.get_segments(), has_same_clock)) {
     return false;
   }
-  // A match near the stream's position may be another iteration of a looped file.
-  if (state_ == State::kSearchingByPosition) return abs(anchor.location.value().position_offset) < kMaxPositionError;
+  // A match near the signed origin may be another iteration of a looped file.
+  const Duration origin_error = anchor.location.value().position_offset - commit.history.input_origin;
+  if (state_ == State::kSearchingByPosition) return abs(origin_error) < kMaxPositionError;
   if (state_ != State::kSearchingByTimestamp) return true;
-  // The epoch has more segments than the file up to here, so a later repetition of these bytes fits better.
-  if (buffer_.get_segment_and_gap_count() < commit.descriptor.segment - commit.descriptor.epoch)
-    early_match_offset_ = position_offset_;
+  // The published input is longer than the file up to here, so a later repetition of these bytes fits better.
+  if (origin_error >= kMaxPositionError) early_match_offset_ = position_offset_;
   return !is_same_offset(early_match_offset_, position_offset_);
 }
 

@@ -33,7 +33,7 @@ class FileFollower {
  private:
   enum class State : std::uint8_t {
     kUnrelated,             // The file lacks the stream, and plays like a live feed.
-    kSearchingByPosition,   // The timeline may have begun with the file's first byte.
+    kSearchingByPosition,   // The published input may have begun with the file's first byte.
     kSearchingByTimestamp,  // It may have begun within the file, or before it.
     kSeekingEarlyMatch,     // That search has read beyond its best match.
     kFollowing,

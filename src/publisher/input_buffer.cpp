@@ -15,8 +15,6 @@ constexpr std::size_t kMaxSegmentCount = 128;
 // A later end of a segment, counted from its last chunk, is that of a timeout or of a pause of the process.
 constexpr Duration kMaxFinishDelay = 250ms;
 
-int count_segment_numbers(const InputSegment& segment) { return segment.gap > 0s ? 2 : 1; }
-
 }  // namespace
 
 std::optional<Duration> InputSegment::compute_timestamp_offset(const Commit& commit) const {
@@ -49,7 +47,6 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
   }
   segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
   segment.end_timestamp = end_timestamp;
-  segment_and_gap_count_ += count_segment_numbers(segment);
   segment.flags = split_duration > 0s ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream} : flags;
   if (!segment.media.empty())
     segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);
@@ -68,10 +65,7 @@ void InputBuffer::split_segment(InputOffset offset, Duration position) {
                     .duration = std::max(head->duration - head_duration, kMinSegmentDuration),
                     .flags = {.is_end_of_stream = head->flags.is_end_of_stream},
                     .end_timestamp = std::exchange(head->end_timestamp, 0)};
-  if (!head->is_finished()) {
-    split_duration_ += head_duration;
-    segment_and_gap_count_ += count_segment_numbers(*head);
-  }
+  if (!head->is_finished()) split_duration_ += head_duration;
   head->media.resize(offset - head->offset);
   head->finish_time = tail.media.empty() ? head->arrivals.back().time : tail.get_ingest_time();
   head->duration = head_duration;

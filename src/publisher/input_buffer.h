@@ -61,8 +61,6 @@ class InputBuffer {
   [[nodiscard]] const InputSegment* find_segment(InputOffset offset) const;
   [[nodiscard]] InputOffset get_begin_offset() const { return segments_.empty() ? 0 : segments_.front().offset; }
   [[nodiscard]] InputOffset get_end_offset() const { return segments_.empty() ? 0 : segments_.back().get_end_offset(); }
-  // Since the first byte. Each takes one segment number if it is published.
-  [[nodiscard]] std::uint64_t get_segment_and_gap_count() const { return segment_and_gap_count_; }
   // The end of the last finished segment.
   [[nodiscard]] Duration get_finished_position() const;
   [[nodiscard]] bool has_ended() const { return !segments_.empty() && segments_.back().flags.is_end_of_stream; }
@@ -74,7 +72,6 @@ class InputBuffer {
  private:
   Duration retention_duration_;
   std::deque<InputSegment> segments_;
-  std::uint64_t segment_and_gap_count_ = 0;
   Duration gap_{};             // Before the next segment.
   Duration split_duration_{};  // Of what was split off the segment that the input has yet to finish.
 };

@@ -63,7 +63,8 @@ const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
 void InputSequencer::end_epoch() {
   withdraw_all_segments();
   epoch_ = 0;
-  is_retrying_ = false;
+  is_retrying_ = is_next_commit_late_ = false;
+  delivery_monitor_.end_epoch();
 }
 
 void InputSequencer::locate_commits() {
@@ -100,7 +101,7 @@ void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool ma
 }
 
 void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
-  const CommitLocator::Location location = pending_locations_.extract(commit.descriptor.segment).mapped();
+  const PendingLocation location = pending_locations_.extract(commit.descriptor.segment).mapped();
   locator_.add_commit(commit, location);
   std::erase_if(own_commits_, [&](const Commit& each) {
     return each.descriptor.epoch != epoch_ ||
@@ -110,6 +111,7 @@ void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
   follower_.record_own_timeline(timeline_, position_offset_);
   coverage_.record_commit(commit.descriptor.segment, location.end_offset - commit.media_size, location.end_offset,
                           now - location.ingest_time > config_.max_segment_age);
+  delivery_monitor_.record_commit(now, commit, location.offer_time, std::exchange(is_next_commit_late_, false));
   predecessor_ = make_predecessor(now, commit, std::nullopt);
   is_retrying_ = false;
 }
@@ -120,7 +122,7 @@ void InputSequencer::withdraw_stale_segments(TimePoint now) {
   if (config_.can_pause_input) {
     // A file has no live edge to keep, so its media is offered again under new numbers and deadlines.
     withdraw_all_segments();
-    is_retrying_ = true;
+    is_retrying_ = is_next_commit_late_ = true;
     return;
   }
   pipeline_.discard_segments_before(min_ingest_time);
@@ -139,6 +141,11 @@ bool InputSequencer::has_publishable_input(TimePoint now) const {
   return config_.can_pause_input || std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
            return segment.is_finished() && segment.get_ingest_time() >= get_min_ingest_time(now);
          });
+}
+
+bool InputSequencer::can_keep_deadlines(TimePoint now, std::optional<Duration> clock_offset) const {
+  const Predecessor newest = make_predecessor(now, *locator_.get_newest_commit(), clock_offset);
+  return newest.ingest_time && *newest.ingest_time + newest.commit.duration >= get_min_ingest_time(now);
 }
 
 void InputSequencer::withdraw_all_segments() {
@@ -173,6 +180,15 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const Duration input_position = buffer_.find_segment(point->offset)->position;
   position_offset_ = point->position.value_or(point->offset == 0 ? input_position : 0s) - input_position;
   is_contiguous_ = point->is_contiguous;
+  // A live copy may have joined the predecessor's input at any point.
+  const bool is_live_copy = !config_.can_pause_input && commit != nullptr && locator_.find_anchor(timeline_) != nullptr;
+  pipeline_.set_input_origin(is_live_copy ? std::min(commit->history.input_origin, position_offset_)
+                                          : position_offset_);
+  // A standby offers its predecessor's open segment again too. Viewers that have heard of it skip it at its deadline.
+  if (config_.can_pause_input && is_contiguous_ && predecessor_ && predecessor_->ingest_time) {
+    const TimePoint open_time = *predecessor_->ingest_time + predecessor_->commit.ingest_duration;
+    is_next_commit_late_ |= open_time > start_time_ && open_time < get_min_ingest_time(now);
+  }
   const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
   // A feed that turns out to be no copy must not lose the media that has waited for that comparison.
@@ -219,7 +235,8 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
 void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) {
   const TimePoint finish_time = std::min(std::max(remove_input_lag(segment.finish_time), ingest_time_), now);
   pipeline_.finish_segment(finish_time, segment);
-  pending_locations_[pipeline_.get_next_segment() - 1] = {segment.get_end_offset(), position_offset_, ingest_time_};
+  pending_locations_[pipeline_.get_next_segment() - 1] = {{segment.get_end_offset(), position_offset_, ingest_time_},
+                                                          now};
   // The last segment may be empty.
   offset_ = segment.get_end_offset() + (segment.flags.is_end_of_stream ? 1 : 0);
   is_contiguous_ = true;

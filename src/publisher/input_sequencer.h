@@ -2,6 +2,7 @@
 // through the buffer, so a takeover only moves the offset from which the pipeline is fed.
 #pragma once
 
+#include "publisher/delivery_monitor.h"
 #include "publisher/file_follower.h"
 #include "publisher/input_coverage.h"
 #include "publisher/resume_point.h"
@@ -22,6 +23,7 @@ class InputSequencer {
   InputSequencer(const SequencerConfig& config, SegmentPipeline& pipeline, NodeOutput& output);
 
   [[nodiscard]] InputBuffer& get_buffer() { return buffer_; }
+  [[nodiscard]] DeliveryMonitor& get_delivery_monitor() { return delivery_monitor_; }
   [[nodiscard]] CommitLocator& get_locator() { return locator_; }
   [[nodiscard]] const CommitLocator& get_locator() const { return locator_; }
 
@@ -36,6 +38,7 @@ class InputSequencer {
   // Compares the input with the commits of other publishers, unless it has resumed.
   void locate_commits();
   void restart_input();
+  void record_input_start(TimePoint time) { start_time_ = time; }
   void record_input_end() { follower_.record_input_end(); }
   void withdraw_stale_segments(TimePoint now);
   // Passes new input to the pipeline. The end of the stream waits for `may_end_stream`.
@@ -52,6 +55,9 @@ class InputSequencer {
   [[nodiscard]] bool has_unfed_input() const;
   // Whether the last finished segment of the input could still meet its deadline.
   [[nodiscard]] bool has_publishable_input(TimePoint now) const;
+  // Whether the media after the newest commit could still meet the deadline that an earlier feed adopts from it.
+  // Requires a commit. `clock_offset` is as for begin_epoch.
+  [[nodiscard]] bool can_keep_deadlines(TimePoint now, std::optional<Duration> clock_offset) const;
   // Whether a file is being read up to the end of the stream.
   [[nodiscard]] bool is_seeking() const { return config_.can_pause_input && !has_resumed() && follower_.is_seeking(); }
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const {
@@ -61,6 +67,10 @@ class InputSequencer {
   [[nodiscard]] std::uint64_t get_discarded_size() const { return coverage_.get_missing_size(); }
 
  private:
+  struct PendingLocation : CommitLocator::Location {
+    TimePoint offer_time{};  // When the pipeline got the end of the segment.
+  };
+
   void withdraw_all_segments();
   [[nodiscard]] Predecessor make_predecessor(TimePoint now, const Commit& commit,
                                              std::optional<Duration> clock_offset) const;
@@ -82,6 +92,8 @@ class InputSequencer {
   CommitLocator locator_;
   FileFollower follower_{buffer_, locator_};
   InputCoverage coverage_;
+  DeliveryMonitor delivery_monitor_{config_.max_segment_age};
+  TimePoint start_time_ = kNever;  // Of the input.
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
@@ -97,8 +109,9 @@ class InputSequencer {
   Duration backlog_delay_{};              // That wait, or the predecessor's delay, if it has cost a deadline.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
   bool is_retrying_ = false;
+  bool is_next_commit_late_ = false;  // Its media has missed a deadline under an earlier number.
   // Of the segments that await their quorum, with the signed ingest times.
-  std::map<SegmentNumber, CommitLocator::Location> pending_locations_;
+  std::map<SegmentNumber, PendingLocation> pending_locations_;
 };
 
 }  // namespace braidcast

@@ -29,6 +29,7 @@ void Publisher::record_held_input(TimePoint arrival_time) {
 void Publisher::record_input_arrival(TimePoint arrival_time) {
   if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
   input_.record_arrival(std::max(arrival_time, held_input_time_));
+  sequencer_.record_input_start(input_.first_arrival_time);
 }
 
 void Publisher::append_filler(TimePoint now, TimePoint ingest_time, ByteView packets) {
@@ -73,7 +74,11 @@ void Publisher::update_input_state(TimePoint now) {
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.
   const bool may_skip_to_end =
       input_.has_ended && now - handover_.get_input_end_time() > kMaxCopyLag + 2 * kMaxPublicationDelay;
-  const bool has_lead = locator.has_passed_stream() ? sequencer_.has_publishable_input(now) || may_skip_to_end
+  const auto can_meet_deadline = [&] {
+    return sequencer_.has_publishable_input(now) ||
+           sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
+  };
+  const bool has_lead = locator.has_passed_stream() ? may_skip_to_end || can_meet_deadline()
                                                     : input_.has_ended && locator.has_reached_stream();
   lead_start_time_ =
       has_lead && !locator.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
@@ -128,6 +133,8 @@ void Publisher::begin_shutdown(TimePoint now) {
 }
 
 void Publisher::finish_if_done(TimePoint now) {
+  DeliveryMonitor& delivery_monitor = sequencer_.get_delivery_monitor();
+  delivery_monitor.check_confirmations(now, registry_);
   if (!handover_.is_leaving()) return;
   const RemainingWork work{awaits_publication(now), get_newest_held_segment() != 0,
                            get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
@@ -142,6 +149,10 @@ void Publisher::finish_if_done(TimePoint now) {
     event.error =
         fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
                     sequencer_.get_discarded_size());
+  } else if (input_config_.is_input_finite && event.error.empty() && delivery_monitor.get_late_size() > 0) {
+    event.error =
+        fmt::format("at least {} bytes of the input reached the seeders too late for viewers to fetch them reliably",
+                    delivery_monitor.get_late_size());
   }
   output_.emit_event(std::move(event));
 }

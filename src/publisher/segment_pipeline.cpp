@@ -101,6 +101,7 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
   pending.commit.group = compute_group_position(previous_commit_, pending.commit);
   pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
+  pending.commit.history.input_origin = input_origin_;
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
   unpublished_count_ += std::exchange(discarded_count_, 0);

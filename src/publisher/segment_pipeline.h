@@ -20,6 +20,7 @@ class SegmentPipeline {
   void discard_unpublished_segments();
   // The published segment that the next one follows. At the start of a timeline, the previous stream's end, if any.
   void set_previous_commit(const std::optional<Commit>& commit);
+  void set_input_origin(Duration position) { input_origin_ = position; }
 
   // Requires an epoch. `is_contiguous` says that its bytes continue those of the previous segment.
   void open_segment(TimePoint ingest_time, SegmentNumber timeline, Duration position, bool is_contiguous);
@@ -71,6 +72,7 @@ class SegmentPipeline {
   TimePoint epoch_start_time_ = kNever;
   SegmentNumber next_segment_ = 0;
   std::optional<Commit> previous_commit_;
+  Duration input_origin_{};
   MediaDigest previous_digest_ = 0;  // Of the newest finished segment, which may be unpublished.
   std::optional<SegmentSealer> sealer_;
   Commit open_commit_;

@@ -161,13 +161,16 @@ class SuccessionNetwork {
   void update_publisher(Host& host) {
     const PublisherPlan& plan = plan_.publishers[host.index];
     if (is_due(plan.start_time)) {
-      host.node = std::make_unique<Publisher>(PublisherConfig{.key = sample::kPublisherKey,
-                                                              .entropy = {++start_count_},
-                                                              .unix_time_offset = kUnixTimeOffset,
-                                                              .is_standby = plan.is_standby,
-                                                              .is_input_finite = plan.kind != InputKind::kNetwork,
-                                                              .can_pause_input = plan.kind == InputKind::kFile},
-                                              host);
+      host.node = std::make_unique<Publisher>(
+          PublisherConfig{.key = sample::kPublisherKey,
+                          .entropy = {++start_count_},
+                          .unix_time_offset = kUnixTimeOffset,
+                          .is_standby = plan.is_standby,
+                          .is_input_finite = plan.kind != InputKind::kNetwork,
+                          .can_pause_input = plan.kind == InputKind::kFile,
+                          .saved_epoch = plan.has_saved_epoch ? saved_epoch_ : 0,
+                          .save_epoch = [this](SegmentNumber epoch) { saved_epoch_ = epoch; }},
+          host);
       host.input.emplace(plan, plan_.keyframe_interval);
     }
     if (is_due(plan.kill_time)) host.node.reset();
@@ -224,6 +227,7 @@ class SuccessionNetwork {
   SignatureCache signature_cache_;
   Duration time_ = kStartTime;
   std::uint8_t start_count_ = 0;
+  SegmentNumber saved_epoch_ = 0;
   std::vector<Packet> in_flight_;
   SuccessionResult result_;
   Duration skipped_duration_{};

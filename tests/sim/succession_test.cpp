@@ -137,21 +137,22 @@ TEST(SuccessionTest, LoopedFileOmitsNoIterationAfterAnEarlierStream) {
     EXPECT_EQ(sum_played_duration(simulate_looped_file_restart(delay), 0), 25s) << "delay " << delay / 1ms << " ms";
 }
 
-// Expected failure: the file has the newest segment at the stream's position, as if it had begun the timeline.
-TEST(SuccessionTest, KnownIssueEarlierStreamOfExactlyOneIterationCostsAnIteration) {
-  const Duration played_duration = sum_played_duration(simulate_looped_file_restart(600ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 25s), "played_duration");
+TEST(SuccessionTest, EarlierStreamOfExactlyOneIterationCostsNoIteration) {
+  EXPECT_EQ(sum_played_duration(simulate_looped_file_restart(600ms), 0), 25s);
 }
 
-// Expected failure: neither the position nor the newest epoch's length tells the iteration to the second successor.
-TEST(SuccessionTest, KnownIssueSecondSuccessorRepeatsALoopedFileAfterAnEarlierStream) {
+TEST(SuccessionTest, SecondSuccessorContinuesALoopedFileAfterAnEarlierStream) {
   const PublisherPlan file{.kind = kFile, .input_duration = 21s, .loop_duration = 7s};
   SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file, file}, 45s};
   plan.publishers[1].start_time = 4s;
   plan.publishers[1].kill_time = plan.publishers[2].start_time = 14s;
   plan.publishers[2].kill_time = plan.publishers[3].start_time = 18s;
-  const Duration played_duration = sum_played_duration(simulate_succession(plan), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 21s), "played_duration");
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
+  // The second publisher has a live copy, which it joins in the second iteration.
+  plan.publishers[1].kill_time = 16s;
+  plan.publishers[2] = {.start_time = 12s, .lag = 4400ms, .kill_time = 20s, .input_duration = 21s, .loop_duration = 7s};
+  plan.publishers[3].start_time = 20s;
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
 }
 
 TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
@@ -257,6 +258,18 @@ TEST(SuccessionTest, InputThatIsPastItsDeadlineCausesNoTakeover) {
   EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
 }
 
+TEST(SuccessionTest, StandbyPublishesTheRestOfAnEarlierFeedLongAfterItsEnd) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    for (const Duration lag : {4s, 5s, 6s}) {
+      SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
+      const PublisherPlan standby{.kind = kind, .start_time = lag + 500ms, .is_standby = true};
+      const SuccessionResult result = simulate_succession({{{.lag = lag, .kill_time = lag + 10'500ms}, standby}, 32s});
+      expect_whole_source(result);
+      if (kind == kPipe) expect_clean_end(result, 1);
+    }
+  }
+}
+
 TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePublisher) {
   for (const InputKind kind : {kNetwork, kPipe}) {
     for (const Duration lag : {2000ms, 2200ms, 2400ms, 2600ms, 5000ms}) {
@@ -267,8 +280,9 @@ TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePubl
   }
 }
 
-// Expected failure: the publisher begins a new timeline before any viewer has reminded the seeders.
-TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersRepeatsAFile) {
+// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
+// seeders.
+TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
   const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
 }
@@ -282,7 +296,30 @@ TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
   }
 }
 
-// Expected failure: without common bytes, the successor sees the same as on the earlier copy in the previous test.
+// The successor has encoder 1 in both histories. If its predecessor had a later copy of that, 4 s are missing. If it
+// had another encoder that started 3 s later, 1 s is. Only the digests of bytes that the successor lacks differ.
+TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservations) {
+  const auto collect_commits = [](std::uint32_t first_encoder) {
+    const PublisherPlan predecessor{.lag = 3s, .kill_time = 6400ms, .encoder = first_encoder};
+    const PublisherPlan successor{.start_time = 7s, .encoder = 1};
+    const SuccessionResult result = simulate_succession({{predecessor, successor}, 14s});
+    EXPECT_EQ(result.played_frames.at(0).frame.encoder, first_encoder);
+    std::vector<Commit> commits;
+    for (Commit commit : result.commits) {
+      if (commit.descriptor.epoch != result.commits[0].descriptor.epoch) break;
+      EXPECT_LT(commit.get_end_position(), successor.start_time);
+      commit.digest = commit.previous_digest = 0;
+      commit.signature = {};
+      commits.push_back(commit);
+    }
+    return commits;
+  };
+  const std::vector<Commit> commits = collect_commits(0);
+  EXPECT_EQ(commits.size(), 3);
+  EXPECT_EQ(commits, collect_commits(1));
+}
+
+// Expected failure: the previous test shows that the successor cannot tell this from an earlier copy.
 TEST(SuccessionTest, KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap) {
   const SuccessionResult result =
       simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
@@ -356,6 +393,39 @@ TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
   const SuccessionResult result = simulate_succession(
       {.publishers = {{.kind = kPipe, .shutdown_time = 10s, .input_duration = 20s}}, .outage_start_time = 2s});
   EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks"));
+}
+
+SuccessionResult simulate_pool_pause(std::vector<PublisherPlan> publishers, Duration start_time, Duration end_time) {
+  return simulate_succession({.publishers = std::move(publishers),
+                              .duration = 28s,
+                              .outage_start_time = start_time,
+                              .outage_end_time = end_time,
+                              .is_outage_pause = true});
+}
+
+TEST(SuccessionTest, PauseOfAllSeedersIsAnErrorIfItCostsMedia) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    const PublisherPlan publisher{.kind = kind, .start_time = -400ms};
+    expect_clean_end(simulate_pool_pause({publisher}, 4s, 5500ms), 1);
+    // Before a segment's quorum, and between that and the arrival of its commit.
+    for (const Duration start_time : {4000ms, 4050ms}) {
+      for (const Duration end_time : {6800ms, 7500ms, 10'000ms}) {
+        SCOPED_TRACE(
+            fmt::format("kind={} start_time={} end_time={}", static_cast<int>(kind), start_time / 1ms, end_time / 1ms));
+        const SuccessionResult result = simulate_pool_pause({publisher}, start_time, end_time);
+        EXPECT_GT(result.skipped_duration, 0s);
+        EXPECT_THAT(result.exits.at(0).error, HasSubstr("bytes of the input"));
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {
+  const SuccessionResult result = simulate_pool_pause(
+      {{.kind = kFile, .start_time = -400ms, .kill_time = 6s}, {.kind = kFile, .start_time = 0s, .is_standby = true}},
+      4s, 10s);
+  EXPECT_GT(result.skipped_duration, 0s);
+  EXPECT_THAT(result.exits.at(1).error, HasSubstr("too late"));
 }
 
 TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {

@@ -10,7 +10,7 @@ constexpr std::uint8_t kWelcomeType = 3;
 constexpr std::uint8_t kRequestType = 5;
 constexpr std::uint8_t kStatusType = 6;
 // With a commit and 10 members. A media packet is larger, and one flipped bit gives it the type of a Welcome.
-constexpr std::size_t kMaxWelcomeSize = 250 + 94 * 10;
+constexpr std::size_t kMaxWelcomeSize = 258 + 94 * 10;
 
 // Reads zeros past the end, and remembers that it did.
 class FieldReader {

@@ -60,8 +60,8 @@ class FileInputTest : public FiniteInputTest {
   FileInputTest() : FiniteInputTest(true) {}
 };
 
-TEST_F(FileInputTest, WaitsForAQuorumAndLosesNothing) {
-  EXPECT_EQ(publish_across_outage(), "");
+TEST_F(FileInputTest, WaitsForAQuorumAndPublishesEverythingButReportsTheDelay) {
+  EXPECT_THAT(publish_across_outage(), HasSubstr("2000 bytes of the input reached the seeders too late"));
   EXPECT_EQ(publish_all(), hash_ranges({0, 1000, 2000, 3000}));
 }
 
@@ -260,7 +260,8 @@ TEST_F(FiniteInputTest, ExitWaitsThroughAnOutageUntilTheSeedersHaveTheLastCommit
   for (int step = 0; step < 60; ++step) publisher_.process_timeouts(now_ += 50ms);
   EXPECT_THAT(output_.get_events<FinishedEvent>(), IsEmpty());
   advance_time(300ms);
-  EXPECT_EQ(output_.get_events<FinishedEvent>().at(0).error, "");
+  EXPECT_THAT(output_.get_events<FinishedEvent>().at(0).error,
+              HasSubstr("1000 bytes of the input reached the seeders"));
 }
 
 TEST_F(FiniteInputTest, LastCommitThatNoSeederConfirmsIsAnError) {

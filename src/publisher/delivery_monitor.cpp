@@ -1,0 +1,24 @@
+#include "publisher/delivery_monitor.h"
+
+#include <algorithm>
+
+namespace braidcast {
+
+void DeliveryMonitor::record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late) {
+  // After an outage, viewers need this time to reconnect and fetch. A shorter delay of a segment is no outage.
+  const Duration recovery_duration = max_segment_age_ / 4;
+  const TimePoint play_time = now - commit.commit_delay - commit.ingest_duration + max_segment_age_;
+  const TimePoint deadline = std::max(play_time - recovery_duration, offer_time + recovery_duration);
+  unconfirmed_commits_.push_back({commit.descriptor.segment, commit.media_size, is_late ? kDistantPast : deadline});
+}
+
+void DeliveryMonitor::check_confirmations(TimePoint now, const SeederRegistry& registry) {
+  for (; !unconfirmed_commits_.empty(); unconfirmed_commits_.pop_front()) {
+    const UnconfirmedCommit& commit = unconfirmed_commits_.front();
+    const auto has_commit = [&](const Heartbeat& each) { return each.newest_commit_segment >= commit.segment; };
+    if (registry.count_live_seeders(has_commit) < kMinHolderCount) return;
+    if (now > commit.deadline) late_size_ += commit.media_size;
+  }
+}
+
+}  // namespace braidcast

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+
+#include "publisher/seeder_registry.h"
+
+namespace braidcast {
+
+// Counts the published bytes that an outage has kept from the seeders until viewers could no longer fetch them.
+class DeliveryMonitor {
+ public:
+  explicit DeliveryMonitor(Duration max_segment_age) : max_segment_age_(max_segment_age) {}
+
+  // For an own commit, whose whole segment has been on offer since `offer_time`. With `is_late`, its media has missed a
+  // deadline under an earlier number.
+  void record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late);
+  // Call it periodically.
+  void check_confirmations(TimePoint now, const SeederRegistry& registry);
+  // The successor may have published the unconfirmed segments in time.
+  void end_epoch() { unconfirmed_commits_.clear(); }
+
+  [[nodiscard]] std::uint64_t get_late_size() const { return late_size_; }
+
+ private:
+  struct UnconfirmedCommit {
+    SegmentNumber segment = 0;
+    std::uint32_t media_size = 0;
+    TimePoint deadline{};  // For the confirmation by three seeders.
+  };
+
+  Duration max_segment_age_;
+  std::deque<UnconfirmedCommit> unconfirmed_commits_;
+  std::uint64_t late_size_ = 0;
+};
+
+}  // namespace braidcast
