@@ -8,6 +8,8 @@ namespace {
 
 // A configured standby leaves this much time to a primary that starts together with it.
 constexpr Duration kStandbyStartDelay = 2s;
+// A waiting viewer has passed its newest commit to restarted seeders within this time.
+constexpr Duration kReminderDelay = 3s;
 // Reports that a publisher is active outlast its death by less than this.
 constexpr Duration kStandbyConfirmationDelay = 1s;
 // Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
@@ -105,6 +107,9 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   const bool is_other_stalled = is_reported(PublisherActivity::kStalled);
   if (is_other_stalled && now - step_down_time_ < retry_delay_) return false;
   if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
+  // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
+  if (highest_epoch_ == 0 && config_.saved_epoch != 0 && input.can_pause && contact_duration < kReminderDelay)
+    return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.

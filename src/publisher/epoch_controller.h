@@ -21,6 +21,7 @@ struct InputState {
   TimePoint last_arrival_time = kDistantPast;
   TimePoint last_loss_time = kDistantPast;
   TimePoint resume_time = kNever;  // The end of the latest stall.
+  bool can_pause = false;          // It is a file.
   bool has_ended = false;
   bool has_same_feed = false;         // It contains published segments.
   bool has_further_media = false;     // It continues after the newest one.

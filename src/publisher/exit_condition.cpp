@@ -35,8 +35,8 @@ bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
     deadline_ = std::min(deadline_, now + kConfirmationTimeout);
     // Seeders that are still fetching the window may have no other source.
     const bool is_idle = std::exchange(burst_count_, work.burst_count) == work.burst_count;
-    const bool is_complete =
-        work.last_commit == nullptr ? !has_awaited_holders_ : confirmation_count == registry_.get_live_count();
+    const bool is_complete = work.last_commit == nullptr ? !has_awaited_holders_ && !work.has_discarded_input
+                                                         : confirmation_count == registry_.get_live_count();
     if (is_idle && is_complete) deadline_ = now;
   }
   return now >= std::min(deadline_, input_deadline_) && !std::exchange(has_exited_, true);

@@ -10,6 +10,7 @@ struct RemainingWork {
   bool holds_segments = false;
   const Commit* last_commit = nullptr;  // Null unless it is active and has published.
   std::uint64_t burst_count = 0;
+  bool has_discarded_input = false;  // Without `last_commit`, it waits for the commits of its successor.
 };
 
 // Decides when a publisher whose input has ended, or that is shutting down, exits.

@@ -86,6 +86,7 @@ void Publisher::update_input_state(TimePoint now) {
   if (now - lead_start_time_ > kMaxPublicationDelay || sequencer_.get_read_request(now).is_paused)
     input_.record_arrival(now);
 
+  input_.can_pause = input_config_.can_pause_input;
   input_.has_same_feed = locator.has_same_feed();
   if (input_.has_same_feed) {
     const InputSegment& last = sequencer_.get_buffer().get_segments().back();
@@ -138,8 +139,10 @@ void Publisher::finish_if_done(TimePoint now) {
   if (!handover_.is_leaving()) return;
   const RemainingWork work{awaits_publication(now), get_newest_held_segment() != 0,
                            get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
-                           server_.get_statistics().burst_count};
+                           server_.get_statistics().burst_count,
+                           input_.has_ended && sequencer_.get_discarded_size() > 0};
   if (!exit_condition_.check_exit(now, work)) return;
+  sequencer_.locate_commits();
   FinishedEvent event;
   if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
     event.error = "the end of the stream could not be published";

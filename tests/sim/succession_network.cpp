@@ -114,6 +114,7 @@ class SuccessionNetwork {
       for (std::size_t index = 0; index < plan_.publishers.size(); ++index) update_publisher(hosts_[index]);
       for (std::size_t index = 0; index < kSeederCount; ++index) update_seeder(hosts_[plan_.publishers.size() + index]);
       for (const Packet& packet : std::exchange(in_flight_, {})) {
+        if (is_disconnected(packet.source) || is_disconnected(packet.destination)) continue;
         if (const Host& host = hosts_.at(packet.destination.port - 1); host.node && !host.is_paused)
           host.node->receive_datagram(now, {packet.source, packet.payload, nullptr, now});
       }
@@ -157,6 +158,11 @@ class SuccessionNetwork {
 
   static Endpoint make_endpoint(std::size_t index) { return Endpoint::from_ipv4(0x0A000001, index + 1); }
   [[nodiscard]] bool is_due(Duration time) const { return time_ >= time && time_ - kStepDuration < time; }
+  [[nodiscard]] bool is_disconnected(const Endpoint& endpoint) const {
+    if (endpoint.port > plan_.publishers.size()) return false;
+    const PublisherPlan& plan = plan_.publishers[endpoint.port - 1];
+    return time_ >= plan.disconnect_time && time_ < plan.reconnect_time;
+  }
 
   void update_publisher(Host& host) {
     const PublisherPlan& plan = plan_.publishers[host.index];

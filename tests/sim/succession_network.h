@@ -21,6 +21,8 @@ struct PublisherPlan {
   Duration lag{};  // Of a live feed.
   Duration kill_time = kNoTime;
   Duration shutdown_time = kNoTime;
+  Duration disconnect_time = kNoTime;  // All of its datagrams are lost until the next time.
+  Duration reconnect_time = kNoTime;
   Duration input_duration = 12s;
   std::uint32_t encoder = 0;               // All encoders have the same timestamps.
   Duration loop_duration = 1h;             // The bytes and timestamps repeat after it.

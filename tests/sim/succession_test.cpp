@@ -280,6 +280,20 @@ TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePubl
   }
 }
 
+TEST(SuccessionTest, ImmediateRestartOfAllServersContinuesAFile) {
+  for (const Duration restart_time : {6600ms, 7000ms, 8000ms, 12'000ms, 20'300ms, 41'100ms}) {
+    SCOPED_TRACE(fmt::format("restart_time={}", restart_time / 1ms));
+    const SuccessionResult result =
+        simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                            {.kind = kFile, .start_time = restart_time, .has_saved_epoch = true}},
+                             .duration = restart_time + 18s,
+                             .outage_start_time = 6500ms,
+                             .outage_end_time = restart_time});
+    expect_exact_reports(result);
+    expect_clean_end(result, 1);
+  }
+}
+
 // Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
 // seeders.
 TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
@@ -426,6 +440,24 @@ TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {
       4s, 10s);
   EXPECT_GT(result.skipped_duration, 0s);
   EXPECT_THAT(result.exits.at(1).error, HasSubstr("too late"));
+}
+
+TEST(SuccessionTest, PublisherThatReturnsAfterTheEndReportsOnlyARealLoss) {
+  // A standby that starts at 11 s lacks a segment. Beside a later copy, the end is an empty marker.
+  for (const Duration start_time : {-4s, 11s}) {
+    for (const bool has_later_copy : {false, true}) {
+      SCOPED_TRACE(fmt::format("start_time={} has_later_copy={}", start_time / 1ms, has_later_copy));
+      SuccessionPlan plan{{{.kind = kPipe, .disconnect_time = 10'500ms, .reconnect_time = 19s, .input_duration = 15s},
+                           {.kind = kPipe, .start_time = start_time, .input_duration = 15s, .is_standby = true}},
+                          26s};
+      if (has_later_copy)
+        plan.publishers.push_back({.start_time = 13s, .lag = 1s, .input_duration = 15s, .is_standby = true});
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(result.commits.back().media_size == 0, has_later_copy);
+      EXPECT_EQ(result.skipped_duration, start_time > 0s ? 1s : 0s) << result.log;
+      EXPECT_EQ(result.exits.at(0).error.empty(), result.skipped_duration == 0s) << result.exits.at(0).error;
+    }
+  }
 }
 
 TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {
