@@ -71,18 +71,23 @@ int RecordingFile::remove_segment() {
 int RecordingFile::close_target() {
   synchronization_thread_ = {};
   if (writeback_error_ != 0) return writeback_error_;
+  if (const int error = end_ ? 0 : remove_partial_segment()) return error;
   if (const int error = synchronize_file(file_)) return error;
   // Each close of a descriptor flushes a network file system, which may report an error only then.
   if (const int copy = fcntl(file_.get(), F_DUPFD_CLOEXEC, 0); copy >= 0 && close(copy) != 0) return errno;
   return synchronize_file(directory_);
 }
 
-int RecordingFile::repair_tail() {
+int RecordingFile::remove_partial_segment() {
   const off_t size = lseek(file_.get(), 0, SEEK_END);
-  if (initial_record_.size < size && size <= initial_record_.pending_size) {
-    previous_record_ = {initial_record_.end, initial_record_.size};
-    return remove_segment();
-  }
+  if (size <= initial_record_.size || size > initial_record_.pending_size) return 0;
+  previous_record_ = {initial_record_.end, initial_record_.size};
+  return remove_segment();
+}
+
+int RecordingFile::repair_tail() {
+  if (const int error = remove_partial_segment()) return error;
+  const off_t size = lseek(file_.get(), 0, SEEK_END);
   return write_bytes(Bytes((kPacketStride - size % kPacketStride) % kPacketStride, 0xFF));
 }
 

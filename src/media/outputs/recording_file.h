@@ -27,6 +27,7 @@ class RecordingFile : public OutputTarget {
  private:
   // Removes the segment within which a crash cut off the recording, or else completes the packet.
   int repair_tail();
+  int remove_partial_segment();
   [[nodiscard]] int write_bytes(ByteView bytes) const;
   void synchronize_until_stopped(const std::stop_token& stop);
 

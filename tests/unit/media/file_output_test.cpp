@@ -243,6 +243,13 @@ TEST(RecordingFileDeathTest, RemovesAFirstSegmentThatACrashCutOff) {
   EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(3).media);
 }
 
+TEST(RecordingFileDeathTest, RemovesACutOffSegmentAlthoughNoneFollows) {
+  const TemporaryPath file;
+  EXPECT_EXIT(write_until_killed(file.path, 1000, 4), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(open_output_target(file.path, "")->close_target(), 0);
+  EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(1, 4).media);
+}
+
 TEST(RecordingFileDeathTest, KeepsARecordingThatReplacedACutOffFirstSegment) {
   const TemporaryPath file;
   EXPECT_EXIT(write_until_killed(file.path, 8192, 100), testing::KilledBySignal(SIGXFSZ), "");
