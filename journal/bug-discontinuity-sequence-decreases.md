@@ -8,4 +8,10 @@ a restart of `watch`, because the standby's clock was 10 minutes behind.
 **Fix.** It starts from the signed count plus one for each 2 s of the stream, both of which a successor continues. The
 segment number would not do, because some players keep this count in 32 bits.
 
-**Test.** `StreamHubTest.StartsBothSequenceNumbersFromTheStream`.
+The next stream likewise starts above the count of the previous one, whatever its publisher's clock says.
+
+**Still open.** After a restart of all servers with an earlier clock, nobody knows the previous count
+(`discontinuity_sequence_decreases_after_full_restart`). The saved epoch bounds only the count at that epoch's start. A
+fix needs the publisher to save a bound every few seconds, which has not been tried.
+
+**Test.** `StreamHubTest.StartsBothSequenceNumbersFromTheStream`, and `GroupPositionTest`, with an expected failure.

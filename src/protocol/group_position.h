@@ -24,6 +24,12 @@ constexpr GroupPosition make_first_group(std::uint64_t segment, StreamTime inges
   return {segment, static_cast<std::uint32_t>(ingest_time.time_since_epoch() / 1s), true};
 }
 
+// Bounds the count of a private playlist at `position`. Its viewer adds its skips to the signed breaks, and a skip
+// takes a skipped and a played segment.
+constexpr std::uint32_t compute_max_discontinuity_count(const GroupPosition& group, Duration position) {
+  return group.discontinuity_count + static_cast<std::uint32_t>(position / 2s);
+}
+
 // Returns the position of a segment after the one at `previous` that lies between a gap and the next keyframe.
 constexpr GroupPosition make_break_position(const GroupPosition& previous) {
   if (previous.is_in_break()) return previous;

@@ -50,8 +50,15 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
 
 GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit) {
   const SegmentDescriptor& descriptor = commit.descriptor;
-  if (!previous || descriptor.timeline != previous->descriptor.timeline)
-    return make_first_group(descriptor.segment, descriptor.ingest_time);
+  GroupPosition first_group = make_first_group(descriptor.segment, descriptor.ingest_time);
+  if (!previous) return first_group;
+  if (descriptor.timeline != previous->descriptor.timeline) {
+    // The previous publisher's clock may have been ahead.
+    first_group.discontinuity_count =
+        std::max(first_group.discontinuity_count,
+                 compute_max_discontinuity_count(previous->group, previous->get_end_position()) + 1);
+    return first_group;
+  }
   if (commit.media_size == 0) return previous->group;
   const bool follows_gap = !commit.continues_segment(*previous) || previous->group.is_in_break();
   if (follows_gap && !commit.flags.starts_with_keyframe) return make_break_position(previous->group);

@@ -19,10 +19,9 @@ PlayerSegment make_first_segment(PlayerSegment segment, const SharedBytes& table
   return segment;
 }
 
-// Both counts must exceed those that an earlier viewer has reached, whichever publisher is active. That viewer adds its
-// skips to the signed breaks, and a skip takes a skipped and a played segment.
+// Both counts must exceed those that an earlier viewer has reached, whichever publisher is active.
 GroupPosition make_first_private_group(const PlayerSegment& segment) {
-  return {segment.number, segment.group.discontinuity_count + static_cast<std::uint32_t>(segment.position / 2s), true};
+  return {segment.number, compute_max_discontinuity_count(segment.group, segment.position), true};
 }
 
 SharedBytes get_next_media(PlayerQueue& queue) { return queue.wait_for_segment(0s).value_or(PlayerSegment{}).media; }
