@@ -10,8 +10,12 @@ video up to a keyframe, as `no_keyframe`. To refuse such entry points for some s
 longer pauses.
 
 **Cost.** That viewer also loses the audio of the skipped segments. The queue of an HTTP player or page that
-connects to a running viewer during the pause applies the same rule. An HLS player still gets those pictures, because
-it shares its playlist with players that need them.
+connects to a running viewer during the pause applies the same rule.
+
+HLS players share a playlist with those that need these pictures, so it cannot omit them. A viewer's own playlist keeps the
+keyframe before the pause instead, as for a long group of pictures, and a player that starts then is up to 20 s behind.
+The fault remains after 20 s, and on a CDN, where origins that started at different times must list the same segments.
 
 **Tests.** `StreamHubTest.PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyframe`,
+`HlsPlayerStartsAtTheKeyframeBeforeAStillPicture`, `KnownIssueHlsPlayerThatStartsLateInAStillPictureGetsPicturesWithoutReferences`,
 `KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.

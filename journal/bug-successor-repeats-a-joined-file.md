@@ -17,6 +17,10 @@ Every pass reads the descriptor that was opened at the start.
 it was rejected, because that would delay every large file after an unfinished stream. A that follows B plays from its start. A
 looped file needed [further fixes](bug-successor-omitted-iterations.md).
 
+**Still open.** If only a live feed has been published, and it joined the file's media behind a discontinuity beyond those
+limits, the file plays from its start (`FileFollowerTest.KnownIssue*`). Without the limits, every large unrelated file
+would [start late](bug-file-search-delayed-a-new-file.md).
+
 **Tests.** `SuccessionTest.FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream`,
 `LoopedFileContinuesInTheSameIterationAfterAnEarlierStream`, `FileThatAnotherHasReplacedPlaysFromItsStart`, and
 `UnpacedInputTest.ReadsADeletedFileAgain`.

@@ -37,9 +37,13 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
   has_ended_ = false;
   has_end_marker_ = segment.flags.is_end_of_stream;
   last_position_ = position;
+  // A still picture extends its group of pictures, for a player that can get that group's start. Origins that began at
+  // different times would disagree about that.
+  has_references_ = !segment.flags.is_video_paused || (has_references_ && !position.follows_break);
+  const bool needs_references = scope_ == Scope::kPrivate && segment.flags.is_video_paused && has_references_;
   if (position.starts_group) {
     close_group();
-    open_group_ = {position, segment.flags.starts_with_keyframe, segment.position == 0s};
+    open_group_ = {position, segment.flags.starts_with_keyframe && !needs_references, segment.position == 0s};
     if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
   }
   if (!open_group_) return;
@@ -89,6 +93,7 @@ bool HlsPlaylist::is_next_segment(const PlayerSegment& segment, const GroupPosit
 
 void HlsPlaylist::restart_list() {
   open_group_.reset();
+  has_references_ = false;
   consecutive_count_ = 0;
 }
 

@@ -69,6 +69,7 @@ class HlsPlaylist {
   GroupPosition last_position_;
   bool has_end_marker_ = false;  // In the last segment, which continued the list.
   bool has_ended_ = false;
+  bool has_references_ = false;  // No break follows the last segment with video.
 };
 
 }  // namespace braidcast

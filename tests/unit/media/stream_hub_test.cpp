@@ -69,13 +69,25 @@ TEST_F(StreamHubTest, PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyfram
   EXPECT_EQ(drain_queue(*early_player).size(), 7 * written_media[0].size());
 }
 
+TEST_F(StreamHubTest, HlsPlayerStartsAtTheKeyframeBeforeAStillPicture) {
+  write_seconds("KPPPPPPPPP");
+  EXPECT_THAT(hub.format_playlist().value(), HasSubstr("#EXT-X-START:TIME-OFFSET=0\n#EXTINF:1.000,\nhls/0.ts\n"));
+  write_seconds("---");
+  EXPECT_THAT(hub.format_playlist().value(), HasSubstr("hls/0.ts"));
+}
+
+TEST_F(StreamHubTest, ViewerThatStartsDuringAStillPictureHasAPlaylistAsEarlyAsAnyOther) {
+  write_seconds("PPPPPPPP");
+  EXPECT_NE(hub.format_playlist(), std::nullopt);
+}
+
 // Expected failure: all HLS players share one playlist, and those that began before the pause need these pictures.
-TEST_F(StreamHubTest, KnownIssueHlsPlayerThatStartsDuringAStillPictureGetsPicturesWithoutReferences) {
-  write_seconds("KPPPPPPPPP---");
+TEST_F(StreamHubTest, KnownIssueHlsPlayerThatStartsLateInAStillPictureGetsPicturesWithoutReferences) {
+  write_seconds('K' + std::string(29, 'P') + "---");
   const std::string playlist = hub.format_playlist().value();
   const auto is_listed = [&](const std::string& name) { return playlist.find(name) != std::string::npos; };
-  ASSERT_TRUE(get_media_segment(10) == join_bytes({written_media[11], written_media[12]}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed("hls/0.ts") || !is_listed("hls/10.ts")), "is_listed");
+  ASSERT_TRUE(get_media_segment(30) == join_bytes({written_media[31], written_media[32]}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_listed("hls/0.ts") || !is_listed("hls/30.ts")), "is_listed");
 }
 
 TEST_F(StreamHubTest, StartsBothSequenceNumbersFromTheStream) {
