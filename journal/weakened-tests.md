@@ -27,7 +27,7 @@ present form misses nothing that the earlier one found. **Laxer** means that it 
 | `load` accepted later media under a lower number. | Restored, so all three have one rule. The other way to get one rule, an exemption for splits in `sim`, would have hidden an open bug. |
 | A missing part under 200 ms needed no timely report. | Restored to the promise's 100 ms. |
 | `max_skip_ratio` omits segments that no publisher received. | As strict: before, no unpublished segment counted at all. The 40 skips of `PacedViewersFetchTheBacklogOfAPausedPublisher` are exactly those. |
-| A segment without a keyframe shares its predecessor's exemption. | As strict: to play it would violate `integrity`. |
+| A segment without a keyframe shares its predecessor's exemption. | Restored where the predecessor was played. After its skip, to play the segment would violate `integrity`. |
 | No restoration is required on a side with under three seeders. | As strict: no protocol can have three holders there. |
 | No report is required for media before a viewer's first segment. | As strict: the promise starts at that segment. |
 | Seeders that lag leave the quorum (new in 0.3.0). | Laxer, because the product changed: a slow seeder may not stop the stream. Three holders are always required. The audit keeps the former rule. |

@@ -85,7 +85,7 @@ bool RecoveryChecker::check_failure(const ViewerRecord& viewer, const ViewerOutc
                    end_index = timeline_.find_first_deadline_after(end_time);
        index < end_index; ++index) {
     const StreamSegment& segment = timeline_.get_segments()[index];
-    const std::optional<RecoveryExemption> exemption = find_exemption(viewer.profile, segment);
+    const std::optional<RecoveryExemption> exemption = find_exemption(viewer.profile, outcome, segment);
     is_checked |= !exemption;
     const auto missed = std::ranges::lower_bound(outcome.missed_segments, index, {}, &MissedSegment::segment_index);
     const bool is_missed = missed != outcome.missed_segments.end() && missed->segment_index == index;
@@ -126,10 +126,12 @@ void RecoveryChecker::exempt_backlog(FailureOutcome& outcome, ViewerSegmentSet& 
   std::vector<std::size_t>& required_indexes = outcome.required_indexes;
   std::erase_if(outcome.skipped_indexes, [&](std::size_t index) {
     const auto first = std::ranges::find(required_indexes, index);
-    if (!conditions_[index].outage_end_time ||
-        !prover_.must_skip_first(*outcome.viewer, {first, required_indexes.end()}))
-      return false;
-    required_indexes.erase(first);
+    const bool lacks_keyframe =
+        !timeline_.get_segments()[index].media.is_keyframe && exempt_skips.contains({outcome.viewer, index - 1});
+    const bool is_impossible =
+        conditions_[index].outage_end_time && prover_.must_skip_first(*outcome.viewer, {first, required_indexes.end()});
+    if (!lacks_keyframe && !is_impossible) return false;
+    std::erase(required_indexes, index);
     exempt_skips.emplace(outcome.viewer, index);
     return true;
   });
@@ -157,6 +159,7 @@ void RecoveryChecker::report_violations(ViolationLog& violations) {
 }
 
 std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerProfile& profile,
+                                                                 const ViewerOutcome& outcome,
                                                                  const StreamSegment& segment) {
   for (const NodePeriod& period :
        timeline_.list_periods(NodeRole::kViewer, profile.index, {segment.ingest_time, segment.deadline})) {
@@ -171,9 +174,11 @@ std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerPro
       prover_.compute_arrival_time(profile, segment.source_index, *conditions.outage_end_time) > segment.deadline) {
     return RecoveryExemption::kPublicationOutage;
   }
-  if (segment.media.is_keyframe) return std::nullopt;
-  // It cannot be played without the segments since its keyframe.
-  return find_exemption(profile, timeline_.get_segments()[segment.source_index - 1]);
+  // It cannot be played after the skip of a segment since its keyframe.
+  if (segment.media.is_keyframe ||
+      !std::ranges::binary_search(outcome.missed_segments, segment.source_index - 1, {}, &MissedSegment::segment_index))
+    return std::nullopt;
+  return find_exemption(profile, outcome, timeline_.get_segments()[segment.source_index - 1]);
 }
 
 }  // namespace braidcast

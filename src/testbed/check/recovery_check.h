@@ -59,6 +59,7 @@ class RecoveryChecker {
   void exempt_backlog(FailureOutcome& outcome, ViewerSegmentSet& exempt_skips);
   [[nodiscard]] std::string find_impossibility(FailureOutcome outcome);
   [[nodiscard]] std::optional<RecoveryExemption> find_exemption(const ViewerProfile& profile,
+                                                                const ViewerOutcome& outcome,
                                                                 const StreamSegment& segment);
 
   const RunTimeline& timeline_;

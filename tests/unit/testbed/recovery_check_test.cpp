@@ -60,6 +60,17 @@ TEST_F(RecoveryCheckTest, NarrowLinkExemptsNoEarlierSkip) {
   EXPECT_EQ(count_exempt_skips("viewer_link"), 1);
 }
 
+TEST_F(RecoveryCheckTest, SegmentWithoutAKeyframeSharesOnlyTheExemptionOfASkippedPredecessor) {
+  config.source = {segment_sizes, {.segments_per_keyframe = 2}};
+  limit_link(NodeRole::kViewer, 0, 8s, 12500ms, 1);
+  const ViewerRecord viewer = get_viewer();
+  skip_segment(13);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  get_viewer() = viewer;
+  for (const int index : {12, 13}) skip_segment(index);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
+}
+
 TEST_F(RecoveryCheckTest, OverlappingLinkFaultsCombine) {
   skip_segment(12);
   limit_link(NodeRole::kViewer, 0, 11s, 20s, 5.5);
