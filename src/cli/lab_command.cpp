@@ -164,8 +164,8 @@ CommandRunner configure_lab_command(CLI::App& parser) {
   CLI::Option* tolerance = add_number_option(parser, "--clock-tolerance-ms", options->clock_tolerance_ms, 0, 1000,
                                              "Largest difference between the machines' clocks");
   CLI::Option* dedicated =
-      parser.add_flag("--dedicated-publisher", options->has_dedicated_publisher,
-                      "The first host, and the second with a standby, run no seeder and no viewer");
+      add_constrained_flag(parser, "--dedicated-publisher", options->has_dedicated_publisher,
+                           "The first host, and the second with a standby, run no seeder and no viewer");
   hosts->type_name("HOST,")->needs(host_index, start_time, directory);
   start_time->type_name("T");
   directory->type_name("DIR");

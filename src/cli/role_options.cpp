@@ -50,6 +50,15 @@ CLI::Option* add_address_list_option(CLI::App& parser, const std::string& name, 
       ->type_name("HOST:PORT,");
 }
 
+CLI::Option* add_constrained_flag(CLI::App& parser, const std::string& name, bool& value,
+                                  const std::string& description) {
+  const auto set_value = [&parser, name, &value](std::int64_t count) {
+    value = count > 0;
+    if (!value) parser.get_option(name)->clear();  // CLI11 checks which options have a value, not what it is.
+  };
+  return parser.add_flag_function(name, set_value, description)->take_last()->check(CLI::TypeValidator<bool>(""));
+}
+
 void add_socket_options(CLI::App& parser, SocketConfig& socket) {
   parser
       .add_flag_callback(

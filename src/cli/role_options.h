@@ -20,6 +20,9 @@ CLI::Option* add_number_option(CLI::App& parser, const std::string& name, Number
 // Adds an option that accepts comma-separated addresses.
 CLI::Option* add_address_list_option(CLI::App& parser, const std::string& name, std::vector<std::string>& addresses,
                                      const std::string& description);
+// Adds a flag that excludes or needs other options, which it must not do as --FLAG=false.
+CLI::Option* add_constrained_flag(CLI::App& parser, const std::string& name, bool& value,
+                                  const std::string& description);
 
 // --no-gro and --no-gso.
 void add_socket_options(CLI::App& parser, SocketConfig& socket);

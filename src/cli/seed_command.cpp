@@ -65,12 +65,17 @@ CommandRunner configure_seed_command(CLI::App& parser) {
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
       "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");
   SocketConfig& socket = options->server.role.host.socket;
-  CLI::Option* zero_copy = parser
-                               .add_option("--zero-copy", options->zero_copy_mode,
-                                           "Send with MSG_ZEROCOPY; auto splices where the kernel would copy")
-                               ->check(CLI::IsMember({"auto", "on", "off"}))
-                               ->capture_default_str()
-                               ->type_name("MODE");
+  const auto set_zero_copy_mode = [options, &parser](const std::string& mode) {
+    options->zero_copy_mode = mode;
+    if (mode != "on") parser.get_option("--zero-copy")->clear();  // Only "on" excludes --packet-ring.
+  };
+  CLI::Option* zero_copy =
+      parser
+          .add_option_function<std::string>("--zero-copy", set_zero_copy_mode,
+                                            "Send with MSG_ZEROCOPY; auto splices where the kernel would copy")
+          ->check(CLI::IsMember({"auto", "on", "off"}))
+          ->default_str(options->zero_copy_mode)
+          ->type_name("MODE");
   parser
       .add_option("--packet-ring", socket.packet_ring_device,
                   "Send through a PACKET_TX_RING on this device; needs CAP_NET_RAW, and bypasses the firewall")

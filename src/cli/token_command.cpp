@@ -48,7 +48,7 @@ int issue_tokens(const TokenOptions& options) {
     if (options.prints_ids) text += fmt::format("{:016x} ", token_id);
     text += options.seeders.empty() ? format_key(token) : format_stream_link({options.seeders, token});
   }
-  options.output_path.empty() ? print_result(text += '\n') : create_secret_file(options.output_path, text);
+  options.output_path.empty() ? print_result(text += '\n') : create_secret_file(options.output_path, std::move(text));
   return kExitSuccess;
 }
 
@@ -67,7 +67,8 @@ CommandRunner configure_token_command(CLI::App& parser) {
   CLI::Option* viewer_limit = add_number_option(parser, "--max-viewers", options->viewer_limit, 1, kMaxViewerLimit,
                                                 "Simultaneous viewers of each token; default: unlimited");
   parser.add_flag("--with-id", options->prints_ids, "Start each line with the token's ID, for \"braidcast revoke\"");
-  parser.add_flag("--operator", options->is_operator, "Also allow \"braidcast status\"; needs the publisher key")
+  add_constrained_flag(parser, "--operator", options->is_operator,
+                       "Also allow \"braidcast status\"; needs the publisher key")
       ->excludes(viewer_limit);
   parser.footer(
       "Example:\n  braidcast token --key keys/issuer.key --expires-in-s 10800 --seeders seeder1:7100,seeder2:7100");

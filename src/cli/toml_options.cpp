@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
+#include "runtime/log.h"
 
 namespace braidcast {
 namespace {
@@ -31,10 +32,21 @@ std::string format_value(std::string_view key, const toml::node& node) {
                   key);
 }
 
+// The command line takes precedence over the file's alternatives to `option` too.
+void remove_excluded_entries(CLI::Option& option, std::vector<CLI::ConfigItem>& entries) {
+  if (option.empty() || option.get_excludes().empty()) return;
+  option.run_callback();  // Clears an option whose value turns it off.
+  if (option.empty()) return;
+  for (const CLI::Option* excluded : option.get_excludes()) {
+    if (std::erase_if(entries, [&](const CLI::ConfigItem& item) { return excluded->check_lname(item.name); }) > 0)
+      log_info("--config: {} overrides key \"{}\"", option.get_name(), excluded->get_single_name());
+  }
+}
+
 // CLI11's own reader implements only a subset of TOML.
 class TomlReader : public CLI::ConfigTOML {
  public:
-  explicit TomlReader(const CLI::App& parser) : parser_(parser) {}
+  explicit TomlReader(CLI::App& parser) : parser_(parser) {}
 
   std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
     toml::table table;
@@ -57,15 +69,14 @@ class TomlReader : public CLI::ConfigTOML {
       } else {
         item.inputs.push_back(format_value(key, node));
       }
-      const bool is_unset_flag = option->get_expected_min() == 0 && node.value_exact<bool>() == false;
-      const auto is_given = [](const CLI::Option* other) { return !other->empty(); };
-      if (!is_unset_flag && std::ranges::none_of(option->get_excludes(), is_given)) entries.push_back(std::move(item));
+      if (option->empty()) entries.push_back(std::move(item));
     }
+    for (CLI::Option* option : parser_.get_options()) remove_excluded_entries(*option, entries);
     return entries;
   }
 
  private:
-  const CLI::App& parser_;
+  CLI::App& parser_;
 };
 
 }  // namespace

@@ -1,4 +1,5 @@
 """Configuration files, event files and failed writes."""
+import base64
 import json
 import os
 import resource
@@ -6,10 +7,11 @@ import subprocess
 
 import pytest
 
-from processes import BRAIDCAST, REPOSITORY, run_braidcast, wait_until
+from processes import BRAIDCAST, REPOSITORY, allocate_address, run_braidcast, wait_until
 
 WATCH = ["watch", "--token-file", "keys/viewer.token", "--seeders", "127.0.0.1:1"]
 TOKEN = ["token", "--key", "keys/publisher.key"]
+SEED = ["seed", "--key", "keys/seeder.key", "--upload-cap-mbps", 10]
 SIM = ["sim", REPOSITORY / "scenarios" / "match.toml"]
 EVENT_LINE = '{"event":"stored","time_ms":1,"segment":1}\n'
 
@@ -24,6 +26,37 @@ def limit_file_size(size):
 def test_piped_configuration_applies_below_the_command_line(deployment, text, arguments, token_count):
     result = run_braidcast(*TOKEN, "--config", "/dev/stdin", *arguments, input=text, cwd=deployment.directory)
     assert len(result.stdout.splitlines()) == token_count, result.stderr
+
+
+def decode_viewer_limit(token):
+    body = base64.urlsafe_b64decode(token.strip().split(".")[1] + "==")
+    return body[32] >> 2  # The claims follow the publisher's public key.
+
+
+@pytest.mark.parametrize("text, arguments, viewer_limit", [
+    ("max_viewers = 2", ["--operator=false"], 2), ("max_viewers = 2", ["--operator", "--operator=0"], 2),
+    ("max_viewers = 2\noperator = true", ["--operator=false"], 2), ('max_viewers = 2\noperator = "false"', [], 2),
+    ("", ["--operator=false", "--max-viewers", 3], 3), ("operator = true", ["--max-viewers", 3], 3),
+    ("max_viewers = 2", ["--operator"], 0)])
+def test_false_flag_excludes_nothing(deployment, text, arguments, viewer_limit):
+    result = run_braidcast(*TOKEN, "--config", "/dev/stdin", *arguments, input=text, cwd=deployment.directory)
+    assert result.returncode == 0, result.stderr
+    assert decode_viewer_limit(result.stdout) == viewer_limit
+    assert ('overrides key "max-viewers"' in result.stderr) == (viewer_limit == 0)
+
+
+@pytest.mark.parametrize("text, arguments, error", [
+    ("max_viewers = 2\noperator = true", TOKEN, "excludes"), ("", [*TOKEN, "--operator=maybe"], "--operator"),
+    ("", [*TOKEN, "--operator", "--max-viewers", 2], "excludes"),
+    ("", ["lab", "absent.toml", "--dedicated-publisher"], "requires --hosts"),
+    ("", ["lab", "absent.toml", "--dedicated-publisher=false"], "absent.toml"),
+    ("", [*SEED, "--zero-copy=on", "--packet-ring=absent0"], "excludes"),
+    ('packet_ring = "absent0"', [*SEED, "--zero-copy=off"], "absent0")])
+def test_only_enabled_options_constrain_others(deployment, text, arguments, error):
+    if arguments[0] == "seed":
+        arguments = [*arguments, "--listen", allocate_address(), "--publisher", deployment.publisher_address]
+    result = run_braidcast(*arguments, "--config", "/dev/stdin", input=text, cwd=deployment.directory)
+    assert result.returncode == 2 and error in result.stderr, result.stderr
 
 
 def test_scenario_options_are_decimal():
