@@ -2,13 +2,17 @@
 
 #include <fcntl.h>
 
+#include <atomic>
+#include <csignal>
 #include <cstring>
 #include <fstream>
+#include <map>
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "media/cdn_origin.h"
 #include "runtime/directory_sync.h"
+#include "runtime/log.h"
 #include "runtime/output_check.h"
 
 namespace braidcast {
@@ -39,6 +43,38 @@ Value parse_secret_file(std::string_view option_name, const std::string& path, V
   }
 }
 
+std::atomic<int> deferred_signal = 0;
+
+// Defers termination until its destruction. A signal mask would not cover the log's thread.
+class SignalDeferral {
+ public:
+  SignalDeferral() {
+    for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) {
+      handlers_[number] = std::signal(number, [](int received) { deferred_signal = received; });
+      if (handlers_[number] == SIG_IGN) std::signal(number, SIG_IGN);
+    }
+  }
+  SignalDeferral(const SignalDeferral&) = delete;
+  SignalDeferral& operator=(const SignalDeferral&) = delete;
+  ~SignalDeferral() {
+    for (const auto& [number, handler] : handlers_) std::signal(number, handler);
+    if (deferred_signal != 0) std::raise(deferred_signal);
+  }
+
+ private:
+  std::map<int, sighandler_t> handlers_;
+};
+
+void write_durable_line(const FileDescriptor& file, const std::filesystem::path& path, const std::string& text) {
+  try {
+    check_system_call(dprintf(file.get(), "%s\n", text.c_str()), "write");
+    check_system_call(fsync(file.get()), "fsync");
+    sync_parent_directories(path);
+  } catch (const std::system_error& error) {
+    throw_file_error(error.code().value(), "cannot write " + path.string());
+  }
+}
+
 }  // namespace
 
 PublisherKey read_publisher_key(const std::string& path) {
@@ -57,16 +93,22 @@ std::vector<std::string> read_cdn_secrets(const std::string& path) {
   return parse_secret_file("--cdn-secret-file", path, parse_cdn_secrets);
 }
 
-void create_secret_file(const std::filesystem::path& path, const std::string& text) {
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open()) throw_file_error(errno, "cannot create " + path.string());
+void create_secret_files(std::span<const SecretFile> files) {
+  const SignalDeferral signals;
+  std::size_t created_count = 0;
   try {
-    check_system_call(dprintf(file.get(), "%s\n", text.c_str()), "write");
-    check_system_call(fsync(file.get()), "fsync");
-    sync_parent_directories(path);
-  } catch (const std::system_error& error) {
-    unlink(path.c_str());
-    throw_file_error(error.code().value(), "cannot write " + path.string());
+    for (const auto& [path, text] : files) {
+      const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+      if (!file.is_open()) throw_file_error(errno, "cannot create " + path.string());
+      ++created_count;
+      write_durable_line(file, path, text);
+      if (deferred_signal != 0) throw std::runtime_error("interrupted by a signal");
+    }
+  } catch (const std::runtime_error&) {
+    // A partial set would not match the files that were there before, and would block the next attempt.
+    for (std::size_t index = 0; index < created_count; ++index) unlink(files[index].path.c_str());
+    log_info("no file was changed");
+    throw;
   }
 }
 

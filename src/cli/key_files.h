@@ -1,7 +1,9 @@
 // Key and token files. No error message contains a secret.
 #pragma once
 
+#include <array>
 #include <filesystem>
+#include <span>
 
 #include "runtime/stream_link.h"
 
@@ -14,8 +16,16 @@ IssuerKey read_issuer_key(const std::string& path);  // Also derives it from a p
 StreamLink read_token_file(const std::string& path);
 std::vector<std::string> read_cdn_secrets(const std::string& path);
 
-// Creates `path` with mode 0600 and one line of `text`. Throws UserError if it exists or cannot be written.
-void create_secret_file(const std::filesystem::path& path, const std::string& text);
+struct SecretFile {
+  std::filesystem::path path;
+  std::string text;  // Without the final newline.
+};
+// Creates all `files` with mode 0600, or none if a signal ends the process. Throws, and leaves none, if one exists or
+// cannot be written.
+void create_secret_files(std::span<const SecretFile> files);
+inline void create_secret_file(const std::filesystem::path& path, std::string text) {
+  create_secret_files(std::array{SecretFile{path, std::move(text)}});
+}
 
 // A random token ID or nonce.
 std::uint64_t generate_identifier();

@@ -10,7 +10,7 @@ namespace {
 
 int generate_keys(const std::filesystem::path& directory) {
   const PublisherKey key{generate_secret()};
-  const std::vector<std::pair<std::filesystem::path, std::string>> files{
+  const std::vector<SecretFile> files{
       {directory / "publisher.key", format_key(key)},
       {directory / "seeder.key", format_key(derive_seeder_key(key))},
       {directory / "issuer.key", format_key(derive_issuer_key(key))},
@@ -23,16 +23,7 @@ int generate_keys(const std::filesystem::path& directory) {
                                  std::filesystem::perm_options::remove, error);
   }
   if (error) throw_file_error(error.value(), "cannot create directory " + directory.string());
-  for (auto file = files.begin(); file != files.end(); ++file) {
-    try {
-      create_secret_file(file->first, file->second);
-    } catch (const std::runtime_error&) {
-      // A partial set would not match the files that were there before.
-      for (auto created = files.begin(); created != file; ++created) std::filesystem::remove(created->first, error);
-      log_info("no file was changed");
-      throw;
-    }
-  }
+  create_secret_files(files);
   log_info("wrote publisher.key, seeder.key, issuer.key and viewer.token to {}", directory.string());
   return kExitSuccess;
 }

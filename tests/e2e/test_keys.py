@@ -1,3 +1,7 @@
+import ctypes
+import fcntl
+import os
+import signal
 import stat
 
 import pytest
@@ -5,6 +9,7 @@ import pytest
 from processes import run_braidcast
 
 KEY_NAMES = ["issuer.key", "publisher.key", "seeder.key", "viewer.token"]
+IN_CREATE = 0x100
 
 
 def test_keygen_writes_four_private_files(tmp_path):
@@ -23,6 +28,41 @@ def test_keygen_changes_nothing_if_one_file_exists(tmp_path, existing_name):
     assert result.returncode == 2
     assert f"{existing_name}: File exists" in result.stderr
     assert {path.name: path.read_text() for path in tmp_path.iterdir()} == {existing_name: "original"}
+
+
+def run_with_signal_at_first_file(directory, signal_number, *arguments, handler=signal.SIG_DFL):
+    """The kernel sends the signal within the system call that creates a file in `directory`."""
+    libc = ctypes.CDLL(None)
+    with open(libc.inotify_init(), "rb") as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(directory), IN_CREATE) >= 0
+
+        def subscribe_to_events():
+            if signal_number != signal.SIGKILL:
+                signal.signal(signal_number, handler)
+            fcntl.fcntl(events, fcntl.F_SETOWN, os.getpid())
+            fcntl.fcntl(events, fcntl.F_SETSIG, signal_number)
+            fcntl.fcntl(events, fcntl.F_SETFL, os.O_ASYNC)
+        return run_braidcast(*arguments, preexec_fn=subscribe_to_events).returncode
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, pytest.param(
+    signal.SIGKILL, marks=pytest.mark.xfail(strict=True, reason="SIGKILL leaves a partial key set"))])
+def test_interrupted_keygen_can_be_repeated(tmp_path, signal_number):
+    assert run_with_signal_at_first_file(tmp_path, signal_number, "keygen", tmp_path) == -signal_number
+    assert run_braidcast("keygen", tmp_path).returncode == 0
+
+
+def test_keygen_under_nohup_ignores_a_hangup(tmp_path):
+    assert run_with_signal_at_first_file(tmp_path, signal.SIGHUP, "keygen", tmp_path, handler=signal.SIG_IGN) == 0
+    assert sorted(os.listdir(tmp_path)) == KEY_NAMES
+
+
+@pytest.mark.parametrize("command", ["token", "issuer-key"])
+def test_interrupted_command_leaves_no_output_file(deployment, command):
+    path = deployment.directory / "output"
+    arguments = [command, "--key", deployment.publisher_key_path, "--output", path]
+    assert run_with_signal_at_first_file(path.parent, signal.SIGINT, *arguments) == -signal.SIGINT
+    assert not path.exists()
 
 
 def test_token_prints_a_link_with_the_seeders(deployment):
