@@ -59,11 +59,11 @@ void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
   schedule_timeout(now);
 }
 
-void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint) {
+void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint, const ClientReport& last_report) {
   Path* path = find_path(endpoint);
   if (path == nullptr) return;
   jobs_.release_jobs(*path);
-  former_senders_.add_sender(now, *path);
+  former_senders_.add_sender(now, *path, last_report);
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
   update_senders();
   schedule_timeout(now);

@@ -41,7 +41,7 @@ class Fetcher {
   // Skips the handshake.
   void add_sender(TimePoint now, const Ticket& ticket, DataRate desired_rate);
   // Reassigns the sender's jobs.
-  void remove_sender(TimePoint now, const Endpoint& endpoint);
+  void remove_sender(TimePoint now, const Endpoint& endpoint, const ClientReport& last_report = {});
   [[nodiscard]] const Paths& get_paths() const { return state_.paths; }
   Paths& get_paths() { return state_.paths; }
   [[nodiscard]] const Path* find_path(const Endpoint& endpoint) const {

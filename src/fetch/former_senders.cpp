@@ -19,7 +19,8 @@ bool needs_close(const Path& path) {
 
 }  // namespace
 
-void FormerSenders::add_sender(TimePoint now, const Path& path) {
+void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport report) {
+  report.has_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast;
   std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
   senders_.insert(senders_.begin(),
                   {.endpoint = path.get_endpoint(),
@@ -29,7 +30,7 @@ void FormerSenders::add_sender(TimePoint now, const Path& path) {
                    .removal_time = now,
                    .close_time = needs_close(path) ? now : kNever,
                    .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,
-                   .has_sent_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast});
+                   .report = report});
   send_closes(now);
 }
 
@@ -56,8 +57,9 @@ TimePoint FormerSenders::send_closes(TimePoint now) {
   TimePoint next_time = kNever;
   for (Sender& sender : senders_) {
     if (sender.connection && sender.close_time <= now) {
-      Request request{.is_closing = true, .report = {.has_corrupt_packet = sender.has_sent_corrupt_packet}};
+      Request request{.is_closing = true, .report = sender.report};
       sender.connection->send_request(now, request, output_);
+      sender.report.played_count = sender.report.skipped_count = 0;
       const bool is_repeated = sender.is_silent && now - sender.removal_time < kConnectionIdleTimeout;
       sender.close_time = is_repeated ? now + kCloseInterval : kNever;
     }

@@ -9,7 +9,8 @@ class FormerSenders {
  public:
   explicit FormerSenders(NodeOutput& output) : output_(output) {}
 
-  void add_sender(TimePoint now, const Path& path);
+  // The closing request carries the segment counts of `report`.
+  void add_sender(TimePoint now, const Path& path, ClientReport report = {});
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
   // That of the process of `ticket`, if it was last a sender at another address. Otherwise null.
@@ -28,7 +29,7 @@ class FormerSenders {
     TimePoint removal_time{};
     TimePoint close_time = kNever;
     bool is_silent = false;
-    bool has_sent_corrupt_packet = false;
+    ClientReport report;
   };
 
   NodeOutput& output_;

@@ -34,6 +34,7 @@ class ViewerFetcher final : public Fetcher {
 
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
+  ClientReport take_unsent_report() { return std::exchange(unsent_report_, {}); }
   // Whether the viewer has played, or has been granted the whole stream. From then on an overload does not turn it
   // away.
   [[nodiscard]] bool is_playing() const override { return is_playing_; }

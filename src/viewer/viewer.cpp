@@ -65,8 +65,12 @@ void Viewer::begin_shutdown(TimePoint now) {
 
 void Viewer::finish_viewer(TimePoint now, std::string error) {
   is_finished_ = true;
-  while (!fetcher_.get_paths().empty())
-    fetcher_.remove_sender(now, Endpoint{fetcher_.get_paths().back()->get_endpoint()});
+  // The sender that is likeliest to be alive gets the last report.
+  const auto get_priority = [](const auto& path) { return std::pair(path->is_open(), path->get_last_receive_time()); };
+  while (!fetcher_.get_paths().empty()) {
+    const Endpoint endpoint = (*std::ranges::max_element(fetcher_.get_paths(), {}, get_priority))->get_endpoint();
+    fetcher_.remove_sender(now, endpoint, fetcher_.take_unsent_report());
+  }
   output_.emit_event(FinishedEvent{std::move(error)});
 }
 

@@ -1,0 +1,55 @@
+// What the seeders' counters say about the audience.
+#include "seeder/seeder.h"
+#include "sim/simulation_fixture.h"
+
+namespace braidcast {
+namespace {
+
+class ObservedSeeder : public WrappedNode {
+ public:
+  ObservedSeeder(const NodeContext& context, NodeOutput& output, std::vector<ServerStatistics>* statistics)
+      : WrappedNode(context, output), statistics_(statistics->at(context.index - context.world.get_seeders().begin)) {}
+
+  void attach_node(Node& node) override {
+    WrappedNode::attach_node(node);
+    seeder_ = &dynamic_cast<Seeder&>(node);
+  }
+  void process_timeouts(TimePoint now) override {
+    WrappedNode::process_timeouts(now);
+    statistics_ = seeder_->get_statistics().server;
+  }
+
+ private:
+  ServerStatistics& statistics_;
+  const Seeder* seeder_ = nullptr;
+};
+
+class AudienceMetricsTest : public testing::Test {
+ protected:
+  // Observes the seeders of the group "edge".
+  SimulationResult simulate_pool(std::string_view toml_text) {
+    return simulate_scenario(toml_text, {.wrap_node = wrap_group<ObservedSeeder>("edge", &statistics_)});
+  }
+  [[nodiscard]] std::uint64_t sum_counters(std::uint64_t ServerStatistics::*counter) const {
+    std::uint64_t sum = 0;
+    for (const ServerStatistics& statistics : statistics_) sum += statistics.*counter;
+    return sum;
+  }
+
+ private:
+  std::vector<ServerStatistics> statistics_{16};
+};
+
+TEST_F(AudienceMetricsTest, CountsTheLastSegmentsOfExitingViewers) {
+  const SimulationResult result = simulate_pool(R"(
+    duration_s = 6
+    seeders = [{name = "edge", count = 5, upload_cap_mbps = 100}]
+    viewers = [{name = "home", count = 8, join_s = [0, 2], rtt_ms = [20, 100]}])");
+  const auto played_count = std::ranges::count_if(
+      result.events, [](const NodeEvent& event) { return std::holds_alternative<PlayedEvent>(event.event); });
+  EXPECT_GT(played_count, 24);
+  EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), played_count);
+}
+
+}  // namespace
+}  // namespace braidcast
