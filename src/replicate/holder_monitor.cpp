@@ -66,8 +66,10 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   if (known_record == nullptr) return InventoryResult::kNone;
   const MemberRecord record = *known_record;
   const bool is_invitation = !inventory.under_replicated_segments.is_empty();
+  const bool is_new = validator_.record_cookie(inventory);
   if (!validator_.accept_inventory(now, inventory, get_silence_timeout(record) + kMaxRtt)) {
-    const bool is_answered = inventory.kind == Inventory::Kind::kProbe && send_challenge(now, inventory, record, size);
+    const bool is_answered =
+        inventory.kind == Inventory::Kind::kProbe && send_challenge(now, inventory, record, size, is_new);
     return is_answered && is_invitation ? InventoryResult::kUnverifiedInvitation : InventoryResult::kNone;
   }
 
@@ -234,10 +236,11 @@ void HolderMonitor::search_for_peers(TimePoint now, bool has_enough_peers) {
 }
 
 bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender,
-                                   std::size_t probe_size) {
+                                   std::size_t probe_size, bool is_new) {
   const DataSize max_size{static_cast<std::int64_t>(kAmplificationLimit * probe_size)};
-  challenge_budget_.set_rate(now, upload_cap_ * kChallengeShare, kChallengeBudgetSize);
-  if (!challenge_budget_.has_tokens(now, max_size)) return false;
+  challenge_budget_.set_rate(now, upload_cap_ * kChallengeShare, kChallengeBudgetSize * 2);
+  // What may be a replay leaves half of the budget to the others.
+  if (!challenge_budget_.has_tokens(now, is_new ? max_size : max_size + kChallengeBudgetSize)) return false;
   challenge_budget_.consume_tokens(now, max_size);
   Inventory challenge = make_inventory(now, sender, Inventory::Kind::kChallenge);
   challenge.sender = probe.recipient;

@@ -73,7 +73,8 @@ class HolderMonitor {
   void update_next_timeout();
   void search_for_peers(TimePoint now, bool has_enough_peers);
   // Keeps no state. Returns false if no challenge fits the amplification limit.
-  bool send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender, std::size_t probe_size);
+  bool send_challenge(TimePoint now, const Inventory& probe, const MemberRecord& sender, std::size_t probe_size,
+                      bool is_new);
   Inventory make_inventory(TimePoint now, const MemberRecord& recipient, Inventory::Kind kind);
   // Returns the size on the wire.
   DataSize send_inventory(const Inventory& inventory);

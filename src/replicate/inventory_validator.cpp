@@ -1,6 +1,11 @@
 #include "replicate/inventory_validator.h"
 
 namespace braidcast {
+namespace {
+
+constexpr int kMaxRecordedSenderCount = 4 * kDirectoryBucketCount;
+
+}  // namespace
 
 Cookie InventoryValidator::issue_cookie(TimePoint now, const Endpoint& recipient) {
   last_issue_time_ = std::max(now, last_issue_time_ + 1us);
@@ -19,6 +24,14 @@ bool InventoryValidator::accept_inventory(TimePoint now, const Inventory& invent
   const std::pair sequence{echo->issue_time, inventory.cookie.issue_time};
   if (sequence <= sender.sequence) return false;
   sender = {sequence, echo->issue_time + max_age};
+  return true;
+}
+
+bool InventoryValidator::record_cookie(const Inventory& inventory) {
+  if (std::ssize(cookie_times_) > kMaxRecordedSenderCount) cookie_times_.clear();
+  TimePoint& time = cookie_times_.try_emplace(inventory.sender, kDistantPast).first->second;
+  if (inventory.cookie.issue_time <= time) return false;
+  time = inventory.cookie.issue_time;
   return true;
 }
 

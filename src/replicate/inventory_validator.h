@@ -20,6 +20,9 @@ class InventoryValidator {
   // Whether `inventory` echoes a cookie for its sender that is under `max_age` old, and is newer than all that were
   // accepted from that sender.
   [[nodiscard]] bool accept_inventory(TimePoint now, const Inventory& inventory, Duration max_age);
+  // Whether its cookie is later than all that this has recorded for its sender. That of a replay is not, and neither
+  // may be that of a sender whose machine has restarted.
+  bool record_cookie(const Inventory& inventory);
 
  private:
   struct Sender {
@@ -31,6 +34,7 @@ class InventoryValidator {
   MacKey key_;
   TimePoint last_issue_time_ = kDistantPast;
   absl::flat_hash_map<Endpoint, Sender> senders_;
+  absl::flat_hash_map<Endpoint, TimePoint> cookie_times_;
 };
 
 }  // namespace braidcast

@@ -133,6 +133,19 @@ TEST_F(HolderMonitorTest, ChallengesOnlySomeCopiesOfAReplayedProbe) {
   EXPECT_THAT(output_.take_messages<Inventory>().size(), testing::AllOf(testing::Ge(128), testing::Lt(200)));
 }
 
+TEST_F(HolderMonitorTest, ReplayedProbesDoNotDisplaceChallengesOfNewOnes) {
+  const auto receive_probe = [&](int sender_index, TimePoint issue_time) {
+    const Inventory probe{
+        .sender = make_member(sender_index).endpoint, .recipient = make_member(0).endpoint, .cookie = {issue_time}};
+    monitor_.receive_inventory(now_, probe, 300);
+  };
+  for (int index = 0; index < 10'000; ++index) receive_probe(1, TimePoint{1s * (index % 10)});
+  output_.take_messages<Inventory>();
+  receive_probe(1, TimePoint{10s});
+  receive_probe(2, TimePoint{1s});
+  EXPECT_EQ(output_.take_messages<Inventory>().size(), 2);
+}
+
 TEST(InventoryValidatorTest, RejectsTheFirstEchoOfAnExpiredCookie) {
   InventoryValidator validator(Secret{});
   const Endpoint sender = make_member(1).endpoint;
