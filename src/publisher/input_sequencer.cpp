@@ -55,9 +55,7 @@ const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
     return location != nullptr && location->ingest_time + commit.duration >= get_min_ingest_time(now);
   };
   const auto commit = std::ranges::find_if(own_commits_, is_recent);
-  if (commit == own_commits_.end()) return nullptr;
-  const Commit& newest = *locator_.get_newest_commit();
-  return newest != own_commits_.back() && is_recent(newest) ? nullptr : &*commit;
+  return commit == own_commits_.end() ? nullptr : &*commit;
 }
 
 void InputSequencer::end_epoch() {

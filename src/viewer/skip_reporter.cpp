@@ -13,7 +13,8 @@ constexpr Duration kRecordTimeout = 700ms;
 constexpr Duration kMinPauseDuration = 500ms;
 // A number whose duration was estimated is reported again only for a larger error than this.
 constexpr Duration kMaxEstimateError = 80ms;
-constexpr Duration kMaxOriginError = 2s;  // Of an ingest time that is estimated from later segments.
+constexpr Duration kMaxCopyOffset = 800ms;  // Between two publishers' ingest times of the same media.
+constexpr Duration kMaxOriginError = 2s;    // Of an ingest time that is estimated from later segments.
 
 }  // namespace
 
@@ -77,8 +78,13 @@ bool SkipReporter::has_passed(const TimelineEntry& entry) const {
 
 // The positions of one feed may shift by a few milliseconds when it takes over from another encoder's.
 bool SkipReporter::is_contiguous(const Commit& commit) const {
-  return commit.previous_digest != 0 && commit.previous_digest == played_commit_.digest &&
-         abs(commit.descriptor.position - played_commit_.get_end_position()) <= kMaxEstimateError;
+  if (commit.previous_digest == 0 || commit.previous_digest != played_commit_.digest) return false;
+  if (abs(commit.descriptor.position - played_commit_.get_end_position()) <= kMaxEstimateError) return true;
+  if (commit.descriptor.timeline == played_commit_.descriptor.timeline || is_between_streams()) return false;
+  // A site that restarts during a split has the same feed on a timeline of its own. A repeated clip would be later.
+  const std::optional<Duration> offset = fetcher_.get_clock_offset(run_time_, commit.descriptor.epoch);
+  return offset &&
+         abs(TimePoint{commit.descriptor.ingest_time.time_since_epoch() - *offset} - ingest_time_) <= kMaxCopyOffset;
 }
 
 void SkipReporter::record_duplicate(const TimelineEntry& entry) {

@@ -54,6 +54,37 @@ TEST(SplitTest, KnownIssueNumbersAscendAcrossBothSides) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kIntegrity)], 0), "");
 }
 
+std::int64_t count_recovery_violations(int seed, std::string_view viewer_keys, std::string_view faults) {
+  const SimulationResult result = simulate_scenario(fmt::format(R"(seed = {}
+      duration_s = 36
+      stream = {{keyframe_interval_s = 2}}
+      publisher = {{standby = true, standby_offset_ms = [-300, 300], site = "east", standby_site = "west"}}
+      seeders = [{{name = "near", site = "east", count = 5, upload_cap_mbps = 100, rtt_ms = [0, 20]}},
+                 {{name = "far", site = "west", count = 5, upload_cap_mbps = 100, rtt_ms = [0, 20]}}]
+      viewers = [{{name = "home", count = 15, join_s = [0, 2], {}}}]
+      faults = [{}])",
+                                                                seed, viewer_keys, faults));
+  return result.report.violations.counts[static_cast<int>(Promise::kRecovery)];
+}
+
+TEST(SplitTest, SegmentsOfAStoppedEpochArePublishedAgain) {
+  EXPECT_EQ(count_recovery_violations(132, "loss_percent = [0, 10], rtt_ms = [173.48, 242.6]", R"(
+      {action = "split", target = "west", at_s = 6.12, duration_s = 3.62},
+      {action = "pause", target = "home", count = 5, at_s = 7.35, duration_s = 1.74},
+      {action = "kill", target = "west", at_s = 7.19, duration_s = 3.44},
+      {action = "partition", target = "west", at_s = 15.11, duration_s = 4.74})"),
+            0);
+}
+
+TEST(SplitTest, SameFeedOnTheTimelineOfARestartedSiteNeedsNoKeyframe) {
+  EXPECT_EQ(count_recovery_violations(193, "loss_percent = [5.55, 8.14], rtt_ms = [80.7, 289.45]", R"(
+      {action = "split", target = "west", at_s = 7.86, duration_s = 7.45},
+      {action = "pause", target = "home", count = 5, at_s = 7.08, duration_s = 0.77},
+      {action = "kill", target = "west", at_s = 9.81, duration_s = 2.25},
+      {action = "stop", target = "west", at_s = 16.47})"),
+            0);
+}
+
 // Expected failure: distant viewers skip over two segments when the site that they have just joined restarts.
 TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
   const SimulationResult result = simulate_scenario(R"(seed = 19
