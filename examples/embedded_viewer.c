@@ -18,7 +18,8 @@ static int play_stream(BraidcastViewer* viewer) {
         }
         break;
       case BRAIDCAST_EVENT_SKIPPED:
-        fprintf(stderr, "skipped %" PRIu64 " segments: %s\n", event->segment_count, event->message);
+        fprintf(stderr, "skipped %" PRIu64 " segments (%" PRIu64 " ms): %s\n", event->segment_count, event->duration_ms,
+                event->message);
         break;
       case BRAIDCAST_EVENT_LOG:
         fprintf(stderr, "%s\n", event->message);

@@ -20,7 +20,7 @@ void EventQueue::push_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     push_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    push_skips({skipped->segment, 1, format_skip_reason(skipped->reason), skipped->duration});
+    push_gap(*skipped);
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     events_.emplace_back(*log);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
@@ -31,10 +31,19 @@ void EventQueue::push_event(const Event& event) {
 }
 
 void EventQueue::push_segment(PlayedEvent event) {
+  last_segment_ = event.segment.commit.descriptor.segment;
   if (std::cmp_equal(std::ranges::count_if(events_, is_played), kMaxUnreadSegmentCount)) skip_unread_events();
   if (needs_keyframe_ && !event.segment.commit.flags.starts_with_keyframe) return push_skips(make_stalled_range(event));
   event.follows_gap |= std::exchange(needs_keyframe_, false);
   events_.emplace_back(std::move(event));
+}
+
+// An event for a long gap has its last number. The range must not include the number of an earlier event.
+void EventQueue::push_gap(const SkippedEvent& event) {
+  const std::uint64_t max_count = event.segment > last_segment_ ? event.segment - last_segment_ : 1;
+  const auto count = std::min<std::uint64_t>(event.segment_count, max_count);
+  last_segment_ = event.segment;
+  push_skips({event.segment + 1 - count, count, format_skip_reason(event.reason), event.duration});
 }
 
 void EventQueue::push_skips(const SkippedRange& range) {

@@ -34,6 +34,7 @@ class EventQueue {
 
  private:
   void push_segment(PlayedEvent event);
+  void push_gap(const SkippedEvent& event);
   void push_skips(const SkippedRange& range);
   void skip_unread_events();
 
@@ -41,6 +42,7 @@ class EventQueue {
   std::condition_variable changed_;
   std::deque<ApplicationEvent> events_;
   std::optional<FinishedEvent> finished_;
+  SegmentNumber last_segment_ = 0;  // Of the viewer's latest played or skipped event.
   bool needs_keyframe_ = false;
 };
 

@@ -41,6 +41,17 @@ TEST(EventQueueTest, KeepsOrderAndRepeatsTheEnd) {
   EXPECT_THAT(drain_queue(queue), ElementsAre("finished"));
 }
 
+TEST(EventQueueTest, CountsALongGapAsSeveralSegmentsWithoutAPlayedNumber) {
+  EventQueue queue;
+  for (const Event& event : std::initializer_list<Event>{
+           make_played_event(1, true), SkippedEvent{99, SkipReason::kLate, 5s, 5}, make_played_event(100, true),
+           SkippedEvent{102, SkipReason::kUnpublished, 9s, 9}, make_played_event(103, true)}) {
+    queue.push_event(event);
+  }
+  EXPECT_THAT(drain_queue(queue),
+              ElementsAre("played 1", "late 95+5", "played 100", "unpublished 101+2", "played 103"));
+}
+
 TEST(EventQueueTest, StalledReaderResumesAtAKeyframeAndLearnsOfEverySkip) {
   EventQueue queue;
   for (SegmentNumber segment = 0; segment < 1002; ++segment)
