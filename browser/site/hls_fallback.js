@@ -7,6 +7,8 @@ const PLAYLIST_TIMEOUT_MS = 5000;
 const PROGRESS_TIMEOUT_MS = 1000;
 // Three target durations. A CDN serves its last playlist for as long as no origin has a newer one.
 const MAX_PLAYLIST_AGE_MS = 6000;
+// A playlist that differs from an older one than this may have stopped long ago. A hidden tab's timers can be that late.
+const MAX_CHECK_AGE_MS = 8000;
 // Without progress although the playlist advances.
 const RESTART_TIMEOUT_MS = 20_000;
 // In target durations. The maximum is above the longest playlist.
@@ -23,6 +25,7 @@ export class HlsFallback {
   #progress = { time: -Infinity, position: 0 };
   #playlist = { text: '', changeTime: 0, hasAdvanced: false };
   #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
+  #checkTime = -Infinity; // When a playlist or the picture last confirmed `#playlistState`.
 
   constructor(video, url) {
     this.#video = video;
@@ -30,7 +33,7 @@ export class HlsFallback {
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => (this.#pauseTime = performance.now()));
-    addListener('play', () => performance.now() - this.#pauseTime > CONTROL_INTERVAL_MS && this.#startPlayback());
+    addListener('play', () => this.#handleResumption());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
   }
@@ -45,9 +48,7 @@ export class HlsFallback {
 
   destroy() {
     this.#listeners.abort();
-    this.#hls?.destroy();
-    this.#video.removeAttribute('src');
-    this.#video.load();
+    this.#stopPlayback();
   }
 
   get #isPlaying() {
@@ -56,6 +57,17 @@ export class HlsFallback {
 
   get #isPaused() {
     return this.#isActive && this.#video.paused;
+  }
+
+  get #hasRecentCheck() {
+    return performance.now() - this.#checkTime < MAX_CHECK_AGE_MS;
+  }
+
+  // The buffer is old after a pause or the end, and so is the live edge of a playlist that does not advance.
+  #handleResumption() {
+    if (this.#isActive && performance.now() - this.#pauseTime <= CONTROL_INTERVAL_MS) return;
+    if (this.#isActive && this.#playlistState === 'playing' && this.#hasRecentCheck) this.#startPlayback();
+    else this.#stopPlayback();
   }
 
   #recordProgress() {
@@ -70,6 +82,7 @@ export class HlsFallback {
     for (; !signal.aborted; await new Promise((resolve) => setTimeout(resolve, CONTROL_INTERVAL_MS))) {
       if (this.#isPlaying) {
         this.#playlistState = 'playing';
+        this.#checkTime = performance.now();
         continue;
       }
       const previousState = this.#playlistState;
@@ -90,8 +103,9 @@ export class HlsFallback {
     if (!response.ok) return 'playlist_refused';
     const text = await response.text();
     if (text !== this.#playlist.text) {
-      this.#playlist = { text, changeTime: performance.now(), hasAdvanced: this.#playlist.text !== '' };
+      this.#playlist = { text, changeTime: performance.now(), hasAdvanced: this.#hasRecentCheck };
     }
+    this.#checkTime = performance.now();
     if (text.includes('#EXT-X-ENDLIST')) return 'ended';
     if (performance.now() - this.#playlist.changeTime > MAX_PLAYLIST_AGE_MS) return 'source_stopped';
     return this.#playlist.hasAdvanced ? 'playing' : 'connecting';
@@ -111,6 +125,16 @@ export class HlsFallback {
     } else {
       this.#video.src = this.#url;
     }
-    this.#video.play().catch(() => {}); // If the browser refuses to start by itself, its controls show a play button.
+    // If the browser refuses to start by itself, its controls show a play button.
+    this.#video.play().catch(({ name }) => name === 'NotAllowedError' && (this.#pauseTime = performance.now()));
+  }
+
+  #stopPlayback() {
+    this.#hls?.destroy();
+    this.#hls = null;
+    this.#isActive = false;
+    this.#video.removeAttribute('src');
+    this.#video.pause();
+    this.#video.load();
   }
 }
