@@ -46,6 +46,7 @@ target_include_directories(mbedtls SYSTEM PUBLIC ${mbedtls_DIRECTORY}/include)
 
 list(APPEND viewer_patterns common/*.cpp protocol/*.cpp fetch/*.cpp viewer/*.cpp media/outputs/browser_feed.cpp
      media/outputs/entry_segment.cpp media/outputs/track_selector.cpp
+     media/outputs/audio_format_filter.cpp media/outputs/picture_format.cpp
      media/outputs/h264_marking_filter.cpp media/ts/h264_sequence.cpp media/ts/program_tracker.cpp)
 list(TRANSFORM viewer_patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE viewer_sources CONFIGURE_DEPENDS ${viewer_patterns})

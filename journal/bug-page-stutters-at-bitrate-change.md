@@ -5,6 +5,7 @@ had caused this.
 
 **Cause.** It compared the whole sequence parameter set, which contains the bitrate.
 
-**Fix.** For H.264 it leaves out the VUI after the sample aspect ratio.
+**Fix.** It leaves out the VUI after the sample aspect ratio. The first fix did so only for H.264. HEVC is tested with x265's
+output but in no browser, since Debian's Chromium lacks it.
 
-**Test.** `BrowserFeedTest.ProfileLevelAndAspectRatioAreBreaksButTheRestOfTheVuiIsNot`.
+**Test.** `BrowserFeedTest.ProfileLevelAndAspectRatioAreBreaksButTheRestOfTheVuiIsNot` and `PictureFormatTest`.

@@ -2,12 +2,15 @@
 // break starts a new Transmuxer at the keyframe that follows it.
 
 import { LatencyController, SEEK_MARGIN_S } from './latency_controller.js';
+import { removeTrack } from './segment_record.js';
 import { Transmuxer } from './transmuxer.js';
 
 const CONTROL_INTERVAL_MS = 50;
 // The time for a segment to reach the browser's buffer.
 const APPEND_DURATION_MS = 60;
 const PROGRESS_TIMEOUT_MS = 700;
+// A segment and the largest margin have played by then. A picture that moves later was resumed after a pause.
+const MAX_APPEND_AGE_MS = 3000;
 // mpegts.js holds back up to three pictures, and a slide show has one in a segment.
 const MAX_UNPLAYED_SEGMENT_COUNT = 6;
 const MAX_RECENT_SEGMENT_COUNT = 16;
@@ -52,7 +55,8 @@ export class LivePlayer {
   }
 
   get isPlaying() {
-    return !this.isPaused && performance.now() - this.#progress.time < PROGRESS_TIMEOUT_MS;
+    const now = performance.now();
+    return !this.isPaused && now - this.#progress.time < PROGRESS_TIMEOUT_MS && now - this.#appendTime < MAX_APPEND_AGE_MS;
   }
 
   // The delay that the browser's buffer adds, in seconds.
@@ -80,11 +84,15 @@ export class LivePlayer {
     if (segment.starts_with_keyframe || segment.is_break || this.#recentSegments.length >= MAX_RECENT_SEGMENT_COUNT) {
       this.#recentSegments = [];
     }
+    // The new decoder needs the pictures since the keyframe, but must not get their sound.
+    if (segment.changes_audio_format) {
+      this.#recentSegments = this.#recentSegments.map((each) => removeTrack(each, segment.audio_pid));
+    }
     if (segment.starts_with_keyframe || this.#recentSegments.length > 0) this.#recentSegments.push(segment);
     if (!this.#isContinuous) return;
 
     // A paused element gets nothing, since its buffer would overflow. It continues from the live edge.
-    if (segment.is_break || this.isPaused) {
+    if (segment.is_break || segment.changes_audio_format || this.isPaused) {
       const remaining = this.isPlaying ? Math.min(this.#controller.getBufferedDuration(), SEEK_MARGIN_S) : 0;
       this.#restartTime = this.#appendTime + 1000 * remaining;
       this.#isContinuous = false;

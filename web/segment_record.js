@@ -1,6 +1,7 @@
 // Parses the records that BrowserFeed (src/media/outputs/browser_feed.h) makes of played segments.
 
 export const RECORD_HEADER_SIZE = 8;
+const PACKET_SIZE = 188;
 
 function readSize(bytes, offset) {
   return new DataView(bytes.buffer, bytes.byteOffset).getUint32(offset);
@@ -18,4 +19,20 @@ export function parseRecord(record) {
   const description = JSON.parse(new TextDecoder().decode(record.subarray(RECORD_HEADER_SIZE, mediaOffset)));
   const media = record.subarray(mediaOffset, record.length - description.entry_size);
   return { ...description, media, entryMedia: description.entry_size ? record.subarray(-description.entry_size) : media };
+}
+
+function removePackets(media, pid) {
+  const output = new Uint8Array(media.length);
+  let size = 0;
+  for (let offset = 0; offset < media.length; offset += PACKET_SIZE) {
+    if ((((media[offset + 1] & 0x1F) << 8) | media[offset + 2]) === pid) continue;
+    output.set(media.subarray(offset, offset + PACKET_SIZE), size);
+    size += PACKET_SIZE;
+  }
+  return output.subarray(0, size);
+}
+
+// Returns a copy of a result of parseRecord without the packets of `pid`.
+export function removeTrack(segment, pid) {
+  return { ...segment, media: removePackets(segment.media, pid), entryMedia: removePackets(segment.entryMedia, pid) };
 }

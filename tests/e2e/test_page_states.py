@@ -1,4 +1,6 @@
 """Each state of the two pages is true, and ends when its cause does."""
+import subprocess
+
 from players import start_http_viewer
 from processes import allocate_address, wait_until
 from streams import FFMPEG
@@ -15,6 +17,35 @@ EMBED_SCRIPT = """
       player.addEventListener(type, ({ detail }) => events.push({ type, ...detail }));
     }
     video.addEventListener('playing', () => done());"""
+RECORD_LABELS_SCRIPT = """
+    const element = document.querySelector('#state');
+    window.labels = [element.textContent];
+    new MutationObserver(() => labels.push(element.textContent)).observe(element, { childList: true });"""
+PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
+
+
+def list_labels_after(browser, script):
+    """Returns the page's labels from just before `script` until 4 s after it."""
+    return browser.execute_async_script(f"{RECORD_LABELS_SCRIPT} {script} setTimeout(arguments[0], 4000, labels);")
+
+
+def hide_tab(browser):
+    """Chromium pauses a muted video until `otherTab` is closed."""
+    browser.execute_script("window.otherTab = open('about:blank')")
+    wait_until(lambda: browser.read_video_property("paused && document.hidden"), "a paused video in a hidden tab")
+
+
+def start_hls_stream(site, media_path, first_number):
+    return site.deployment.start_process("encoder", [
+        *FFMPEG, "-re", "-i", media_path, "-c", "copy", "-hls_time", 1, "-hls_flags", "temp_file",
+        "-start_number", first_number, site.directory / "stream.m3u8"])
+
+
+def open_hls_fallback(site, browser):
+    site.write_config(allocate_address(), "--hls-url", site.url + "stream.m3u8")
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": "delete window.WebTransport"})
+    browser.get(site.url)
+    browser.wait_for_state("Live")
 
 
 def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video(
@@ -58,17 +89,9 @@ def test_fan_page_retries_its_files_and_names_the_end_truly(deployment, site, sa
     browser.wait_for_state("No connection")
 
 
-def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(deployment, site, long_sample_path, browser):
-    def start_stream(first_number):
-        return deployment.start_process("encoder", [
-            *FFMPEG, "-re", "-i", long_sample_path, "-c", "copy", "-hls_time", 1, "-hls_flags", "temp_file",
-            "-start_number", first_number, site.directory / "stream.m3u8"])
-
-    site.write_config(allocate_address(), "--hls-url", site.url + "stream.m3u8")
-    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": "delete window.WebTransport"})
-    encoder = start_stream(0)
-    browser.get(site.url)
-    browser.wait_for_state("Live")
+def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(site, long_sample_path, browser):
+    encoder = start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
     browser.execute_script("document.querySelector('video').pause()")
     lag = "buffered.end(0) - document.querySelector('video').currentTime"
     wait_until(lambda: browser.read_video_property(lag) > 9, "a long buffer")
@@ -77,7 +100,8 @@ def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(deployment, site
     assert browser.read_video_property(lag) < 7
     encoder.terminate()
     browser.wait_for_state("Ended")
-    encoder = start_stream(1000)
+    assert list_labels_after(browser, PLAY_SCRIPT) == ["Ended"]
+    encoder = start_hls_stream(site, long_sample_path, 1000)
     browser.wait_for_state("Live")
     encoder.kill()
     browser.wait_for_state("No signal")
@@ -85,6 +109,45 @@ def test_hls_fallback_follows_pauses_stalls_and_the_next_stream(deployment, site
     browser.refresh()
     browser.wait_for_state("No signal")
     assert browser.read_video_property("played.length") == 0
+
+
+def test_hls_fallback_plays_no_old_media_when_its_tab_is_shown(site, long_sample_path, browser):
+    encoder = start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
+    hide_tab(browser)
+    encoder.kill()
+    browser.wait_for_state("No signal")
+    assert list_labels_after(browser, "otherTab.close();") == ["No signal"]
+    start_hls_stream(site, long_sample_path, 1000)
+    browser.wait_for_state("Live")
+
+
+def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):
+    deployment.start_seeders(3)
+    site.write_config(deployment.get_seeder_addresses())
+    browser.get(f"{site.url}#{deployment.token_path.read_text().strip()}")
+    browser.wait_for_state("Waiting")
+    browser.execute_script("""document.querySelector('video').addEventListener(
+        'playing', ({ target }) => target.pause(), { once: true })""")
+    deployment.start_publisher(sample_path)
+    browser.wait_for_state("Ended")
+    assert list_labels_after(browser, "") == ["Ended"]  # The last segment becomes old.
+    assert list_labels_after(browser, PLAY_SCRIPT) == ["Ended"]
+
+
+def test_page_plays_through_an_audio_format_change_between_keyframes(deployment, tmp_path, browser):
+    audio = b"".join(subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}",
+                                              "-ac", str(channel_count), "-f", "adts", "-"])
+                     for duration_s, channel_count in [(4.5, 2), (25, 6)])
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=30", "-i", "-", "-c:v", "libx264",
+                    "-preset", "ultrafast", "-g", "750", "-c:a", "copy", tmp_path / "clip.ts"], input=audio, check=True)
+    deployment.start_seeders(3)
+    browser.get(start_http_viewer(deployment).url)
+    browser.wait_for_state("Waiting")
+    browser.execute_script(RECORD_LABELS_SCRIPT)
+    deployment.start_publisher(tmp_path / "clip.ts").wait_for_events("published", 12, timeout_s=60)
+    assert "Cannot decode" not in browser.execute_script("return labels")
+    browser.wait_for_state("Live")
 
 
 def test_player_page_says_busy_in_a_sixth_tab_and_forgets_an_old_skip(deployment, publisher, browser):

@@ -28,16 +28,20 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
     is_break |= !parameters.empty() && !sequence_parameters_.empty() && parameters != sequence_parameters_;
     if (!parameters.empty()) sequence_parameters_ = parameters;
   }
+  Bytes tracks = filter_media(segment);
+  const bool changes_audio_format = audio_filter_.filter_packets(tracks, selection_.audio);
   const bool is_seek_point = segment.flags.starts_with_keyframe && seek_point_age_ >= kSeekPointInterval;
   seek_point_age_ = (is_seek_point ? 0s : seek_point_age_) + segment.duration;
   const auto [media, entry_media] = segment.flags.starts_with_keyframe
-                                        ? adapt_keyframe_segment(filter_media(segment), selection_.video, is_seek_point)
-                                        : KeyframeSegment{filter_media(segment)};
+                                        ? adapt_keyframe_segment(std::move(tracks), selection_.video, is_seek_point)
+                                        : KeyframeSegment{std::move(tracks)};
   const ElementaryStream& main_track = selection_.video.pid == kNullPid ? selection_.audio : selection_.video;
   const std::string description = nlohmann::json{
       {"number", segment.number},
       {"starts_with_keyframe", segment.flags.starts_with_keyframe},
       {"is_break", is_break},
+      {"changes_audio_format", changes_audio_format},
+      {"audio_pid", selection_.audio.pid},
       {"age_ms", age / 1ms},
       {"duration_ms", segment.duration / 1ms},
       {"has_frames", selector_.is_in_last_segment(main_track.pid)},

@@ -7,6 +7,7 @@
 
 #include <string>
 
+#include "media/outputs/audio_format_filter.h"
 #include "media/outputs/track_selector.h"
 
 namespace braidcast {
@@ -26,6 +27,7 @@ class BrowserFeed {
 
   TrackSelector selector_;
   TrackSelection selection_;
+  AudioFormatFilter audio_filter_;
   Bytes sequence_parameters_;
   Duration seek_point_age_{};
 };

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "media/outputs/h264_marking_filter.h"
+#include "media/outputs/picture_format.h"
 
 namespace braidcast {
 namespace {
@@ -63,13 +64,6 @@ std::vector<ByteView> split_nal_units(ByteView data) {
 
 bool has_type(ByteView unit, std::uint8_t type) { return !unit.empty() && h264nalst_get_type(unit[0]) == type; }
 
-// Returns 0 if `pes` has no whole header.
-std::size_t get_header_size(ByteView pes) {
-  if (pes.size() < PES_HEADER_SIZE_PTS) return 0;
-  const std::size_t size = PES_HEADER_SIZE_NOPTS + pes_get_headerlength(pes.data());
-  return size <= pes.size() ? size : 0;
-}
-
 // Leading pictures follow the keyframe and are shown before it. They refer to earlier pictures.
 bool is_leading_picture(ByteView pes, ByteView keyframe) {
   return get_header_size(pes) != 0 && pes_has_pts(pes.data()) && pes_has_pts(keyframe.data()) &&
@@ -109,19 +103,6 @@ Bytes set_recovery_point(ByteView pes, bool is_recovery_point) {
   });
 }
 
-// Returns the bits up to the sample aspect ratio, which include all that mpegts.js compares. The rest of the VUI
-// follows the bitrate (ITU-T H.264, Sections 7.3.2.1.1 and E.1.1).
-Bytes read_h264_picture_format(ByteView unit) {
-  NalBits reader(unit.subspan(1));
-  reader.read_bits(read_h264_sequence(reader).has_fields ? 2 : 1);
-  if (reader.read_flag()) reader.skip_codes(4);  // The cropping.
-  constexpr std::uint32_t kExtendedAspectRatio = 255;
-  const bool has_vui = reader.read_flag();
-  if (has_vui && reader.read_flag() && reader.read_bits(8) == kExtendedAspectRatio) reader.read_bits(32);
-  if (!reader.is_valid()) return {unit.begin(), unit.end()};
-  return {reader.bits.begin(), reader.bits.begin() + reader.position};
-}
-
 Bytes join_pictures(Bytes other_packets, std::uint16_t pid, const std::vector<Bytes>& pictures,
                     bool starts_with_keyframe = true) {
   for (const Bytes& picture : pictures)
@@ -130,6 +111,12 @@ Bytes join_pictures(Bytes other_packets, std::uint16_t pid, const std::vector<By
 }
 
 }  // namespace
+
+std::size_t get_header_size(ByteView pes) {
+  if (pes.size() < PES_HEADER_SIZE_PTS) return 0;
+  const std::size_t size = PES_HEADER_SIZE_NOPTS + pes_get_headerlength(pes.data());
+  return size <= pes.size() ? size : 0;
+}
 
 Bytes make_tables(const TrackSelection& selection) {
   Bytes output;
@@ -159,7 +146,7 @@ Bytes find_picture_format(ByteView media, const ElementaryStream& video) {
     while (!unit.empty() && unit.back() == 0) unit = unit.first(unit.size() - 1);  // Of the next start code.
     if (video.kind == StreamKind::kH264Video && has_type(unit, H264NAL_TYPE_SPS)) return read_h264_picture_format(unit);
     if (video.kind == StreamKind::kHevcVideo && !unit.empty() && unit[0] >> 1 == kHevcSpsType)
-      return {unit.begin(), unit.end()};
+      return read_hevc_picture_format(unit);
   }
   return {};
 }

@@ -4,10 +4,13 @@
 
 namespace braidcast {
 
+// Returns 0 if `pes` has no whole header.
+std::size_t get_header_size(ByteView pes);
+
 // Returns a PAT and a PMT that list only the selected tracks.
 Bytes make_tables(const TrackSelection& selection);
 
-// Returns the H.264 or HEVC sequence parameter set at the start of `video` in `media`, or nothing.
+// Returns the format in the H.264 or HEVC sequence parameter set at the start of `video` in `media`, or nothing.
 Bytes find_picture_format(ByteView media, const ElementaryStream& video);
 
 struct KeyframeSegment {

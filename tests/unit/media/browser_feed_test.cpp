@@ -69,11 +69,26 @@ TEST_F(BrowserFeedTest, ProfileLevelAndAspectRatioAreBreaksButTheRestOfTheVuiIsN
         {builder.build_tables(), builder.build_pes(builder.video_pid, 1s, join_bytes({sps, kPps, kIdrSlice}))}));
   };
   convert_keyframe();
+  sps[4] = 0x4D;  // The Main profile.
+  convert_keyframe();
+  EXPECT_EQ(description["is_break"], true);
   // These bytes have the constraint flags, the level, aspect_ratio_idc, and the flags that follow it.
   for (const auto& [index, is_break] : {std::pair{5, true}, {6, true}, {12, true}, {13, false}}) {
     sps[index] ^= 0x08;
     convert_keyframe();
     EXPECT_EQ(description["is_break"], is_break) << "index " << index;
+  }
+}
+
+TEST_F(BrowserFeedTest, ReportsAnotherAudioFormatButNotAFalseHeader) {
+  const Bytes stereo{0xFF, 0xF1, 0x4C, 0x80, 0x01, 0x1F, 0xFC, 0};
+  const Bytes surround{0xFF, 0xF1, 0x4D, 0x80, 0x01, 0x1F, 0xFC, 0};
+  for (const auto& [frames, is_change] : {std::pair{stereo, false},
+                                          {join_bytes({surround, Bytes(50)}), false},
+                                          {join_bytes({stereo, surround}), true},
+                                          {surround, false}}) {
+    convert_media(join_bytes({builder.build_second(0s, true), builder.build_pes(builder.audio_pid, 0s, frames)}));
+    EXPECT_EQ(description["changes_audio_format"], is_change) << frames.size();
   }
 }
 
