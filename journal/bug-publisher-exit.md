@@ -14,6 +14,9 @@ for confirmations ended after 2 s even with none.
 signed gap in a standby's own feed is missing too. `ExitCondition` has a deadline of 30 s from the end of the input, and
 until then waits for three confirmations.
 
+A later independent test found that a standby missed a gap before an empty end marker, which matches no input. That counts too
+(`SuccessionTest.LossBeforeAnEmptyEndMarkerIsAnErrorOfTheStandbyToo`).
+
 **Cost.** If the seeders return later than that, viewers get no end marker.
 
 **Tests.** `SuccessionTest.LossOfAPipeIsAnErrorEvenIfNoCommitFollows` and `PublisherWithoutSeedersExits30SecondsAfterItsInput`, and

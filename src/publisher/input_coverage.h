@@ -8,7 +8,7 @@ namespace braidcast {
 class InputCoverage {
  public:
   // Accounts for the commits of all publishers that have been located since the previous call.
-  void add_located_commits(const CommitLocator& locator);
+  void add_located_commits(const CommitLocator& locator, InputOffset input_size);
   // This publisher begins to publish at `offset`.
   void record_resume_point(InputOffset offset);
   // It has published the range. With `is_late`, that was after its deadline.

@@ -69,7 +69,7 @@ void InputSequencer::locate_commits() {
   if (has_resumed()) return;
   if (config_.can_pause_input) follower_.update_search();
   locator_.locate_commits();
-  coverage_.add_located_commits(locator_);
+  coverage_.add_located_commits(locator_, buffer_.get_end_offset());
 }
 
 void InputSequencer::restart_input() {

@@ -442,6 +442,14 @@ TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {
   EXPECT_THAT(result.exits.at(1).error, HasSubstr("too late"));
 }
 
+TEST(SuccessionTest, LossBeforeAnEmptyEndMarkerIsAnErrorOfTheStandbyToo) {
+  const PublisherPlan standby{.kind = kPipe, .lag = 250ms, .input_duration = 12'360ms, .is_standby = true};
+  const SuccessionResult result =
+      simulate_pool_pause({{.kind = kPipe, .input_duration = 12'360ms}, standby}, 12'400ms, 18'400ms);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+  for (const std::size_t index : {0, 1}) EXPECT_THAT(result.exits.at(index).error, HasSubstr("lacks 1692 bytes"));
+}
+
 TEST(SuccessionTest, PublisherThatReturnsAfterTheEndReportsOnlyARealLoss) {
   // A standby that starts at 11 s lacks a segment. Beside a later copy, the end is an empty marker.
   for (const Duration start_time : {-4s, 11s}) {

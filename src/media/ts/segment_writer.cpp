@@ -17,6 +17,8 @@ constexpr Duration kMinGapDuration = 1ms;
 // At a low frame rate, the other streams of a frame's duration arrive after it. Beyond this, a frame counts only as far
 // as they have.
 constexpr Duration kMaxAssumedFrameDuration = 100ms;
+// Without such streams, it bounds only the error at a variable frame rate.
+constexpr Duration kMaxSoleFrameDuration = 1s;
 
 }  // namespace
 
@@ -64,9 +66,10 @@ void SegmentWriter::finish_segment(bool may_lack_frames) {
   flags_.starts_with_keyframe |=
       may_lack_frames && (!last_frame_ || segment_->ingest_time - last_frame_->ingest_time > kMaxFrameInterval);
   if (!last_frame_) return finish_segment_at({});
+  const Duration assumed_duration = last_frame_->has_other_streams ? kMaxAssumedFrameDuration : kMaxSoleFrameDuration;
   const Duration max_duration = flags_.is_end_of_stream || interruption_ == Interruption::kSplice
                                     ? Duration::max()
-                                    : std::max(write_time_ - last_frame_->ingest_time, kMaxAssumedFrameDuration);
+                                    : std::max(write_time_ - last_frame_->ingest_time, assumed_duration);
   finish_segment_at(last_frame_->frame.position + std::min(last_frame_->duration, max_duration));
 }
 

@@ -12,8 +12,9 @@ struct IngestedFrame {
   std::uint16_t pid = kNullPid;
   TimePoint ingest_time{};  // Of the tables before it, if any.
   TimePoint arrival_time{};
-  Duration duration{};           // An estimate, since the next frame has not arrived.
-  bool is_video_paused = false;  // It is from the substitute for a video stream that has had frames.
+  Duration duration{};             // An estimate, since the next frame has not arrived.
+  bool is_video_paused = false;    // It is from the substitute for a video stream that has had frames.
+  bool has_other_streams = false;  // It is a picture, and its program has further streams.
 };
 
 // Turns packets and cuts into input events, and accounts for media time: each instant is in one segment or one gap.

@@ -122,9 +122,11 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
   if (!last_frame_ && silent_stream) writer_.finish_segment(true);
   has_primary_frames_ |= !silent_stream;
   const bool is_video_paused = has_primary_frames_ && silent_stream && silent_stream->is_video();
-  const std::uint16_t pid = parser_.get_tables().get_program().boundary_stream.pid;
+  const Program& program = parser_.get_tables().get_program();
+  const std::uint16_t pid = program.boundary_stream.pid;
   const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
   last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, now, duration, is_video_paused};
+  last_frame_->has_other_streams = program.boundary_stream.is_video() && program.streams.size() > 1;
 
   const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();
   if (!is_in_gap_) frame.is_discontinuity = has_pending_discontinuity_;

@@ -147,6 +147,23 @@ TEST_F(ProvenLossTest, LossBetweenTheFramesOfASlideShowIsAGap) {
   EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(800ms));
 }
 
+TEST_F(ProvenLossTest, GapInASingleStreamWithLongFramesExcludesThePlayedOne) {
+  for (const bool has_video : {false, true}) {
+    builder = {};
+    datagrams.clear();
+    builder.has_video = has_video;
+    builder.audio_stream_count = has_video ? 0 : 1;
+    for (time = 0s; time < 5s; time += 320ms) {
+      send_packets(builder.build_tables());
+      send_packets(has_video ? builder.build_frame(time, true, 300)
+                             : builder.build_pes(builder.audio_pid, time, draw_bytes(300)));
+    }
+    add_rtp_headers(datagrams);
+    datagrams.erase(find_datagram(2560ms), find_datagram(2880ms));
+    EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(320ms)) << "has_video=" << has_video;
+  }
+}
+
 TEST_F(ProvenLossTest, LossDuringAStillPictureIsAGap) {
   encode_until(1s);
   frame_interval = 8s;

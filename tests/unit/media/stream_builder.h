@@ -30,6 +30,7 @@ struct StreamBuilder {
   std::uint16_t video_pid = 0x41;
   std::uint16_t audio_pid = 0x42;
   int audio_stream_count = 1;
+  bool has_video = true;
   std::map<std::uint16_t, std::uint8_t> counters;
 
   Bytes build_packets(std::uint16_t pid, ByteView payload, bool starts_unit = true) {
@@ -61,10 +62,11 @@ struct StreamBuilder {
 
     ByteArray<PSI_MAX_SIZE> pmt{};
     pmt_init(pmt.data());
-    pmt_set_length(pmt.data(), (audio_stream_count + 1) * PMT_ES_SIZE);
+    const int stream_count = audio_stream_count + (has_video ? 1 : 0);
+    pmt_set_length(pmt.data(), stream_count * PMT_ES_SIZE);
     pmt_set_program(pmt.data(), 1);
     pmt_set_pcrpid(pmt.data(), kNullPid);
-    for (int index = 0; index <= audio_stream_count; ++index) {
+    for (int index = 0; index < stream_count; ++index) {
       std::uint8_t* entry = &pmt[PMT_HEADER_SIZE + index * PMT_ES_SIZE];
       const bool is_video = index == audio_stream_count;
       pmtn_set_streamtype(entry, is_video ? PMT_STREAMTYPE_VIDEO_AVC : PMT_STREAMTYPE_AUDIO_ADTS);
