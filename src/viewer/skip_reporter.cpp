@@ -73,7 +73,11 @@ bool SkipReporter::has_passed(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   if (descriptor.timeline == timeline_) return descriptor.position < min_position_;
   // A site that restarts during a network split begins a timeline that overlaps the other side's.
-  return position_ + measure_timeline_gap(entry) < min_position_ - kMaxEstimateError;
+  const Duration gap = measure_timeline_gap(entry);
+  const bool is_unplayable = entry.commit && !entry.commit->flags.starts_with_keyframe && !is_contiguous(*entry.commit);
+  if (is_unplayable && entry.commit.value().media_size > 0 && gap + entry.commit.value().duration < kMaxEstimateError)
+    return true;
+  return position_ + gap < min_position_ - kMaxEstimateError;
 }
 
 // The positions of one feed may shift by a few milliseconds when it takes over from another encoder's.
@@ -109,6 +113,8 @@ TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
 // An estimate that is too high costs the media that it covers, so it waits while a later number may still get a record.
 TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
   if (!has_begun() || entries.front().commit) return kDistantPast;
+  // After an outage, the newest segment is announced before its commit. It may be the stream's last, and shorter.
+  if (entries.size() > 1 && entries[1].learn_time == kNever) return entries.front().learn_time + kRecordTimeout;
   TimePoint deadline = kDistantPast;
   for (const TimelineEntry& later : entries.subspan(1)) {
     if (later.descriptor || later.learn_time == kNever) break;
