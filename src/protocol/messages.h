@@ -96,6 +96,8 @@ struct Welcome {
   Duration retry_delay{};
   Duration hello_age{};  // How long the Hello waited at the server; whole milliseconds, up to kMaxHelloAge.
   ProcessId process_id = 0;
+  // The newest commit that the server has seen does not end the stream. It may have left the window.
+  bool has_open_stream = false;
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.

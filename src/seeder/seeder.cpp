@@ -307,6 +307,7 @@ void Seeder::update_content(TimePoint now) {
   }
   clock_expiry_time_ = now + kClockLifetime;
   const Duration drift = scale_duration(kClockLifetime + kUpdateInterval, StreamClockBound::kMaxDrift);
+  const bool has_open_stream = position_.newest_commit && !position_.newest_commit->flags.is_end_of_stream;
   content_ = std::make_shared<const ServerContent>(ServerContent{.window = store_.get_window(),
                                                                  .members = members_.get_members(),
                                                                  .clock_epoch = clock_epoch,
@@ -316,7 +317,8 @@ void Seeder::update_content(TimePoint now) {
                                                                  .uplink_fraction = prober_.get_rate_fraction(),
                                                                  .may_drop_packets = prober_.has_recent_loss(now),
                                                                  .verdicts = verdicts,
-                                                                 .denials = denials_});
+                                                                 .denials = denials_,
+                                                                 .has_open_stream = has_open_stream});
   server_.set_content(now, content_);
 }
 

@@ -17,6 +17,7 @@ struct ServerContent {
   bool may_drop_packets = true;  // False while all probes over the link arrive.
   Verdicts verdicts;
   Denials denials;
+  bool has_open_stream = false;  // As in a Welcome.
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};

@@ -45,7 +45,7 @@ StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStati
   if (now - start_time_ <= kSilenceTimeout) return {kConnecting};
   // Only a seeder that answers well after the last commit shows that the source is at fault.
   if (!has_contact || statistics.contact_time - publication_time_ < kPlayTimeout) return {kNoSeeder};
-  return {newest_segment_ == 0 ? kNotStarted : kSourceStopped};
+  return {newest_segment_ == 0 && !statistics.has_stream_started ? kNotStarted : kSourceStopped};
 }
 
 StreamStatus StreamStatusTracker::diagnose_missing_segments(TimePoint now, const ViewerStatistics& statistics) const {

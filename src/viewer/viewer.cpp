@@ -127,6 +127,7 @@ void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
 }
 
 void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
+  has_stream_started_ |= welcome.has_open_stream;
   playout_.add_welcome(now, welcome);
   playout_.add_ticket(ticket);
   selector_.add_welcome(now, ticket, welcome);
@@ -149,7 +150,8 @@ ViewerStatistics Viewer::get_statistics() const {
                               .playout_delay = playout_.get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
                               .newest_commit = newest_commit_,
-                              .is_waiting = selector_.is_waiting()};
+                              .is_waiting = selector_.is_waiting(),
+                              .has_stream_started = has_stream_started_};
   for (const auto& path : state.paths) {
     statistics.senders.push_back({.endpoint = path->get_endpoint(),
                                   .receive_rate = path->get_estimates().get_receive_rate(last_call_time_),

@@ -51,7 +51,8 @@ struct ViewerStatistics {
   Duration playout_delay{};               // Of the last played segment, from the ingest of its first byte.
   TimePoint contact_time = kDistantPast;  // When a seeder last answered.
   Commit newest_commit;
-  bool is_waiting = false;  // For room in a full pool.
+  bool is_waiting = false;          // For room in a full pool.
+  bool has_stream_started = false;  // According to a seeder, whose window may be empty by now.
 };
 
 // Fetches the stream from several seeders, and plays its segments in order and reports those that it skips.
@@ -97,6 +98,7 @@ class Viewer : public Node, private FetchObserver {
   Playout playout_;
   EpochReminder epoch_reminder_{fetcher_};
   Commit newest_commit_;
+  bool has_stream_started_ = false;
   std::vector<Endpoint> bootstrap_seeders_;
   TimePoint warning_time_ = kNever;
 };

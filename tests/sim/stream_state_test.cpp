@@ -1,0 +1,40 @@
+#include "sim/pool_fixture.h"
+#include "viewer/stream_status.h"
+
+namespace braidcast {
+namespace {
+
+// Keeps `state` at what the viewer's page would show.
+class StateObserver : public WrappedNode {
+ public:
+  StateObserver(const NodeContext& context, NodeOutput& output, StreamState* state)
+      : WrappedNode(context, output), state_(*state) {}
+
+  void attach_node(Node& node) override {
+    WrappedNode::attach_node(node);
+    viewer_ = &dynamic_cast<const Viewer&>(node);
+  }
+  void process_timeouts(TimePoint now) override {
+    WrappedNode::process_timeouts(now);
+    if (!tracker_) tracker_.emplace(now, 4s);
+    state_ = tracker_->update_status(now, viewer_->get_statistics()).state;
+  }
+
+ private:
+  const Viewer* viewer_ = nullptr;
+  std::optional<StreamStatusTracker> tracker_;
+  StreamState& state_;
+};
+
+TEST(StreamStateTest, ViewerThatJoinsAfterTheWindowHasExpiredKnowsThatTheSourceStopped) {
+  StreamState state{};
+  simulate_scenario(R"(duration_s = 55
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 30}]
+      viewers = [{name = "home", count = 1, join_s = 45}]
+      faults = [{action = "kill", target = "publisher", at_s = 5}])",
+                    {.wrap_node = wrap_group<StateObserver>("home", &state)});
+  EXPECT_STREQ(format_stream_state(state), "source_stopped");
+}
+
+}  // namespace
+}  // namespace braidcast
