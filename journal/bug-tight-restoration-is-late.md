@@ -16,4 +16,19 @@ come before that, and repairs and forwarding after it, on round trips of up to 1
 The last three were not kept. This does not show that no fix exists: a holder that sent first copies before the handshake would
 save round trips, but would send media to addresses that have not asked for it.
 
+A later trace counted the packets by priority in the nine failures of seeds 1 to 60. A sole holder sends at most 9% more than the first
+copies at urgent priorities. Two holders send up to 22% more, and their clients cancel up to 54 first-copy jobs.
+In six of the nine, the last first copy alone arrives after 2 s. With a sole holder, forwarding adds 0.1 to 0.9 s.
+
+| attempt | failing scenarios | violations |
+| --- | --- | --- |
+| None | 9 | 49 |
+| Jobs wait at the forwarding seeder before it announces the part | 8 | 42 |
+| A first copy stays for 600 ms at a holder that is sending | 9 | 48 |
+| No fallback job beside an own first copy | 9 | 48 |
+| All three | 8 | 43 |
+
+None was kept. In seeds 1 to 60 of `--ranges repeated`, 17 scenarios break `replication`, and 15 in version 0.2.0. With ten other seeds each,
+the two additional scenarios fail in the same eight runs in both versions, so they are at the limit in both.
+
 **Test.** `KnownIssueTest.RestorationThatNeedsMostOfTheLinkIsLate`.

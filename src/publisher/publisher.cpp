@@ -24,6 +24,18 @@ constexpr Duration kWarningInterval = 10s;
 constexpr Duration kMaxFeedDelay = 250ms;  // From the end of a segment. Then it measures its uplink.
 constexpr Duration kBacklogDuration = 2s;  // After a takeover.
 
+// Counts IP bytes. The pipeline of a standby has had no segment, and knows only a default rate.
+std::optional<DataRate> compute_input_rate(const InputBuffer& buffer) {
+  DataSize size;
+  Duration duration{};
+  for (const InputSegment& segment : buffer.get_segments()) {
+    if (!segment.is_finished()) continue;
+    size += kMaxIpPacketSize * compute_packet_count(segment.media.size());
+    duration += segment.duration;
+  }
+  return duration >= 1s ? std::optional(size / duration) : std::nullopt;
+}
+
 }  // namespace
 
 Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
@@ -228,7 +240,8 @@ void Publisher::check_progress(TimePoint now) {
   progress_.check_published_segments(now, segment || pipeline_.has_open_segment());
   const bool has_late_feeds = segment && now - pipeline_.get_finish_time() >= kMaxFeedDelay &&
                               registry_.has_late_feeds(now, get_epoch(), *segment);
-  uplink_.update_estimate(now, pipeline_.get_stream_rate(), has_late_feeds);
+  uplink_.update_estimate(now, compute_input_rate(sequencer_.get_buffer()).value_or(pipeline_.get_stream_rate()),
+                          has_late_feeds);
 }
 
 // While it is cut off or lacks seeders, it keeps the fed seeders' connections. Each heartbeat then causes a Status to

@@ -10,7 +10,6 @@ constexpr Duration kConnectionDelay = 1s;  // A distant seeder that has returned
 // Longer than a seeder takes to catch up after a restart or an outage.
 constexpr Duration kMaxLateFeedDuration = 3s;
 constexpr Duration kFeedSuspensionDuration = 30s;
-constexpr Duration kThrottledSuspensionDuration = 5s;  // The publisher's link is then the likelier cause.
 
 }  // namespace
 
@@ -42,17 +41,16 @@ void SeederRegistry::assess_seeders(TimePoint now, const ReplicatedSegment& segm
 }
 
 void SeederRegistry::replace_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment, bool has_recent_commit) {
-  // A slow link has no room for the backlog of new fed seeders.
-  if (is_uplink_limited() && has_recent_commit) return;
   std::vector<Registration*> holders;
   std::vector<Registration*> late_seeders;
   for (auto& [source, registration] : registrations_) {
     if (registration.is_fed)
       (registration.holds_segment(epoch, segment) ? holders : late_seeders).push_back(&registration);
   }
-  const Duration duration = is_uplink_limited() ? kThrottledSuspensionDuration : kFeedSuspensionDuration;
+  // A slow link has little room for the backlog of new fed seeders, and explains most delays.
+  if (is_uplink_limited() && has_recent_commit && !(late_seeders.empty() && can_pool_copy_)) return;
   const auto replace_seeder = [&](Registration* registration) {
-    if (feed_limit_ < direct_count_) registration->feed_resume_time = now + duration;
+    if (feed_limit_ < direct_count_) registration->feed_resume_time = now + kFeedSuspensionDuration;
   };
   if (late_seeders.empty()) {
     std::ranges::for_each(holders, replace_seeder);  // They do not pass it on.

@@ -29,6 +29,7 @@ constexpr Duration kCookieLifetime = 3s;
 constexpr Duration kScanIntervalPerSeeder = 16us;
 // The share of the upload cap that fills the member tables when all seeders register at once.
 constexpr double kDirectoryShare = 0.15;
+constexpr Duration kMaxNearRtt = 100ms;  // Beyond it, changing to peers and back takes over a second.
 
 ProcessId get_process_id(const Heartbeat& heartbeat, bool is_relayed) {
   return is_relayed ? heartbeat.process_token : compute_process_id(heartbeat.process_token);
@@ -127,12 +128,14 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   if (now < next_scan_time_) return;
   next_scan_time_ = now + kScanIntervalPerSeeder * std::ssize(registrations_);
   DataRate total_cap;
+  int distant_count = 0;
   direct_count_ = 0;
   for (auto& [source, registration] : registrations_) {
     const bool is_replaceable = has_backlog && registration.is_voter() && live_count_ > kMinVoterCount;
     const Duration timeout = is_replaceable ? kStandbyVoterTimeout : kLivenessTimeout;
     if (now - registration.heartbeat_time > registration.heartbeat_interval + timeout) set_live(registration, false);
     if (now >= registration.feed_resume_time) registration.feed_resume_time = kDistantPast;
+    distant_count += registration.is_live && registration.heartbeat.rtt > kMaxNearRtt;
     direct_count_ += can_be_fed(registration);
     if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
   }
@@ -145,6 +148,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     entry = is_expired ? remove_registration(entry) : std::next(entry);
   }
   const DataRate mean_cap = total_cap / std::max(1, live_count_);
+  is_pool_distant_ = 2 * distant_count > live_count_;
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
   feed_limit_ = compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.

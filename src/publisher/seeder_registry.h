@@ -52,7 +52,7 @@ class SeederRegistry {
 
   // Whether it hears no seeder or has too few, and had enough within the last kRetentionDuration.
   [[nodiscard]] bool is_awaiting_seeders(TimePoint now) const;
-  [[nodiscard]] bool can_pool_copy() const { return can_pool_copy_; }
+  [[nodiscard]] bool can_pool_copy_quickly() const { return can_pool_copy_ && !is_pool_distant_; }
   [[nodiscard]] int get_live_count() const { return live_count_; }
   [[nodiscard]] int get_lagging_count() const { return lagging_count_; }
   [[nodiscard]] int get_fed_count() const { return fed_count_; }
@@ -111,6 +111,7 @@ class SeederRegistry {
   int feed_limit_ = 0;
   DataRate uplink_rate_ = config_.upload_cap;
   bool can_pool_copy_ = false;
+  bool is_pool_distant_ = false;
   TimePoint last_heartbeat_time_ = kDistantPast;
   TimePoint sufficiency_time_ = kDistantPast;  // Of the last heartbeat that found kMinHolderCount seeders live.
   TimePoint contact_start_time_{};             // The end of the last silence from every seeder.

@@ -142,9 +142,9 @@ void UplinkMonitor::apply_probe(TimePoint now, DataRate probe_rate, const Delive
     return set_link_rate(now, std::nullopt);
   }
   if (is_full && now - std::exchange(congestion_time_, now) > kIntactProbeInterval) congestion_start_time_ = now;
-  // Fewer feeds cost small seeders more than a short congestion does, and a standby may not need them at all.
+  // Fewer feeds cost small or distant seeders more than a short congestion does, and a standby may feed all.
   const bool is_deferred =
-      (!registry_.can_pool_copy() || registry_.count_standby_reports(0) < registry_.get_live_count()) &&
+      (!registry_.can_pool_copy_quickly() || registry_.count_standby_reports(0) < registry_.get_live_count()) &&
       now - congestion_start_time_ < kMinCongestionDuration;
   if ((is_full && (link_rate_ || !is_deferred)) || (link_rate_ && sample.rate > *link_rate_))
     set_link_rate(now, sample.rate);

@@ -27,6 +27,28 @@ class MediaFilter : public WrappedNode {
   NodeIndex source_count_;
 };
 
+// From `start_time` on, it exchanges nothing with other seeders.
+class PeerFilter : public WrappedNode {
+ public:
+  PeerFilter(const NodeContext& context, NodeOutput& output, TrueTime start_time)
+      : WrappedNode(context, output), start_time_(start_time) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (is_reachable(datagram.source)) WrappedNode::receive_datagram(now, datagram);
+  }
+  void send_burst(const Burst& burst) override {
+    if (is_reachable(burst.destination)) WrappedNode::send_burst(burst);
+  }
+
+ private:
+  [[nodiscard]] bool is_reachable(const Endpoint& endpoint) const {
+    return get_true_time() < start_time_ ||
+           !get_context().world.get_seeders().contains_node(find_simulated_node(endpoint));
+  }
+
+  TrueTime start_time_;
+};
+
 SimulationResult simulate_pool(bool has_standby, int slow_count, std::string_view faults, NodeWrapper wrap_node = {}) {
   return simulate_scenario(fmt::format(R"(duration_s = 28
       stream = {{bitrate_kbps = 2000}}
@@ -117,6 +139,19 @@ TEST(SlowNodeTest, KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 10), "skipped_segments");
 }
 
+TEST(SlowNodeTest, OnlyFedSeederOfASlowUplinkIsReplacedIfItLosesItsPeers) {
+  for (const TrueTime start_time : {16'100ms, 16'800ms}) {
+    expect_continued_playback(simulate_scenario(R"(duration_s = 32
+        stream = {bitrate_kbps = 2000}
+        seeders = [{name = "fed", count = 1, upload_cap_mbps = 900}, {name = "edge", count = 5, upload_cap_mbps = 100}]
+        viewers = [{name = "home", count = 1, rtt_ms = 40}]
+        faults = [)" + format_slow_uplink("publisher", 5) +
+                                                    "]",
+                                                {.wrap_node = wrap_group<PeerFilter>("fed", start_time)}),
+                              2);
+  }
+}
+
 TEST(SlowNodeTest, RandomLossIsNotTakenForASlowUplink) {
   const SimulationResult result = simulate_pool(
       false, 3, R"({action = "set_link", target = "publisher", at_s = 7.4, loss_percent = 30, rtt_ms = 60})");
@@ -149,6 +184,20 @@ TEST(SlowNodeTest, CongestionThatHasEndedLeavesNoLateCommits) {
   }
 }
 
+TEST(SlowNodeTest, ShortCongestionCostsDistantSeedersNothingAfterALongOne) {
+  for (const int cap_mbps : {10, 25}) {
+    const SimulationResult result = simulate_scenario(fmt::format(R"(duration_s = 34
+        seeders = [{{name = "edge", count = 12, upload_cap_mbps = {}, rtt_ms = 150}}]
+        viewers = [{{name = "home", count = 1, rtt_ms = 40}}]
+        faults = [{{action = "set_link", target = "publisher", at_s = 5.4, duration_s = 8, uplink_mbps = 12}},
+                  {{action = "set_link", target = "publisher", at_s = 26.4, duration_s = 2.3, uplink_mbps = 12}}])",
+                                                                  cap_mbps));
+    for (const auto& [time, event] : result.find_events<SkippedEvent>(result.world.get_viewers().begin))
+      EXPECT_LT(to_seconds(time), 26) << "cap_mbps=" << cap_mbps;
+    expect_continued_playback(result, 10);
+  }
+}
+
 // Expected failure: a seeder without any path to the publisher cannot be told from a failed one.
 TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
   const SimulationResult result =
@@ -161,6 +210,18 @@ TEST(SlowNodeTest, ShortStallDoesNotHandTheStreamToASlowStandby) {
       {action = "set_link", target = "standby", at_s = 1, uplink_mbps = 1},
       {action = "set_link", target = "publisher", at_s = 7.1, duration_s = 2.3, uplink_mbps = 1})");
   EXPECT_EQ(result.report.total.skipped_segments, 0);
+}
+
+TEST(SlowNodeTest, StandbyComparesItsUplinkWithTheRateOfItsInput) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 20
+      stream = {bitrate_kbps = 200}
+      publisher = {standby = true}
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 50}]
+      faults = [)" + format_slow_uplink("publisher", 0.15) +
+                                                    format_slow_uplink("standby", 3.5) + "]");
+  const auto publications = result.find_events<PublishedEvent>(1);
+  ASSERT_THAT(publications, testing::Not(testing::IsEmpty()));
+  EXPECT_LT(to_seconds(publications.front().first), 11);
 }
 
 TEST(SlowNodeTest, SlowPublishersDoNotYieldForTheirOwnProbes) {
