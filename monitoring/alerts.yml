@@ -13,10 +13,10 @@ groups:
         expr: >-
           rate(braidcast_publisher_unpublished_segments_total[1m])
           or irate(braidcast_publisher_unpublished_segments_total[5m]) and braidcast_publisher_unpublished_segments_total
-      - record: instance:braidcast_seeder_refused_hellos:rate30s
+      - record: instance:braidcast_seeder_refused_retries:rate15s
         expr: >-
-          rate(braidcast_seeder_refused_hellos_total[30s])
-          or irate(braidcast_seeder_refused_hellos_total[5m]) and braidcast_seeder_refused_hellos_total
+          rate(braidcast_seeder_refused_retries_total[15s])
+          or irate(braidcast_seeder_refused_retries_total[5m]) and braidcast_seeder_refused_retries_total
       - record: instance:braidcast_seeder_reported_played_segments:rate1m
         expr: >-
           rate(braidcast_seeder_reported_played_segments_total[1m])
@@ -111,22 +111,15 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Under half of the audience of the last 5 minutes is playing
-      # A viewer needs a whole stream, so a pool is full before each seeder's offer is 0. One without media
-      # refuses for another reason. A settled audience sends most Hellos to the few seeders that refuse.
+      # A waiting viewer retries at least every 6 s. A single refusal leaves the range before the alert fires.
       - alert: BraidcastViewersRefused
         expr: >-
-          sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s) > 0
-          unless max by (stream) (braidcast_seeder_stored_segments) == 0
-          and (sum by (stream) (braidcast_seeder_available_bytes_per_second)
-               < 1.25 * max by (stream) (braidcast_publisher_stream_bytes_per_second)
-               or sum by (stream) (instance:braidcast_seeder_refused_hellos:rate30s)
-               > 0.75 * sum by (stream) (instance:braidcast_seeder_viewer_hellos:rate30s)
-               unless avg by (stream) (braidcast_seeder_available_bytes_per_second > bool 0) > 0.5)
+          sum by (stream) (instance:braidcast_seeder_refused_retries:rate15s) > 0
           or sum by (stream) (instance:braidcast_seeder_shed_connections:rate30s) > 0
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: The pool has no capacity for another viewer, or is shedding viewers
+          summary: Viewers wait because the seeders that they reach are full, or are being shed
 
       # A seeder refuses new viewers at 0.9 of its capacity.
       - alert: BraidcastSeederNearCap

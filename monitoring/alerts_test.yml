@@ -114,14 +114,15 @@ tests:
           - {labels: '{alertname="BraidcastAudienceDropped", stream="cut"}', value: 1}
           - {labels: '{alertname="BraidcastAudienceDropped", stream="dead"}', value: 1}
 
-  - name: the offers do not add up to a stream, until capacity is added
+  - name: viewers wait although a seeder that they cannot reach is idle, until capacity is added
     interval: 5s
     input_series:
       - *publishing
       - {series: 'braidcast_publisher_stream_bytes_per_second{instance="a"}', values: 500x49}
       - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+10x49}
+      - {series: 'braidcast_seeder_refused_retries_total{instance="s"}', values: 0x24 1+1x11 12x12}
       - {series: 'braidcast_seeder_available_bytes_per_second{instance="s"}', values: 900x24 200x11 900x12}
-      - {series: 'braidcast_seeder_available_bytes_per_second{instance="t"}', values: 100x49}
+      - {series: 'braidcast_seeder_available_bytes_per_second{instance="t"}', values: 9000x49}
     promql_expr_test:
       - *no_alerts
       - <<: *no_alerts
@@ -135,7 +136,7 @@ tests:
     input_series:
       - *publishing
       - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+100x49}
-      - {series: 'braidcast_seeder_refused_hellos_total{instance="s"}', values: 0+20x24 580+100x9 1480x14}
+      - {series: 'braidcast_seeder_refused_retries_total{instance="s"}', values: 0x24 100+100x9 1000x14}
       - {series: 'braidcast_seeder_shed_connections_total{instance="s"}', values: 0x43 5x5}
       - {series: 'braidcast_seeder_cpu_utilization_ratio{instance="s"}', values: 0.7x24 0.9x24}
     promql_expr_test:
@@ -309,3 +310,24 @@ tests:
       - {series: 'braidcast_seeder_available_bytes_per_second{instance="u"}', values: 100000000x49}
     promql_expr_test:
       - *no_alerts
+
+  - name: one viewer is refused once
+    interval: 5s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_refused_retries_total{instance="s"}', values: 0x24 3x24}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[4m])', eval_time: 4m, exp_samples: []}
+
+  - name: with a scrape interval of 60 s, viewers wait for 2 minutes
+    interval: 60s
+    input_series:
+      - *publishing
+      - {series: 'braidcast_seeder_refused_retries_total{instance="s"}', values: 0 0 0 15 30 30 30}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m30s
+        exp_samples:
+          - {labels: '{alertname="BraidcastViewersRefused"}', value: 1}
+      - {<<: *no_alerts, eval_time: 5m}

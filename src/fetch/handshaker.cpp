@@ -34,7 +34,8 @@ void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_
   const Hello hello{.nonce = compute_nonce(endpoint, now.time_since_epoch().count() >> kTickLog2),
                     .claims = claims_,
                     .member_count = static_cast<std::uint8_t>(member_count),
-                    .is_playing = is_playing};
+                    .is_playing = is_playing,
+                    .is_waiting = has_waited_ && !is_playing};
   MessageBuffer buffer;
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }

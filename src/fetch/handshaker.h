@@ -46,6 +46,8 @@ class Handshaker {
     session_start_time_ = now;
     start_time_ = std::min(start_time_, now);
   }
+  // From now on, the viewer waits for capacity whenever it is not playing.
+  void record_waiting() { has_waited_ = true; }
   // Seeders shed the viewers with the lowest age first.
   [[nodiscard]] Duration get_session_age(TimePoint now) const { return now - std::min(now, session_start_time_); }
   // Since the first session. A token's limit keeps the viewers with the lowest.
@@ -60,6 +62,7 @@ class Handshaker {
   NodeOutput& output_;
   TimePoint session_start_time_ = kNever;
   TimePoint start_time_ = kNever;
+  bool has_waited_ = false;
 };
 
 }  // namespace braidcast

@@ -43,6 +43,11 @@ class ViewerFetcher final : public Fetcher {
     is_playing_ = false;
     get_handshaker().start_session(now);
   }
+  // The same for a viewer that has found no capacity, which its Hellos then state.
+  void start_waiting(TimePoint now) {
+    start_session(now);
+    get_handshaker().record_waiting();
+  }
 
  private:
   void update_senders() override { select_usable_senders(state_); }

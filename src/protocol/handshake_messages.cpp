@@ -23,7 +23,7 @@ ByteView encode_message(const Hello& hello, const MacKey& key, MessageBuffer& bu
   writer.write_u8(hello.version);
   write_client_claims(writer, hello.claims);
   write_count(writer, "member count", hello.member_count, kMaxWelcomeMemberCount);
-  writer.write_u8(pack_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey));
+  writer.write_u8(pack_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting));
   writer.write_zeros(compute_hello_padding_size(hello.member_count));
   return writer.append_mac(key);
 }
@@ -38,7 +38,7 @@ void read_message(WireReader& reader, Hello& hello) {
   }
   hello.claims = read_client_claims(reader);
   hello.member_count = reader.read_bounded<std::uint8_t>(kMaxWelcomeMemberCount);
-  reader.read_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey);
+  reader.read_flags(hello.is_playing, hello.claims.is_in_session, hello.is_survey, hello.is_waiting);
   reader.skip_zeros(compute_hello_padding_size(hello.member_count));
   reader.skip_mac();
 }

@@ -50,6 +50,7 @@ struct Hello {
   bool is_playing = false;  // As in a Request. The available rate then includes the failover reserve.
   // From `status`, which is no viewer: it gets members regardless of their caps, and only the rate that is free.
   bool is_survey = false;
+  bool is_waiting = false;  // The viewer found no capacity in the pool, and has not been admitted since.
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.

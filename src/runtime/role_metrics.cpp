@@ -41,6 +41,8 @@ void add_admission_metrics(const SeederStatistics& statistics, MonitorSnapshot& 
   snapshot.add_metric("seeder_viewer_hellos_total", server.viewer_hello_count,
                       "Viewers' handshakes and probes that it answered");
   snapshot.add_metric("seeder_refused_hellos_total", server.refused_hello_count, "Those to which it offered no rate");
+  snapshot.add_metric("seeder_refused_retries_total", server.refused_retry_count,
+                      "Hellos of viewers that wait for capacity, which it lacks too");
   snapshot.add_metric("seeder_shed_connections_total", server.shed_viewer_count,
                       "Viewers' connections ended by an overload");
   snapshot.add_metric("seeder_timed_out_connections_total", server.timed_out_viewer_count,

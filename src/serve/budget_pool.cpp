@@ -91,6 +91,7 @@ ServerStatistics BudgetPool::sum_statistics() const {
     total.available_rate += part.available_rate;
     total.viewer_hello_count += part.viewer_hello_count;
     total.refused_hello_count += part.refused_hello_count;
+    total.refused_retry_count += part.refused_retry_count;
     total.denied_connection_count += part.denied_connection_count;
     total.busiest_token = std::max(total.busiest_token, part.busiest_token);
     total.sent_size += part.sent_size;

@@ -42,6 +42,11 @@ constexpr Duration kShedConnectionLifetime = 500ms;
 constexpr Duration kSeederBucketDuration = 1s;
 constexpr Duration kViewerBucketDuration = 4s;
 
+bool is_below_stream_rate(DataRate rate, const SegmentWindow& window) {
+  const Commit* commit = window.get_newest_commit();
+  return commit != nullptr && rate * commit->duration < DataSize{commit->media_size};
+}
+
 }  // namespace
 
 void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
@@ -97,6 +102,9 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   const ServerContent& content = scheduler_.get_content();
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
   statistics_.refused_hello_count += is_viewer && available_rate == DataRate{} ? 1 : 0;
+  // A viewer also waits after an outage of its own link, or while the seeders start.
+  if (is_viewer && hello->is_waiting && ledger_.is_accepting() && is_below_stream_rate(available_rate, content.window))
+    ++statistics_.refused_retry_count;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,

@@ -26,6 +26,7 @@ struct ServerStatistics {
   DataSize sent_size;
   std::uint64_t viewer_hello_count = 0;   // Those answered with a Welcome.
   std::uint64_t refused_hello_count = 0;  // Those whose Welcome offered no rate.
+  std::uint64_t refused_retry_count = 0;  // Those of waiting viewers whose Welcome offered less than the stream.
   std::uint64_t denied_connection_count = 0;
   std::uint64_t timed_out_viewer_count = 0;  // Connections on which the viewer fell silent without closing them.
   std::uint64_t shed_viewer_count = 0;

@@ -115,7 +115,7 @@ void AdmissionController::start_waiting(TimePoint now) {
   }
   while (!fetcher_.get_paths().empty()) senders_.remove_sender(now, *fetcher_.get_paths().back());
   discard_offers();
-  fetcher_.start_session(now);
+  fetcher_.start_waiting(now);
   waiting_start_time_ = now;
   survey_time_ = shortage_time_ = yield_time_ = kNever;
   schedule_retry(now);

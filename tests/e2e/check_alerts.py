@@ -21,7 +21,7 @@ MAX_CLEARING_DURATION_S = 45
 # Each stream has one fault.
 EXPECTED_ALERTS = {
     "enlarged": set(), "lossy": {"SeederLinkLossy"}, "lossy_to_viewers": {"SeederLinkLossy"},
-    "unheard": {"SeederUnreachable"},
+    "unheard": {"SeederUnreachable"}, "abandoned": {"SeederLinkLossy", "SeederUnreachable"},
     "blocked": {"SeederUnreachable", "ViewersCutOff"}, "added_blocked": {"SeederUnreachable"},
     "cut_off": {"AudienceDropped", "ViewersCutOff"}, "full": {"ViewersRefused", "SeederNearCap"},
     "stopped": {"NothingPublished", "ProcessDown", "ProcessUnhealthy", "AudienceDropped"}}
@@ -62,8 +62,9 @@ class Stream:
 
 def start_faults(streams, added_targets):
     drop_packets(f"udp sport {streams['lossy'].get_port(0)} numgen random mod 100 < 15")
-    drop_packets(f"udp sport {streams['lossy_to_viewers'].get_port(0)} udp dport >= {FIRST_VIEWER_PORT} "
-                 "numgen random mod 100 < 8")
+    for name, loss_percent in ("lossy_to_viewers", 8), ("abandoned", 30):
+        drop_packets(f"udp sport {streams[name].get_port(0)} udp dport >= {FIRST_VIEWER_PORT} "
+                     f"numgen random mod 100 < {loss_percent}")
     drop_packets(f"udp sport {streams['unheard'].get_port(0)} udp dport >= {FIRST_VIEWER_PORT}")
     for name, target in added_targets.items():
         streams[name].deployment.start_seeder("--metrics", target)

@@ -51,5 +51,34 @@ TEST_F(AudienceMetricsTest, CountsTheLastSegmentsOfExitingViewers) {
   EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), played_count);
 }
 
+TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {
+  simulate_pool(R"(
+    duration_s = 20
+    seeders = [{name = "edge", count = 5, upload_cap_mbps = 14}]
+    viewers = [{name = "home", count = 16, join_s = [0, 4], rtt_ms = 40}])");
+  EXPECT_GT(sum_counters(&ServerStatistics::refused_retry_count), 20);
+}
+
+TEST_F(AudienceMetricsTest, CountsNoRetryIfOtherSeedersHaveCapacity) {
+  simulate_pool(R"(
+    duration_s = 15
+    seeders = [{name = "edge", count = 5, upload_cap_mbps = 6}, {name = "large", count = 3, upload_cap_mbps = 200}]
+    viewers = [{name = "home", count = 30, join_s = [0, 12], rtt_ms = 40}]
+    faults = [{at_s = 5, action = "kill", target = "edge", count = 2, duration_s = 1}])");
+  EXPECT_GT(sum_counters(&ServerStatistics::refused_hello_count), 0);
+  EXPECT_EQ(sum_counters(&ServerStatistics::refused_retry_count), 0);
+}
+
+TEST_F(AudienceMetricsTest, CountsNoRetryWhileAnIdlePoolRestarts) {
+  simulate_pool(R"(
+    duration_s = 15
+    seeders = [{name = "edge", count = 4, upload_cap_mbps = 100}]
+    viewers = [{name = "home", count = 8, join_s = [0, 7], rtt_ms = 40}]
+    faults = [{at_s = 5, action = "kill", target = "edge", count = "all", duration_s = 1},
+              {at_s = 5, action = "pause", target = "publisher", duration_s = 5}])");
+  EXPECT_GT(sum_counters(&ServerStatistics::refused_hello_count), 0);
+  EXPECT_EQ(sum_counters(&ServerStatistics::refused_retry_count), 0);
+}
+
 }  // namespace
 }  // namespace braidcast
