@@ -1,0 +1,17 @@
+# The classes of the hostile search's failures
+
+Seeds 8200001 to 8201000, simulated with the fix of [a late publisher](bug-late-publisher.md). `recovery` fails in 40 scenarios, against 48 before
+that fix and its change of the checker. The classes are model-labelled, by the first row that fits a scenario's first forbidden skip.
+
+| class | scenarios | examples | expected failure |
+| --- | --- | --- | --- |
+| A live delay of 2 or 3 s | 10 | 8200084, 8200267 | `LiveDelayOfTwoSeconds`, `LiveDelayOfThreeSeconds` |
+| An outage of the publisher or the pool ends under 0.5 s before the deadline | 12 | 8200210, 8200746 | `PublisherReturnsUnderASecondBeforeADeadline` |
+| It ends earlier, with a narrow link, a policer or small caps | 6 | 8200478, 8200806 | The same, `NarrowLink` and `SmallCaps` |
+| A link under twice the stream's rate | 6 | 8200419, 8200487 | `NarrowLink` |
+| Caps under the stream's rate | 1 | 8200168 | `SmallCaps` |
+| Half of the pool is cut off from the publisher at 75% utilization, and most of it restarts | 1 | 8200083 | `RestartOfAHalfIsolatedPool` |
+
+`replication` fails in four scenarios, of which two are proved impossible and 8200171 is in part. In 8200327 no publisher is reachable
+(`RestorationWithoutAPublisher`). In 8200256, which failed before, a seeder with a collapsed uplink loses its heartbeats and leaves
+the quorum (`QuorumWithACongestedSeeder`).
