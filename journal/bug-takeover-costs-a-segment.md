@@ -19,7 +19,7 @@ Meanwhile its last repair rounds need copies, which take most of the pool's spar
 
 | change | skips |
 | --- | --- |
-| A viewer adds a sender as soon as the others' uncommitted capacity is under 1 or 1.3 times its demand, not 1.4 s after the failure | 66 and 97 |
+| A viewer adds a sender as soon as the others' uncommitted capacity is under 1.3 or 1 times its demand, not 1.4 s after the failure | 66 and 97 |
 | Narrow links move to the restarted site as readily as wide ones, so that the second failure takes fewer of their senders | 29 |
 
 The second helps only after an earlier restart, 10 of its runs still break `recovery`, and it makes all narrow links change senders more often.

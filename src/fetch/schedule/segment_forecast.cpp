@@ -51,11 +51,10 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
   forecast.is_stalled = !is_ingested && now - state.rtt > forecast.end_time + kStallTimeout;
 
   int count = profile.get_high_packet_count();
-  if (has_last_part) {
-    count = announced_count;
-  } else if (const int awaited_count = profile.get_mean_packet_count() - announced_count;
-             forecast.is_stalled && awaited_count > kPacketsPerPart &&
-             !can_await_packets(now, state, download, awaited_count)) {
+  const int awaited_count = profile.get_mean_packet_count() - announced_count;
+  const bool is_infeasible =
+      forecast.is_stalled && awaited_count > kPacketsPerPart && !can_await_packets(now, state, download, awaited_count);
+  if (has_last_part || is_infeasible) {
     count = announced_count;
   } else if (forecast.is_stalled) {
     // The jobs that wait will all leave at once when the stall ends, so they must fit the home link's queue.
