@@ -5,9 +5,14 @@ warning about an interrupted write, and without the confirmed revocations of tho
 
 **Cause.** An append-only file that lost its end has the same bytes as one whose last write never finished.
 
-**Fix.** After each sync, a checkpoint file records the count of revocations and the file's size. A file with fewer is
-refused if its end is incomplete, or if it has an incomplete line and is no shorter. Any other is an earlier copy, which
-must keep working for the restoration of backups; a file that is cut between two lines is such a copy. The checkpoint is
-not synced, since an earlier one only detects less. A file of version 0.2.0 gets its checkpoint at the first start.
+**Fix.** After each sync, a checkpoint file records the count of revocations and the sizes of the incomplete lines. A
+file with fewer revocations is refused if it has any other incomplete line. Otherwise it is an earlier copy, which must
+keep working for the restoration of backups; a file that is cut between two lines is such a copy. The checkpoint is not
+synced, since an earlier one only detects less. A file of version 0.2.0 gets its checkpoint at the first start, and a
+truncation before that cannot be detected.
+
+The first version judged by the file's size and by whether its last line was incomplete. It refused a backup that ended
+with an interrupted write (`valid_revocation_backup_is_refused`), and accepted a truncated file once a server had
+appended to it (`running_server_hides_truncated_backup`).
 
 **Test.** `SavedRevocationFileTest`.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
+#include <set>
 
 namespace braidcast {
 
@@ -9,7 +9,7 @@ namespace braidcast {
 // alone cannot show whether an incomplete line was ever whole.
 struct RevocationCheckpoint {
   std::size_t revocation_count = 0;
-  std::int64_t file_size = 0;
+  std::set<std::size_t> incomplete_line_sizes;  // Such lines were harmless, since no revocation was missing.
 };
 
 std::filesystem::path get_checkpoint_path(const std::filesystem::path& revocation_path);

@@ -50,7 +50,7 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   std::vector<RevocationPointer> revocations;
   absl::flat_hash_set<std::uint64_t> hashes;
   int truncated_count = 0;
-  bool has_incomplete_end = false;
+  std::set<std::size_t> incomplete_line_sizes;
   std::map<std::string, std::string> unrepaired_lines;  // By repair marker.
   // The same for zeros that no whole line follows, which are an interrupted write.
   std::map<std::string, std::string> last_zeroed_lines;
@@ -61,9 +61,10 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
     const std::string line = text.substr(0, text.find('\0'));
     const auto revocation = parse_revocation_line(line);
     if (revocation) unrepaired_lines.merge(last_zeroed_lines);
-    has_incomplete_end = line.size() < text.size();
-    if (has_incomplete_end) last_zeroed_lines.emplace(format_repair_marker(text), text);
-    if (has_incomplete_end && !text.ends_with('\0')) unrepaired_lines.merge(last_zeroed_lines);
+    const bool has_zeros = line.size() < text.size();
+    if (has_zeros || !revocation) incomplete_line_sizes.insert(text.size());
+    if (has_zeros) last_zeroed_lines.emplace(format_repair_marker(text), text);
+    if (has_zeros && !text.ends_with('\0')) unrepaired_lines.merge(last_zeroed_lines);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
     if (revocation && verify_record(*revocation, Verifier(publisher_public_key_, &cache))) {
       hashes.insert(revocation->compute_hash());
@@ -75,7 +76,6 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
       repair_markers.insert(text);
     } else {
       ++truncated_count;
-      has_incomplete_end = true;
     }
   };
   // First, because another process may append and then raise it.
@@ -90,17 +90,17 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
     if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
   }
   if (revocations.size() < checkpoint.revocation_count) {
-    // An earlier copy is shorter, and may have the incomplete lines of earlier crashes before its end.
-    const std::int64_t size = read_file_version().size;
-    if (has_incomplete_end || (truncated_count > 0 && size >= checkpoint.file_size)) {
+    // An earlier copy has only the incomplete lines of earlier crashes.
+    if (!std::ranges::includes(checkpoint.incomplete_line_sizes, incomplete_line_sizes)) {
       throw UserError(
           "--state-directory: {} is cut off or damaged, so revoked tokens could play; it has {} of the {} revocations "
-          "that {} records; restore the file, or remove it if another server has an intact one",
+          "that {} records; restore the file, remove it if another server has an intact one, or remove the checkpoint "
+          "if it is an intact backup",
           path_.string(), revocations.size(), checkpoint.revocation_count, get_checkpoint_path(path_).string());
     }
     log_warning("{} has {} of the {} revocations that were saved in it; expected the others from the pool",
                 path_.string(), revocations.size(), checkpoint.revocation_count);
-    write_checkpoint(path_, {revocations.size(), size});
+    write_checkpoint(path_, {revocations.size(), checkpoint.incomplete_line_sizes});
   }
   if (truncated_count > 0)
     log_warning("ignored {} incomplete lines of {}, as interrupted writes leave them", truncated_count, path_.string());
@@ -163,14 +163,21 @@ bool RevocationFile::complete_file() {
   if (durable_count_ == 0) {
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
     absl::flat_hash_set<std::size_t> unknown_hashes;
+    std::ptrdiff_t inner_marker_count = 0;
     read_revocation_lines(path_, has_grown ? durable_version_.size : 0, [&](const std::string& line) {
       line_hashes.insert(std::hash<std::string>{}(line));
       if (line.find('\0') != std::string::npos) repair_markers.push_back(format_repair_marker(line));
-      if (has_whole_line_size(line)) unknown_hashes.insert(std::hash<std::string>{}(line));
+      if (has_whole_line_size(line)) {
+        unknown_hashes.insert(std::hash<std::string>{}(line));
+        inner_marker_count = std::ssize(repair_markers);
+      } else {
+        incomplete_line_sizes_.insert(line.size());
+      }
     });
     for (const Entry& entry : entries_) unknown_hashes.erase(entry.line_hash);
-    // The zeros of a file with other revocations may have replaced further ones.
-    if (!unknown_hashes.empty()) repair_markers.clear();
+    // Zeros inside a file with other revocations may have replaced further ones.
+    if (!unknown_hashes.empty())
+      repair_markers.erase(repair_markers.begin(), repair_markers.begin() + inner_marker_count);
   }
   const std::span pending_entries = std::span(entries_).subspan(durable_count_);
   std::string text;
@@ -209,8 +216,10 @@ bool RevocationFile::complete_file() {
   if (written_version.size != version.size + std::ssize(text)) return false;
   durable_version_ = written_version;
   durable_count_ = entries_.size();
-  if (durable_count_ >= read_checkpoint(path_).revocation_count)
-    write_checkpoint(path_, {durable_count_, durable_version_.size});
+  if (RevocationCheckpoint checkpoint = read_checkpoint(path_); durable_count_ >= checkpoint.revocation_count) {
+    incomplete_line_sizes_.merge(checkpoint.incomplete_line_sizes);
+    write_checkpoint(path_, {durable_count_, incomplete_line_sizes_});
+  }
   return true;
 }
 

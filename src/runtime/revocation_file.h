@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <filesystem>
+#include <set>
 #include <thread>
 
 #include "serve/revocation_log.h"
@@ -50,10 +51,11 @@ class RevocationFile final : public RevocationStorage {
   std::vector<RevocationPointer> new_revocations_;
   std::uint64_t requested_sync_ = 0;
 
-  // Only `thread_` uses the next four.
+  // Only `thread_` uses the next five.
   std::vector<Entry> entries_;
   std::size_t durable_count_ = 0;  // The first entries, which are in `durable_version_`.
   FileVersion durable_version_;
+  std::set<std::size_t> incomplete_line_sizes_;
   std::optional<FileVersion> unverified_version_;  // It was synced with all entries, but not yet read back.
   std::jthread thread_;
 };

@@ -1,6 +1,7 @@
 #include "runtime/revocation_file.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -209,6 +210,32 @@ TEST_F(SavedRevocationFileTest, RefusesTheTruncatedFile) {
   }
 }
 
+TEST_F(SavedRevocationFileTest, RefusesATruncatedFileThatWasAppendedTo) {
+  write_file(text_.substr(0, 500) + '\n' + format_line(4) + '\n');
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+}
+
+TEST_F(SavedRevocationFileTest, AcceptsAnEarlierCopyThatEndsWithAnInterruptedWrite) {
+  const std::string backup = text_ + format_line(4).substr(0, 150);
+  write_file(backup + '\n' + format_line(4));
+  EXPECT_EQ(load_token_ids().size(), 4);
+  write_file(backup);
+  EXPECT_EQ(load_token_ids(), expected_ids_);
+}
+
+TEST_F(SavedRevocationFileTest, AppendsToARestoredCopyThatEndsWithZeros) {
+  write_file(text_ + std::string(804, '\0'));
+  RevocationFile file(directory_, key_);
+  save_token(file, 4);
+  EXPECT_EQ(load_token_ids().size(), 4);
+}
+
+// Expected failure: without its checkpoint, the file has the bytes that an interrupted write leaves.
+TEST_F(RevocationFileTest, KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete) {
+  write_file(format_line(1) + '\n' + format_line(2).substr(0, 200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+}
+
 TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
   for (const std::string& ending :
        {format_line(4).substr(0, 200), std::string(4096, '\0'), std::string(804, '\0') + "\n0123"}) {
@@ -218,9 +245,11 @@ TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
 }
 
 TEST_F(SavedRevocationFileTest, AcceptsAnEarlierCopyAndThenAnInterruptedWrite) {
+  write_file(format_line(1).substr(0, 200) + '\n' + text_);
+  EXPECT_EQ(load_token_ids(), expected_ids_);
   write_file(format_line(1).substr(0, 200) + '\n' + format_line(1) + '\n');
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
-  write_file(format_line(2).substr(0, 200), std::ios::app);
+  write_file(format_line(2).substr(0, 210), std::ios::app);
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
 }
 
