@@ -9,6 +9,9 @@ the other never. The fix for a single player had caused the repetition.
 Guessing that the one at the later break reconnects first left a race. They are now suspended at only one break at a
 time, so that either queue is right for either player.
 
-**Cost.** The response of such a player can end up to 1 s later.
+**Cost.** The response of such a player can end up to 1 s later. At first these waits added up over many breaks
+(`slow_reconnection_delays_identical_player`). A resumed queue now keeps its segments' ages, and a player that is 1 s
+behind waits no longer; the slower one then starts at the latest break.
 
-**Test.** `StreamHubTest.ResumesEachOfSeveralPlayersAtItsOwnBreak` and `SuspendsIdenticalPlayersAtOneBreakAtATime`.
+**Test.** `StreamHubTest.ResumesEachOfSeveralPlayersAtItsOwnBreak`, `SuspendsIdenticalPlayersAtOneBreakAtATime` and
+`ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond`.

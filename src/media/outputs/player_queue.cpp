@@ -48,6 +48,11 @@ void PlayerQueue::pop_segment() {
   entries_.pop_front();
 }
 
+std::optional<SteadyTime> PlayerQueue::get_oldest_push_time() const {
+  const std::lock_guard lock(mutex_);
+  return entries_.empty() ? std::nullopt : std::optional(entries_.front().push_time);
+}
+
 bool PlayerQueue::is_closed() const {
   const std::lock_guard lock(mutex_);
   return is_closed_;

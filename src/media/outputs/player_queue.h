@@ -33,6 +33,7 @@ class PlayerQueue {
   std::optional<PlayerSegment> wait_for_segment(Duration timeout);
   void pop_segment();
 
+  [[nodiscard]] std::optional<SteadyTime> get_oldest_push_time() const;
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] bool is_finished() const;  // Closed and empty.
 

@@ -112,6 +112,9 @@ bool StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue, std::string c
   const auto is_ambiguous = [&](const SuspendedPlayer& other) {
     return other.client == client && get_next_media(*other.queue) != get_next_media(*queue);
   };
+  // The waits at several breaks must not add up, so the slower player then starts anew.
+  if (now - queue->get_oldest_push_time().value_or(now) > kReconnectAllowance)
+    std::erase_if(suspended_players_, is_ambiguous);
   if (std::ranges::any_of(suspended_players_, is_ambiguous)) return false;
   suspended_players_.push_back({now, std::move(queue), std::move(client)});
   return true;
@@ -129,7 +132,7 @@ void StreamHub::resume_player(Player& player, PlayerQueue& old_queue, SteadyTime
       segment = make_first_segment(*segment, TableCache(table_cache_).find_missing_tables(*segment->media));
     }
     player.has_started = true;
-    queue->push_segment(now, *segment);
+    queue->push_segment(old_queue.get_oldest_push_time().value_or(now), *segment);
   }
   if (old_queue.is_closed()) queue->close_queue();
 }

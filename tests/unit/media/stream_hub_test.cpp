@@ -164,6 +164,26 @@ TEST_F(StreamHubTest, SuspendsIdenticalPlayersAtOneBreakAtATime) {
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[1]);
 }
 
+TEST_F(StreamHubTest, ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond) {
+  constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
+  const std::array first_queues{hub.add_player(kStart), hub.add_player(kStart)};
+  write_seconds("GGG");
+  for (const auto& queue : first_queues) EXPECT_TRUE(hub.suspend_player(queue));
+  const auto read_to_next_break = [&] {
+    const auto queue = hub.add_player(kStart);
+    queue->pop_segment();
+    return hub.suspend_player(queue);
+  };
+  now += 800ms;
+  const auto slow_queue = hub.add_player(kStart);
+  slow_queue->pop_segment();
+  EXPECT_TRUE(read_to_next_break());
+  EXPECT_TRUE(hub.suspend_player(slow_queue));
+  now += 300ms;
+  EXPECT_TRUE(read_to_next_break());
+  EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[2]);
+}
+
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {
   const Bytes keyframe = builder.build_frame(0s, true);
   const Bytes tables = builder.build_tables();
