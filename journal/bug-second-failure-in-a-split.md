@@ -1,6 +1,7 @@
 # A second failure in a split cost needless segments
 
 `bench/search_scenarios.py --ranges split` found it: 10 of seeds 1 to 200 broke `recovery`. Now 7 do, and skips fell from 1,552 to 1,437 of 107,999.
+Of 80 fresh seeds, the same four break it before and after, and skips fell from 432 to 406.
 
 | seeds | cause | fix |
 | --- | --- | --- |
