@@ -10,6 +10,7 @@ Found by an independent test of the inputs.
 
 `srt_close_loses_last_media` can still miss two frames, which ffmpeg never sends. Through a relay that counted payloads,
 the viewer got every sent byte in 21 of 21 runs. ffmpeg sent the whole clip in 4 of 14, and in 7 of 7 with `linger=2`.
+Eight later runs agreed: the output equalled the sent bytes in all, and ffmpeg left out one or two frames in six.
 
 **What failed on the way.** A broken connection's messages have no time, and the first fix dated them by when they were
 read. The audit's `long_pause_srt` then published media from before a 25 s pause as live. They now get the earliest time

@@ -187,12 +187,12 @@ def check_pictures(record):
 
 
 def check_file_input(record):
-    """A publisher that has read a file exits with status 0 only if it has published all of it."""
+    """A publisher that has read a file has published all of it when it exits."""
     for run in record.get_runs("publish"):
-        if run.expects_whole_source and run.exit_status == 0:
+        if run.expects_whole_source and run.exit_status is not None:
             sizes = {event["sha256"]: event["size_bytes"] for event in run.get_events("published")}
             yield run.end, None if sum(sizes.values()) == len(record.source) else (
-                f"{run.name} published {sum(sizes.values())} of {len(record.source)} bytes and has exit status 0")
+                f"{run.name} published {sum(sizes.values())} of {len(record.source)} bytes before its exit")
 
 
 def check_load_count(record):
