@@ -4,6 +4,8 @@
 const FAILURE_MEMORY_MS = 300_000;
 // All of them fail if the home link does.
 const MAX_PENDING_COUNT = 6;
+// When the home link has returned. At 10% loss, every second handshake waits for a retransmission.
+const RETURN_PENDING_COUNT = 3;
 const MIN_SENDER_COUNT = 4;
 const MIN_SPARE_COUNT = 2;
 // While the viewer has enough sessions. It doubles with each remembered failure, which keeps them at about 5.
@@ -15,6 +17,7 @@ const MIN_URGENT_RETRY_DELAY_MS = 700;
 const MAX_URGENT_RETRY_DELAY_MS = 25_000;
 const CONNECT_TIMEOUT_MS = 10_000;
 const LINK_CHECK_INTERVAL_MS = 250;
+const MAX_LINK_CHECK_INTERVAL_MS = 1000;
 const LINK_CHECK_TIMEOUT_MS = 3000;
 const MAX_LINK_ANSWER_AGE_MS = 2000;
 
@@ -29,6 +32,7 @@ export class HandshakeLimiter {
   #failedAddresses = new Set(); // Whose last handshake failed.
   #linkCheckTime = -Infinity;
   #linkAnswer = { checkTime: -Infinity, time: -Infinity };
+  #hasLinkFailed = false; // A link check has, since the last result of a handshake.
   #lastEndTime = -Infinity;
 
   // `isThrottled` tells whether the browser delays handshakes after failed ones.
@@ -55,13 +59,23 @@ export class HandshakeLimiter {
 
   // Returns whether the page's web server has just answered. Unlike a handshake, asking it can fail at no cost.
   #checkHomeLink(now) {
-    const { checkTime, time } = this.#linkAnswer;
-    if (checkTime >= this.#lastEndTime && now - time < MAX_LINK_ANSWER_AGE_MS) return true;
-    if (now - this.#linkCheckTime < LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 20) return false;
+    if (this.#hasLinkAnswer(now)) return true;
+    const intervalMs = Math.min(LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 50, MAX_LINK_CHECK_INTERVAL_MS);
+    if (now - this.#linkCheckTime < intervalMs) return false;
     this.#linkCheckTime = now;
     fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(LINK_CHECK_TIMEOUT_MS) })
-      .then(() => (this.#linkAnswer = { checkTime: now, time: performance.now() }), () => (this.#outageTime = null));
+      .then(() => (this.#linkAnswer = { checkTime: now, time: performance.now() }), () => this.#recordLinkFailure(now));
     return false;
+  }
+
+  #hasLinkAnswer(now) {
+    return this.#linkAnswer.checkTime >= this.#lastEndTime && now - this.#linkAnswer.time < MAX_LINK_ANSWER_AGE_MS;
+  }
+
+  #recordLinkFailure(checkTime) {
+    if (checkTime < this.#linkAnswer.time) return; // The link has returned since.
+    this.#outageTime = null;
+    this.#hasLinkFailed = true;
   }
 
   #isHandshakeDue(now, address, sessionCount, hasContact) {
@@ -75,6 +89,7 @@ export class HandshakeLimiter {
     }
     const hasFailed = this.#failedAddresses.has(address);
     if (!this.#isThrottled) return !hasFailed || endAgeMs >= MIN_URGENT_RETRY_DELAY_MS;
+    if (this.#hasLinkFailed && this.#hasLinkAnswer(now) && this.#pendingCount < RETURN_PENDING_COUNT) return true;
     // Without contact, one handshake shows whether the seeders of ended sessions are back.
     if (this.#outageTime === null) return hasContact || this.#pendingCount === 0 || !this.#endTimes.has(address);
     if (hasContact && !hasFailed) return true;
@@ -93,6 +108,7 @@ export class HandshakeLimiter {
 
   recordResult(now, address, isSuccess) {
     --this.#pendingCount;
+    this.#hasLinkFailed = false;
     if (isSuccess) {
       this.#outageTime = null;
       this.#answerTime = now;

@@ -17,6 +17,9 @@ const ANSWER_TIMEOUT_MS = 1000;
 const SILENT_INTERVAL_RATIO = 0.08;
 // Smaller datagrams are exempt. They are polls, which the viewer times to save a segment after a short outage.
 const MIN_SPACED_DATAGRAM_SIZE = 128;
+// The viewer probes rarely while no seeder answers, so the handshakes that the limiter has deferred do not wait for it.
+const DEFERRED_RETRY_INTERVAL_MS = 50;
+const MAX_DEFERRED_AGE_MS = 2000;
 // Above a sender's packets in the longest stall of this worker that playback survives.
 const MAX_BUFFERED_DATAGRAM_COUNT = 1024;
 
@@ -34,6 +37,7 @@ export class SessionPool {
   #certificates;
   #handlers;
   #sessions = new Map();
+  #deferralTimes = new Map(); // By address without a session, of the viewer's latest datagram.
   #limiter = new HandshakeLimiter(!IS_FIREFOX);
   #spacedSendTime = -Infinity;
   #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
@@ -43,13 +47,17 @@ export class SessionPool {
     selectCertificateHashes(certificates);
     this.#certificates = certificates;
     this.#handlers = handlers;
+    setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
   }
 
   // Discards `payload` until the session is ready, so that the viewer does not measure the handshake as a round trip.
   sendDatagram(address, payload) {
     const now = performance.now();
     const session = this.#sessions.get(address);
-    if (!session) return this.#openSession(now, address);
+    if (!session) {
+      this.#deferralTimes.set(address, now);
+      return this.#openSession(now, address);
+    }
     const silenceMs = now - this.#unansweredTime;
     if (!session.writer) return;
     if (payload.length >= MIN_SPACED_DATAGRAM_SIZE && silenceMs > ANSWER_TIMEOUT_MS) {
@@ -62,9 +70,20 @@ export class SessionPool {
     session.writer.writeDatagram(payload);
   }
 
-  #openSession(now, address) {
+  #countAnsweringSessions(now) {
     const isAnswering = ({ writer, unansweredTime }) => writer && now - unansweredTime < ANSWER_TIMEOUT_MS;
-    if (!this.#limiter.canStartHandshake(now, address, [...this.#sessions.values()].filter(isAnswering).length)) return;
+    return [...this.#sessions.values()].filter(isAnswering).length;
+  }
+
+  #openDeferredSessions(now) {
+    for (const [address, time] of this.#deferralTimes) {
+      if (now - time > MAX_DEFERRED_AGE_MS) this.#deferralTimes.delete(address);
+      else if (this.#countAnsweringSessions(now) === 0) this.#openSession(now, address);
+    }
+  }
+
+  #openSession(now, address) {
+    if (!this.#limiter.canStartHandshake(now, address, this.#countAnsweringSessions(now))) return;
     if (this.#sessions.size >= MAX_SESSION_COUNT) {
       const [oldestAddress, oldest] = [...this.#sessions].reduce((a, b) => (a[1].sendTime <= b[1].sendTime ? a : b));
       if (now - oldest.sendTime < MIN_IDLE_DURATION_MS) return;
@@ -75,6 +94,7 @@ export class SessionPool {
     const transport = new WebTransport(`https://${address}${SESSION_PATH}`, { serverCertificateHashes });
     const session = { transport, sendTime: now, unansweredTime: Infinity };
     this.#sessions.set(address, session);
+    this.#deferralTimes.delete(address);
     this.#runSession(address, session).finally(() => {
       this.#limiter.recordEnd(performance.now(), address);
       if (this.#sessions.get(address) === session) this.#sessions.delete(address);

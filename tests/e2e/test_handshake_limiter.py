@@ -25,6 +25,35 @@ OUTAGE_SCRIPT = """
     }
     done([now, failureCount]);"""
 
+# Six sessions end. Returns how many handshakes are pending after the web server's first answer.
+LINK_ANSWER_SCRIPT = """
+    let [isLinkDown, done] = arguments;
+    const { SessionPool } = await import('./session_pool.js');
+    const [addresses, closers, never] = [[...'abcdef'], [], new Promise(() => {})];
+    let [now, runTimer] = [0, () => {}];
+    performance.now = () => now;
+    window.setInterval = (callback) => (runTimer = callback);
+    window.fetch = async () => { if (isLinkDown && now > 0) throw new Error(); };
+    window.WebTransport = class {
+      ready = now === 0 ? Promise.resolve() : never;
+      closed = new Promise((resolve) => closers.push(resolve));
+      datagrams = { writable: new WritableStream(), readable: new ReadableStream() };
+    };
+    const certificates = { first_period_index: 0, period_s: 1e12, sha256: ['00'] };
+    const pool = new SessionPool(certificates, { handleSessionStart() {} });
+    const runTasks = () => new Promise((resolve) => setTimeout(resolve));
+    const sendDatagrams = () => runTasks(addresses.forEach((address) => pool.sendDatagram(address, [])));
+    await sendDatagrams();
+    now = 1000;
+    await runTasks(closers.splice(0).forEach((close) => close()));
+    await sendDatagrams();
+    if (isLinkDown) {
+      [isLinkDown, now] = [false, 2000];
+      await sendDatagrams();
+    }
+    runTimer();
+    done(closers.length);"""
+
 
 def simulate_outage(browser, page_url, *arguments):
     browser.get(page_url + "page.css")
@@ -41,3 +70,9 @@ def test_handshake_follows_soon_after_an_outage(browser, site, outage_ms, is_lin
 def test_page_adds_no_backoff_between_untried_seeders(browser, site):
     time_ms, failure_count = simulate_outage(browser, site.url, 0, False, 10, False)
     assert time_ms <= 3000 and failure_count == 9
+
+
+@pytest.mark.parametrize("is_link_down, expected_count", [(True, 3), (False, 1)])
+def test_link_answer_starts_handshakes_without_a_further_datagram(browser, site, is_link_down, expected_count):
+    browser.get(site.url + "page.css")
+    assert browser.execute_async_script(LINK_ANSWER_SCRIPT, is_link_down) == expected_count
