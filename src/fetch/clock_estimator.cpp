@@ -140,6 +140,13 @@ std::optional<Duration> ClockEstimator::get_offset(TimePoint now, SegmentNumber 
   return intervals.empty() ? std::nullopt : std::optional(compute_median(intervals).upper);
 }
 
+Duration ClockEstimator::estimate_offset_error(TimePoint now, SegmentNumber epoch) const {
+  const Intervals intervals = list_intervals(now, epoch);
+  if (intervals.empty()) return {};
+  const Interval median = compute_median(intervals);
+  return (median.upper - median.lower) / 2;
+}
+
 bool ClockEstimator::is_contradicted(const Endpoint& source, SegmentNumber epoch) const {
   return std::ranges::any_of(bounds_, [&](const Bound& bound) {
     return bound.contradiction_time != kNever && bound.epoch == epoch && bound.source == source;

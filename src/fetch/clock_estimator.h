@@ -18,6 +18,8 @@ class ClockEstimator {
 
   // Stream time minus node time: the upper median of the senders' bounds, so that a minority of liars cannot move it.
   [[nodiscard]] std::optional<Duration> get_offset(TimePoint now, SegmentNumber epoch) const;
+  // How far that offset is above the true one if the paths are symmetric: half of a round trip.
+  [[nodiscard]] Duration estimate_offset_error(TimePoint now, SegmentNumber epoch) const;
 
   // The lowest of those bounds. One liar can set it.
   [[nodiscard]] std::optional<Duration> get_min_offset(TimePoint now, SegmentNumber epoch) const;

@@ -8,6 +8,8 @@ namespace {
 
 // A segment that completes late is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
+// Half of the longest supported round trip.
+constexpr Duration kMaxClockGain = 150ms;
 constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
 // Jobs wait for one segment of a backlog, and move to the next before that one is due.
 constexpr std::size_t kBacklogSegmentCount = 2;
@@ -48,7 +50,7 @@ void Playout::add_commit(TimePoint now, const Commit& commit) {
 void Playout::add_part(TimePoint now, const PartPointer& part) {
   TimelineEntry* entry = timeline_.find_entry(part->get_manifest().descriptor.segment);
   if (entry == nullptr || !entry->add_part(part)) return;
-  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - get_release_guard())
+  if (entry->has_reused_parts || now >= entry->local_ingest_time + live_delay_ - get_release_guard(now))
     next_timeout_ = now;
 }
 
@@ -149,7 +151,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(entry));
-    const TimePoint release_time = deadline - get_release_guard();
+    const TimePoint release_time = deadline - get_release_guard(now);
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;
@@ -174,10 +176,14 @@ void Playout::end_stream() {
 }
 
 // The first segment sets the player's clock, so each later one that needs its whole deadline would stall the player by
-// the excess of that guard. For a viewer that joins within the stream, a miss only delays the start.
-Duration Playout::get_release_guard() const {
+// the excess of that guard, and by what the clock estimate has gained since. For a viewer that joins within the stream,
+// a miss only delays the start.
+Duration Playout::get_release_guard(TimePoint now) const {
   const bool is_joining = played_count_ == 0 && (!reporter_.has_begun() || get_skipped_count() > 0);
-  return is_joining ? ReleaseGuard::kMinDuration : release_guard_.get_duration();
+  if (!is_joining) return release_guard_.get_duration();
+  const Duration clock_error = fetcher_.get_clock().estimate_offset_error(now, timeline_.get_newest().epoch);
+  const Duration clock_gain = std::clamp(clock_error, kFinalGuard, kMaxClockGain) - kFinalGuard;
+  return std::min(release_guard_.get_duration() - clock_gain, ReleaseGuard::kMinDuration);
 }
 
 // A viewer that has followed the lower epoch for three commits of a split has senders on that side. When the split

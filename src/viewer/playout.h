@@ -50,7 +50,7 @@ class Playout {
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
   void end_stream();
-  [[nodiscard]] Duration get_release_guard() const;
+  [[nodiscard]] Duration get_release_guard(TimePoint now) const;
   // Whether it completes the download of a replaced entry.
   [[nodiscard]] bool keeps_download(const TimelineEntry& entry) const;
   // Whether another number stands for the media of the first entry.
