@@ -8,8 +8,8 @@ that fix and its change of the checker. The classes are model-labelled, by the f
 | A live delay of 2 or 3 s | 11 | 8200084, 8200267 | `LiveDelayOfTwoSeconds`, `LiveDelayOfThreeSeconds` |
 | An outage of the publisher or the pool ends under 0.5 s before the deadline | 13 | 8200210, 8200746 | `PublisherReturnsUnderASecondBeforeADeadline` |
 | It ends earlier, with a narrow link, a policer or small caps | 6 | 8200478, 8200806 | The same, `NarrowLink` and `SmallCaps` |
-| A link under twice the stream's rate | 8 | 8200419, 8200487 | `NarrowLink` |
-| Caps under the stream's rate | 1 | 8200168 | `SmallCaps` |
+| A link under twice the stream's rate | 7 | 8200419, 8200487 | `NarrowLink` |
+| Caps under the stream's rate, or three seeders of 4.6 times that rate | 2 | 8200168, 8200777 | `SmallCaps` |
 | Half of the pool is cut off from the publisher at 75% utilization, and most of it restarts | 1 | 8200083 | `RestartOfAHalfIsolatedPool` |
 
 `replication` fails in four scenarios, of which two are proved impossible and 8200171 is in part. In 8200327 no publisher is reachable

@@ -67,8 +67,9 @@ void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welc
 
 void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   senders_.get_contact().record_receipts(now);
-  // Replacing senders or moving their shares would add to the backlog of all.
-  if (senders_.get_contact().is_pool_resuming(now)) {
+  // Replacing senders or moving their shares would add to the backlog of all. A viewer that has already evicted
+  // some cannot catch up without their replacements.
+  if (state_.paths.size() >= kMinSenderCount && senders_.get_contact().is_pool_resuming(now)) {
     next_timeout_ = now + kUpdateInterval;
     return;
   }
