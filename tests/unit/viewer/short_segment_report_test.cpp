@@ -1,4 +1,6 @@
 // Skip reports near segments that are shorter than the others.
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -24,6 +26,18 @@ TEST_F(ShortSegmentReportTest, OverdueSegmentWithoutACommitIsReportedInTime) {
   advance_time(7s);
   playout.add_edge(now, describe_segment(1, kOldEpoch + 1));
   EXPECT_EQ(sum_reports_until(7700ms), 1s);
+}
+
+// Expected failure: a report cannot be corrected, and this one is due before the commit arrives.
+TEST_F(ShortSegmentReportTest, KnownIssueLastSegmentWithALateCommitIsOverstated) {
+  deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
+  Commit commit = seal_segment(describe_segment(1, kOldEpoch + 1)).commit;
+  commit.duration = 320ms;
+  playout.add_edge(now, commit.descriptor);
+  advance_time(7s);
+  playout.add_commit(now, commit);
+  const Duration reported_duration = sum_reports_until(8s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 320ms), "reported_duration");
 }
 
 // A site that restarts in a split network begins its timeline 1 ms before a keyframe.
