@@ -20,6 +20,7 @@ class LivenessMonitor {
   LivenessMonitor(TimePoint now, const PollIntervals& intervals) : intervals_(intervals), last_receive_time_(now) {}
 
   [[nodiscard]] TimePoint get_last_receive_time() const { return last_receive_time_; }
+  [[nodiscard]] TimePoint get_acknowledged_request_time() const { return acknowledged_request_time_; }
   [[nodiscard]] TimePoint get_last_send_time() const { return last_send_time_; }
   // Since when the sender has owed an answer, or kNever.
   [[nodiscard]] TimePoint get_unanswered_time() const { return unanswered_time_; }

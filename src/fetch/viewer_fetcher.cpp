@@ -42,6 +42,12 @@ void mark_announced_part(TimePoint now, FetchState& state, const Path& path) {
   download->mark_known(now, edge.part_index);
 }
 
+// Counts are lost with their connection. Receive times would not do, since a suspended viewer reads old datagrams.
+bool can_take_report(TimePoint now, const Path& path) {
+  return path.is_open() && !path.is_suspected() &&
+         path.get_liveness().get_acknowledged_request_time() > now - kConnectionIdleTimeout + 1s;
+}
+
 }  // namespace
 
 ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, FetchObserver& observer)
@@ -188,13 +194,13 @@ void ViewerFetcher::send_requests(TimePoint now) {
     paths = {std::ranges::min(paths, {}, &Path::get_last_send_time)};
   }
   for (Path* path : paths) {
+    const ClientReport counts = can_take_report(now, *path) ? take_unsent_report() : ClientReport{};
     const ClientState client_state{.pacing_rate = pacing_rate,
                                    .needs_announcements = needs_announcements,
                                    .is_playing = is_playing_,
                                    .has_exact_timing = has_exact_timing,
-                                   .report = make_client_report(*path, state_.senders, unsent_report_),
+                                   .report = make_client_report(*path, state_.senders, counts),
                                    .known_segment = edge_verifier_.get_known_segment()};
-    if (path->has_connection()) unsent_report_ = {};
     send_message(now, *path, client_state);
   }
   for (const auto& path : state_.paths) schedule_timeout(compute_send_time(*path));

@@ -1,9 +1,17 @@
 // What the seeders' counters say about the audience.
+#include <fmt/core.h>
+
 #include "seeder/seeder.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
 namespace {
+
+template <typename EventType>
+std::ptrdiff_t count_events(const SimulationResult& result) {
+  return std::ranges::count_if(result.events,
+                               [](const NodeEvent& event) { return std::holds_alternative<EventType>(event.event); });
+}
 
 class ObservedSeeder : public WrappedNode {
  public:
@@ -45,10 +53,24 @@ TEST_F(AudienceMetricsTest, CountsTheLastSegmentsOfExitingViewers) {
     duration_s = 6
     seeders = [{name = "edge", count = 5, upload_cap_mbps = 100}]
     viewers = [{name = "home", count = 8, join_s = [0, 2], rtt_ms = [20, 100]}])");
-  const auto played_count = std::ranges::count_if(
-      result.events, [](const NodeEvent& event) { return std::holds_alternative<PlayedEvent>(event.event); });
+  const auto played_count = count_events<PlayedEvent>(result);
   EXPECT_GT(played_count, 24);
   EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), played_count);
+}
+
+TEST_F(AudienceMetricsTest, CountsTheSegmentsOfViewersWhoseConnectionsHaveExpired) {
+  for (const char* action : {"pause", "partition"}) {
+    SCOPED_TRACE(action);
+    const SimulationResult result = simulate_pool(fmt::format(R"(
+      duration_s = 20
+      seeders = [{{name = "edge", count = 5, upload_cap_mbps = 100}}]
+      viewers = [{{name = "home", count = 4, rtt_ms = 20}}]
+      faults = [{{at_s = 6.2, action = "{}", target = "home", count = "all", duration_s = 6}}])",
+                                                              action));
+    EXPECT_GT(count_events<SkippedEvent>(result), 0);
+    EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
+    EXPECT_EQ(sum_counters(&ServerStatistics::reported_skipped_count), count_events<SkippedEvent>(result));
+  }
 }
 
 TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {
