@@ -9,3 +9,5 @@ the seeder's own probes see that loss.
 **Fix.** The exemption requires loss of the probes too.
 
 **Test.** monitoring/alerts_test.yml, "all viewers have left a link whose loss the seeder's own probes do not see".
+On real processes, the stream `abandoned` of tests/e2e/check_alerts.py. No viewer that had left returned within 225 s of
+the repair, so the alert stayed true; that check therefore ends it with new viewers.

@@ -111,9 +111,12 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
 
         run_nft("flush chain inet faults input")
         extra_viewers.terminate()
+        streams["abandoned"].add_viewers(10)  # Viewers return to a seeder that they left for loss only if they need it.
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
         assert {name for name, _ in set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
         # ViewersCutOff reports the timeouts of the last minute, and the others a state.
-        assert {alert for _, alert in fault_alerts ^ final_alerts} <= {"ViewersCutOff"}
+        # The reported loss decays once all viewers have left, and SeederUnreachable replaces its alert.
+        ended_alerts = (fault_alerts ^ final_alerts) - {("abandoned", "SeederLinkLossy")}
+        assert {alert for _, alert in ended_alerts} <= {"ViewersCutOff"}
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)
