@@ -49,7 +49,7 @@ class Client:
         self.socket.settimeout(1)
         self.socket.connect(address)
         nonce = os.urandom(8)
-        hello = (bytes([HELLO]) + nonce + b"\3" + claims + b"\0").ljust(76, b"\0")
+        hello = (bytes([HELLO]) + nonce + b"\3" + claims + b"\0").ljust(78, b"\0")
         self.hello_size = self.socket.send(hello + compute_mac(derive_secret(credential, "handshake")[:16], hello))
         self.welcome = welcome = self.socket.recv(2048)
         if welcome[0] != WELCOME:
