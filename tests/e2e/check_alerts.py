@@ -27,6 +27,7 @@ EXPECTED_ALERTS = {
     "stopped": {"NothingPublished", "ProcessDown", "ProcessUnhealthy", "AudienceDropped"}}
 # These viewers do skip, but whether they report it in time depends on the phase of the fault.
 OPTIONAL_ALERTS = {("cut_off", "ViewersSkipping"), ("stopped", "ViewersSkipping")}
+VIEWER_LOSS_PERCENTS = {"lossy_to_viewers": 8, "abandoned": 30}
 FIRST_VIEWER_PORT = 32768  # Viewers use ephemeral ports, and allocate_address does not.
 
 
@@ -62,7 +63,7 @@ class Stream:
 
 def start_faults(streams, added_targets):
     drop_packets(f"udp sport {streams['lossy'].get_port(0)} numgen random mod 100 < 15")
-    for name, loss_percent in ("lossy_to_viewers", 8), ("abandoned", 30):
+    for name, loss_percent in VIEWER_LOSS_PERCENTS.items():
         drop_packets(f"udp sport {streams[name].get_port(0)} udp dport >= {FIRST_VIEWER_PORT} "
                      f"numgen random mod 100 < {loss_percent}")
     drop_packets(f"udp sport {streams['unheard'].get_port(0)} udp dport >= {FIRST_VIEWER_PORT}")
@@ -111,12 +112,16 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
 
         run_nft("flush chain inet faults input")
         extra_viewers.terminate()
-        streams["abandoned"].add_viewers(10)  # Viewers return to a seeder that they left for loss only if they need it.
+        for name in VIEWER_LOSS_PERCENTS:
+            streams[name].add_viewers(10)  # Viewers return to a seeder that they left for loss only if they need it.
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
         assert {name for name, _ in set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS} == {"stopped"}
-        assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
+        # At 8% loss, the last viewer leaves only in some runs.
+        assert fault_alerts - {("lossy_to_viewers", "SeederUnreachable")} == {
+            (name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
         # ViewersCutOff reports the timeouts of the last minute, and the others a state.
         # The reported loss decays once all viewers have left, and SeederUnreachable replaces its alert.
-        ended_alerts = (fault_alerts ^ final_alerts) - {("abandoned", "SeederLinkLossy")}
+        ended_alerts = (fault_alerts ^ final_alerts) - {
+            (name, "SeederLinkLossy") for name, alert in final_alerts if alert == "SeederUnreachable"}
         assert {alert for _, alert in ended_alerts} <= {"ViewersCutOff"}
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)
