@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kQueryDuration = 250ms;      // Spans a part at most rates.
 constexpr Duration kProbeLeadDuration = 100ms;  // Fills the link's queue, or empties its token bucket.
 constexpr Duration kAnswerTimeout = 600ms;
+constexpr Duration kMaxAnswerDelay = 650ms;  // Later answers have waited in a deep queue.
 constexpr Duration kPaddingInterval = 2ms;
 // Enough to tell their paths from the own link, and few enough that each gets a sample.
 constexpr std::size_t kPaddedSeederCount = 6;
@@ -20,6 +21,7 @@ constexpr double kConfirmingProbeGain = 3;
 constexpr double kSearchProbeGain = 8;
 constexpr double kMaxRandomLoss = 0.6;
 constexpr double kMinRateGrowth = 1.3;
+constexpr double kDrainGain = 0.25;         // Of the send rate to the link's, while a deep queue drains.
 constexpr double kMaxProbeRatePerFeed = 3;  // In stream rates.
 // Probes cost repairs, so their interval grows to this share of the time for which the link has been slow.
 constexpr int kProbeIntervalDivisor = 8;
@@ -46,11 +48,18 @@ void UplinkMonitor::set_active(TimePoint now, bool is_active) {
   meter_.end_measurement();
   padding_time_ = kNever;
   next_probe_time_ = kDistantPast;
+  drain_end_time_.reset();
   set_link_rate(now, std::nullopt);
 }
 
 void UplinkMonitor::update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds) {
   stream_rate_ = stream_rate;
+  if (drain_end_time_) {
+    if (now < *drain_end_time_ && (registry_.get_live_count() == 0 || has_queued_packets(now - kAnswerTimeout))) return;
+    drain_end_time_.reset();
+    set_send_rate(now, link_rate_);
+    if (!link_rate_) begin_measurement(now, delivered_rate_ * kConfirmingProbeGain);
+  }
   if (!measurement_ && link_rate_ && now >= next_probe_time_) {
     delivered_rate_ = *link_rate_;
     begin_measurement(now, delivered_rate_ * kPeriodicProbeGain);
@@ -106,16 +115,35 @@ void UplinkMonitor::send_queries(TimePoint now, const Measurement& measurement) 
   }
 }
 
+// Heartbeat replies wait in the same queue as media and queries, and each heartbeat has the cookie of the latest one.
+bool UplinkMonitor::has_queued_packets(TimePoint send_time) const {
+  const auto lacks_reply = [&](const auto& entry) {
+    return entry.second.is_voter() && entry.second.heartbeat.cookie.issue_time < send_time;
+  };
+  return 2 * std::ranges::count_if(registry_.get_registrations(), lacks_reply) > registry_.get_voter_count();
+}
+
 void UplinkMonitor::advance_measurement(TimePoint now, Measurement& measurement) {
   if (now >= measurement.end_time && std::exchange(padding_time_, kNever) != kNever) set_send_rate(now, link_rate_);
-  if (!measurement.awaits_answers || (!meter_.has_final_answers() && now < measurement.end_time + kAnswerTimeout)) {
+  const bool can_answers_arrive =
+      now < measurement.end_time + kAnswerTimeout || has_queued_packets(measurement.end_time + kQueryDuration);
+  if (!measurement.awaits_answers || (!meter_.has_final_answers() && can_answers_arrive)) {
     measurement.awaits_answers = now >= measurement.end_time;
     return send_queries(now, measurement);
   }
   const std::optional<DataRate> probe_rate = measurement.probe_rate;
+  const Duration answer_delay = now - measurement.end_time;
   const std::optional<DeliverySample> sample = meter_.compute_sample();
   measurement_.reset();
   meter_.end_measurement();
+  if (is_active_ && sample && answer_delay > kMaxAnswerDelay && sample->rate >= stream_rate_) {
+    const bool is_full = (probe_rate ? sample->high_ratio : sample->ratio) < kMinDeliveryRatio;
+    if (is_full) record_congestion(now);
+    // Beyond kMaxReplyAge, registrations expire before a probe could confirm the rate.
+    if (is_full && (probe_rate || answer_delay > kMaxReplyAge)) set_link_rate(now, sample->rate);
+    if (is_full || (!probe_rate && link_rate_ && now - congestion_time_ < kMaxProbeInterval))
+      return drain_queue(now, sample->rate, answer_delay);
+  }
   if (probe_rate) {
     if (sample) apply_probe(now, *probe_rate, *sample);
     return;
@@ -141,7 +169,7 @@ void UplinkMonitor::apply_probe(TimePoint now, DataRate probe_rate, const Delive
     next_probe_time_ = now + (is_insufficient ? kMinProbeInterval : kIntactProbeInterval);
     return set_link_rate(now, std::nullopt);
   }
-  if (is_full && now - std::exchange(congestion_time_, now) > kIntactProbeInterval) congestion_start_time_ = now;
+  if (is_full) record_congestion(now);
   // Fewer feeds cost small or distant seeders more than a short congestion does, and a standby may feed all.
   const bool is_deferred =
       (!registry_.can_pool_copy_quickly() || registry_.count_standby_reports(0) < registry_.get_live_count()) &&
@@ -153,6 +181,18 @@ void UplinkMonitor::apply_probe(TimePoint now, DataRate probe_rate, const Delive
                                        : kMinProbeInterval);
   if (!is_full || has_grown)
     begin_measurement(now, is_full ? sample.rate * kConfirmingProbeGain : probe_rate * kSearchProbeGain);
+}
+
+void UplinkMonitor::record_congestion(TimePoint now) {
+  if (now - std::exchange(congestion_time_, now) > kIntactProbeInterval) congestion_start_time_ = now;
+}
+
+// Pacing to the link's rate would keep its queue full. The link stays busy while that drains.
+void UplinkMonitor::drain_queue(TimePoint now, DataRate link_rate, Duration answer_delay) {
+  delivered_rate_ = link_rate;
+  set_send_rate(now, link_rate * kDrainGain);
+  drain_end_time_ = now + answer_delay;
+  next_probe_time_ = now + answer_delay + kMinProbeInterval;
 }
 
 void UplinkMonitor::set_link_rate(TimePoint now, std::optional<DataRate> rate) {

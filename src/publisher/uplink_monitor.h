@@ -40,8 +40,12 @@ class UplinkMonitor {
 
   void begin_measurement(TimePoint now, std::optional<DataRate> probe_rate);
   void send_queries(TimePoint now, const Measurement& measurement);
+  // Whether packets from `send_time` have yet to reach most seeders.
+  [[nodiscard]] bool has_queued_packets(TimePoint send_time) const;
   void advance_measurement(TimePoint now, Measurement& measurement);
   void apply_probe(TimePoint now, DataRate probe_rate, const DeliverySample& sample);
+  void record_congestion(TimePoint now);
+  void drain_queue(TimePoint now, DataRate link_rate, Duration answer_delay);
   void set_link_rate(TimePoint now, std::optional<DataRate> rate);
   void set_send_rate(TimePoint now, std::optional<DataRate> rate);
   [[nodiscard]] DataRate compute_max_probe_rate() const;
@@ -59,6 +63,7 @@ class UplinkMonitor {
   TimePoint padding_time_ = kNever;
   std::size_t padding_count_ = 0;
   TimePoint next_probe_time_ = kDistantPast;
+  std::optional<TimePoint> drain_end_time_;
   TimePoint insufficiency_end_time_ = kDistantPast;
   TimePoint congestion_start_time_ = kDistantPast;
   TimePoint congestion_time_ = kDistantPast;   // Of the latest probe that filled the link.

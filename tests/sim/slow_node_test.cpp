@@ -133,6 +133,26 @@ TEST(SlowNodeTest, UplinkForOneCopySustainsTheStream) {
   expect_continued_playback(simulate_small_seeders(/*cap_mbps=*/25, /*uplink_mbps=*/6), 10);
 }
 
+SimulationResult simulate_deep_queue(int queue_ms, double uplink_mbps) {
+  return simulate_scenario(fmt::format(R"(duration_s = 36
+      publisher = {{queue_ms = {}}}
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 100, rtt_ms = 10}}]
+      viewers = [{{name = "home", count = 1, rtt_ms = 40}}]
+      faults = [{}])",
+                                       queue_ms, format_slow_uplink("publisher", uplink_mbps)));
+}
+
+TEST(SlowNodeTest, OnlyPublisherDetectsASlowUplinkBehindADeepQueue) {
+  expect_continued_playback(simulate_deep_queue(/*queue_ms=*/1000, /*uplink_mbps=*/12), 3);
+  expect_continued_playback(simulate_deep_queue(/*queue_ms=*/2500, /*uplink_mbps=*/12), 12);
+}
+
+// Expected failure: seeders reject heartbeat replies that are older than kMaxReplyAge, and their registrations expire.
+TEST(SlowNodeTest, KnownIssueUplinkQueueOfFiveSecondsStopsTheStream) {
+  const SimulationResult result = simulate_deep_queue(/*queue_ms=*/5000, /*uplink_mbps=*/6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(result.report.total.skipped_segments, 12), "skipped_segments");
+}
+
 // Expected failure: a fed seeder gets the whole stream, so one with a cap below its rate cannot pass it on.
 TEST(SlowNodeTest, KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate) {
   const SimulationResult result = simulate_small_seeders(/*cap_mbps=*/4, /*uplink_mbps=*/6);

@@ -27,6 +27,7 @@ struct PublisherSettings {
   bool has_independent_encoders = false;
   ValueRange standby_offset_ms;
   double input_queue_s = 0;
+  double queue_ms = 20;
 };
 
 struct SeederGroup {

@@ -61,6 +61,7 @@ void read_publisher(TableReader& reader, TargetRoles& targets, Scenario& scenari
   publisher.has_independent_encoders = reader.read_choice("standby_feed", kFeedNames) == 1;
   reader.read_value("standby_offset_ms", kFeedOffsetLimits, publisher.standby_offset_ms);
   reader.read_value("input_queue_s", kTimeLimits, publisher.input_queue_s);
+  reader.read_value("queue_ms", kDelayLimits, publisher.queue_ms);
   scenario.publisher_cpu = read_server_cpu_settings(reader);
   reader.reject_unknown_keys();
 }

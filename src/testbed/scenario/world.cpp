@@ -8,7 +8,6 @@ namespace braidcast {
 namespace {
 
 constexpr DataRate kPublisherRate = DataRate::from_mbps(1000);
-constexpr Duration kPublisherQueueLimit = 20ms;
 constexpr double kDefaultUplinkToCapRatio = 1.1;
 
 NodeProfile draw_seeder(const SeederGroup& group, Random random) {
@@ -49,11 +48,12 @@ NodeProfile draw_viewer(const ViewerGroup& group, Random random) {
 World::World(Scenario scenario) : scenario_(std::move(scenario)) {
   for (int index = 0; index < (scenario_.has_standby_publisher ? 2 : 1); ++index) {
     add_group(index == 0 ? kPublisherTarget : kStandbyTarget, 1);
-    nodes_.push_back({.role = NodeRole::kPublisher,
-                      .group_index = index,
-                      .link = {.uplink = kPublisherRate, .queue_limit = kPublisherQueueLimit},
-                      .upload_cap = kPublisherRate,
-                      .site_index = add_site(scenario_.publisher.sites.at(index))});
+    nodes_.push_back(
+        {.role = NodeRole::kPublisher,
+         .group_index = index,
+         .link = {.uplink = kPublisherRate, .queue_limit = from_milliseconds(scenario_.publisher.queue_ms)},
+         .upload_cap = kPublisherRate,
+         .site_index = add_site(scenario_.publisher.sites.at(index))});
     apply_cpu_settings(scenario_.publisher_cpu, Random(derive_seed(RandomPurpose::kCpu, index)), nodes_.back().cpu);
   }
   const auto draw_groups = [this](const auto& groups, NodeRole role, auto draw_node) {
