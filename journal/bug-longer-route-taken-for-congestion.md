@@ -27,7 +27,13 @@ in a second run; the first was not traced.
 **Cost.** A queue of other flows in both directions at once passes for a route. Only its overflows then show it, as for a
 viewer that joins behind it.
 
-**Open.** More delay and loss in the downlink alone still pass for a queue if the link has jitter: 32 skips of 600 with 230 ms
-more, 10% loss and 30 ms of jitter.
+**Under jitter**, 230 ms and 10% more in the downlink alone still cost 32 skips of 600, because the delay was not constant. A
+spread that successive samples differ by anyway now counts as jitter, unless bursts lose their tails. The round trip must
+have risen too, because busy seeders' batches passed the first version. The trough of a deep queue
+can therefore pass for a route. Two more faults showed behind short queues. A change was dated by the window that proved it,
+which could be after the false verdict. And a path that the verdict starved had too few samples for 12 s; it now follows the others.
+
+With mixed caps, `needs_trains` depends on the last burst's sender. Deciding by all senders gained nothing, with 4 skips of 12,516
+against 2, so that is unchanged.
 
 **Tests.** `RouteChangeTest`, `LinkChangeTest.LongerRoute*`, and `bench/search_scenarios.py --ranges links`.

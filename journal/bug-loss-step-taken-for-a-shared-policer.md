@@ -23,4 +23,18 @@ overflow, the pacing search keeps up to 1.5 times the demand: 15 skips of 32,477
 **Open.** Viewers of seeders with queues of 3 to 5 ms can still skip in their first seconds. With those queues, loss in the
 downlink alone can still pass for other flows: up to 9 skips of 600.
 
+**Shorter bursts at the seeder** remove the skips of new viewers, but cost more elsewhere, and were taken out again (simulated).
+The starts have 10% loss and 290 ms, and seeders of 30 Mbit/s with 3 ms queues.
+
+| seeder, eight seeds | skips | overhead |
+| --- | --- | --- |
+| as it is | 53 of 2,528 | 50% |
+| saves only 3 ms of tokens while idle | 37 of 2,530 | 48% |
+| and sends bursts of 3 ms, or of eight packets within 6 ms | 0 of 2,942 | 29% |
+
+For all clients, that about doubled the skips when a publisher's uplink falls to 4 Mbit/s: 944 of 16,800, against 436 at a nearby
+commit. For viewers only, the discarded tokens left spare copies 5% of the cap where a test requires 18%. Both split more jobs at
+ordinary seeders, and `MoreLossBehindAPolicerOrAShortQueueIsNotCongestion` then skipped 12 and 17 segments. A seeder would have to
+measure its queue, and shorten its bursts only then.
+
 **Tests.** `LinkChangeTest.MoreLossBehind*`, `SplitOverflowTest`.

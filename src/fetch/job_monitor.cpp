@@ -65,7 +65,7 @@ TimePoint JobMonitor::compute_timeout(const Path& path, const PendingJob& job, c
   }
   // A sender with a low cap splits a job, and serves other clients in between.
   const Duration transmission_time =
-      std::max(path.get_packet_interval() * 2, job.train_interval) * std::popcount(job.packets & ~job.received);
+      std::max(job.packet_interval * 2, job.train_interval) * std::popcount(job.packets & ~job.received);
   const Duration link_lateness = std::max<Duration>(std::ranges::min(recent_lateness_), 0ms);
   const TimePoint expected_time =
       job.received != 0 ? job.last_arrival_time : compute_due_time(path, job, download) + link_lateness;

@@ -15,7 +15,9 @@ void refund_void_job(const FetchState& state, Path& path, const PendingJob& job)
 Path& JobTable::get_path(const Path& path) { return **std::ranges::find(paths_, path.get_id(), &Path::get_id); }
 
 void JobTable::add_job(TimePoint now, const Path& path, const PendingJob& job, int request_copy_count) {
-  get_path(path).add_job(job, request_copy_count);
+  PendingJob timed_job = job;
+  timed_job.packet_interval = path.get_packet_interval();
+  get_path(path).add_job(timed_job, request_copy_count);
   Download& download = *find_download(downloads_, job.segment);
   PartDownload& part = download.get_part(job.part_index);
   const PacketMask repeated = part.requested & job.packets;

@@ -20,6 +20,9 @@ constexpr Duration kMinRouteChange = 4ms;  // Less does not pass for a queue.
 constexpr Duration kMaxBatchDelay = 20ms;  // A sender that drains a backlog can add this for a window, so it takes two.
 // TCP flows whose shares are below a stream's rate lengthen their queue by over 6 ms a second, until they back off.
 constexpr Duration kMaxRouteSpread = 2ms;
+// The spread of independent jitter is about its noise. That of a growing queue is at least twice the noise.
+constexpr double kMaxJitterSpreadRatio = 1.5;
+constexpr Duration kMaxJitterSpread = 30ms;
 constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
 constexpr Duration kReceiveRateMemory = 2s;
 constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
@@ -63,8 +66,15 @@ Duration PathEstimates::detect_route_change(TimePoint now) {
     if (downlink.sample_count < kRouteWindowBurstCount || uplink.sample_count < kRouteWindowRequestCount ||
         now - downlink.start_time < kRouteWindowDuration * (downlink.min_excess < kMaxBatchDelay ? 2 : 1))
       return {};
+    excess_start_time_ = std::min(excess_start_time_, downlink.start_time);
     const Duration spread = downlink.compute_spread();
-    const bool is_constant = spread < std::min(kMaxRouteSpread, downlink.min_excess / 4);
+    // A queue that many flows keep full varies as jitter does, but it also drops the tails of bursts. A busy sender's
+    // batches vary too, but the round trip does not rise as much.
+    const bool may_be_route =
+        !has_tail_loss_ && downlink.min_excess >= kMaxBatchDelay && base_rtt_ + downlink.min_excess * 3 / 4 < rtt_;
+    const Duration jitter_spread = may_be_route ? scale_duration(downlink.compute_noise(), kMaxJitterSpreadRatio) : 0us;
+    const bool is_constant =
+        spread < std::min(std::clamp(jitter_spread, kMaxRouteSpread, kMaxJitterSpread), downlink.min_excess / 4);
     const bool is_shared = downlink.min_excess < 2 * uplink.min_excess;
     const bool may_be_jitter = downlink.min_excess < 2 * spread;
     if (!may_be_jitter && (is_constant || is_shared || downlink.min_excess > 2 * rtt_)) {
@@ -72,17 +82,33 @@ Duration PathEstimates::detect_route_change(TimePoint now) {
       // The rest is evidence for the next window, if this one began with a burst from before the change.
       uplink_increase = std::min(uplink.min_excess, 2 * increase);
       queue_delay_ = spread;
-      base_rtt_ = std::min(base_rtt_ + increase + uplink_increase, std::max(base_rtt_, last_rtt_));
-      route_change_time_ = downlink.start_time;
+      route_change_ = RouteChange{excess_start_time_, increase, uplink_increase};
     }
   }
-  downlink_delay_.restart_window(increase);
-  uplink_delay_.restart_window(uplink_increase);
+  if (downlink.min_excess - increase < kMinRouteChange) excess_start_time_ = kNever;
+  raise_base_delays(increase, uplink_increase);
   return increase;
+}
+
+void PathEstimates::follow_route_change(const RouteChange& change) {
+  const Duration excess = downlink_delay_.get_window().last_excess;
+  if (change.downlink_increase < kMaxBatchDelay ||
+      std::chrono::abs(excess - change.downlink_increase) > change.downlink_increase / 8)
+    return;
+  queue_delay_ = std::max(excess - change.downlink_increase, 0us);
+  excess_start_time_ = kNever;
+  raise_base_delays(excess - queue_delay_, std::min(change.uplink_increase, uplink_delay_.get_window().last_excess));
+}
+
+void PathEstimates::raise_base_delays(Duration downlink_increase, Duration uplink_increase) {
+  base_rtt_ = std::min(base_rtt_ + downlink_increase + uplink_increase, std::max(base_rtt_, last_rtt_));
+  downlink_delay_.restart_window(downlink_increase);
+  uplink_delay_.restart_window(uplink_increase);
 }
 
 void PathEstimates::clear_delays() {
   downlink_delay_ = uplink_delay_ = {};
+  excess_start_time_ = kNever;
   queue_delay_ = {};
 }
 

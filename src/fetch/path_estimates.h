@@ -23,6 +23,13 @@ struct BurstSample {
   int sender_burst_size = kPacketsPerPart;  // The most packets that its sender lets leave back to back.
 };
 
+// By how much the delays of a route have risen, and since when.
+struct RouteChange {
+  TimePoint time{};
+  Duration downlink_increase{};
+  Duration uplink_increase{};
+};
+
 // What the client has measured of one path.
 class PathEstimates {
  public:
@@ -37,10 +44,14 @@ class PathEstimates {
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
   // The same for a request.
   void add_request_delay(TimePoint now, std::uint32_t delay_us) { uplink_delay_.add_sample(now, delay_us); }
+  // Whether the home link drops the tails of bursts, as a full queue does.
+  void set_tail_loss(bool has_tail_loss) { has_tail_loss_ = has_tail_loss; }
   // For a sender whose clock may have a new offset.
   void clear_delays();
-  // Returns once when the route became longer, which is known only a second or two later.
-  std::optional<TimePoint> take_route_change_time() { return std::exchange(route_change_time_, std::nullopt); }
+  // Returns each change once. It is known only a second or two later.
+  std::optional<RouteChange> take_route_change() { return std::exchange(route_change_, std::nullopt); }
+  // Applies another path's `change` if this path's delay has risen as much, since their routes then share the cause.
+  void follow_route_change(const RouteChange& change);
   void add_packets(TimePoint now, int packet_count, int lost_count);
   // Discards the loss beyond the ratio `max_loss`.
   void limit_loss(double max_loss) {
@@ -70,16 +81,19 @@ class PathEstimates {
  private:
   // Returns by how much it has raised the base delay.
   Duration detect_route_change(TimePoint now);
+  void raise_base_delays(Duration downlink_increase, Duration uplink_increase);
 
   Duration rtt_ = 100ms;
   Duration base_rtt_ = rtt_;
   Duration last_rtt_ = rtt_;
   bool has_rtt_ = false;
+  bool has_tail_loss_ = false;
   Duration peak_lateness_ = 30ms;  // Until it is measured: a busy seeder's usual delay.
   TimePoint spurious_timeout_time_ = kDistantPast;
   BaseDelay downlink_delay_;
   BaseDelay uplink_delay_;
-  std::optional<TimePoint> route_change_time_;
+  TimePoint excess_start_time_ = kNever;  // Since when all samples have exceeded the base delay.
+  std::optional<RouteChange> route_change_;
   Duration queue_delay_{};
   LossEstimator recent_loss_{120};
   LossEstimator long_term_loss_{2000};

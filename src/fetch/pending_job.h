@@ -19,6 +19,8 @@ struct PendingJob {
   JobId id = 0;
   std::uint32_t request_sequence = 0;    // Of the first request that carries it.
   TimePoint repeat_time = kDistantPast;  // Of the first request that repeated it after `send_time`.
+  // At the sender's cap when it was requested. If the cap falls, it times out and moves to a faster sender.
+  Duration packet_interval{};
   bool is_acknowledged = false;
   bool is_probe = false;          // It only measures the link.
   bool may_arrive_late = false;   // It is a repair, and the home link has room for it at any time.

@@ -118,11 +118,10 @@ TEST(LinkChangeTest, TrialsOfOtherSeedersBackOffOnANarrowHomeLink) {
   EXPECT_LT(simulate_change("queue_ms = 20", "count = 10", "downlink_mbps = 3").sender_changes_per_viewer_s, 0.25);
 }
 
-// Expected failure: a varying delay and loss in the downlink alone pass for other flows' queue.
-TEST(KnownIssueTest, LongerRouteWithMoreLossInOneDirectionIsTakenForCongestionUnderJitter) {
+TEST(LinkChangeTest, LongerRouteWithMoreLossInOneDirectionIsNotCongestionUnderJitter) {
   const ViewerMetrics metrics =
       simulate_downlink_change({.delay = 230ms, .loss = 0.1}, "queue_ms = 20", "count = 15, jitter_ms = 30");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(metrics.skipped_segments, 0), "skipped_segments");
+  EXPECT_EQ(metrics.skipped_segments, 0);
 }
 
 // Expected failure: a seeder's bursts overflow its own queue until its viewers have measured that.

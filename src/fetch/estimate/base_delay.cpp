@@ -25,8 +25,13 @@ Duration BaseDelay::add_sample(TimePoint now, std::uint32_t delay_us) {
   const Duration excess = std::max(difference, 0us);
   delay_us_ = delay_us - excess.count();
   update_time_ = now;
-  window_ = {std::min(window_.start_time, now), window_.sample_count + 1, std::min(window_.min_excess, excess),
-             window_.total_excess + excess};
+  const Duration variation = window_.sample_count > 0 ? std::chrono::abs(excess - window_.last_excess) : 0us;
+  window_ = {std::min(window_.start_time, now),
+             window_.sample_count + 1,
+             std::min(window_.min_excess, excess),
+             window_.total_excess + excess,
+             excess,
+             window_.total_variation + variation};
   return excess;
 }
 

@@ -16,9 +16,13 @@ class BaseDelay {
     int sample_count = 0;
     Duration min_excess = Duration::max();
     Duration total_excess{};
+    Duration last_excess{};
+    Duration total_variation{};  // The sum of the absolute differences between successive samples.
 
     // The mean above the minimum. Requires a sample.
     [[nodiscard]] Duration compute_spread() const { return total_excess / sample_count - min_excess; }
+    // The mean difference between successive samples. Requires two.
+    [[nodiscard]] Duration compute_noise() const { return total_variation / (sample_count - 1); }
   };
 
   // Returns the excess of `delay_us` over the base delay.

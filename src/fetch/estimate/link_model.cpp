@@ -19,7 +19,7 @@ constexpr double kMaxFlowCount = 20;
 // Of the measured capacity: for media and Statuses, and for media if the measurements disagree.
 constexpr double kPacingUtilization = 0.98;
 constexpr double kInexactUtilization = 0.9;
-constexpr double kShallowUtilization = 0.5;  // More must be shown to pass a shallow queue.
+constexpr double kShallowUtilization = 0.75;  // More must be shown to pass a shallow queue.
 // Of the stream's rate. A link below this cannot carry the stream and its repairs.
 constexpr double kMinSaturatedRateFactor = 1.1;
 constexpr int kPolicedIntervalCount = 5;
@@ -315,13 +315,28 @@ void LinkModel::update_uplink_loss(TimePoint now, Paths& paths) {
   detector_.set_uplink_loss(loss);
 }
 
+void LinkModel::update_common_delay(const Paths& paths) {
+  absl::InlinedVector<Duration, 12> queue_delays;
+  for (const auto& path : paths) {
+    const PathEstimates& estimates = path->get_estimates();
+    if (!path->get_bottleneck_detector().has_bottleneck() && estimates.get_recent_loss().get_packet_count() > 0)
+      queue_delays.push_back(estimates.get_queue_delay());
+  }
+  std::ranges::sort(queue_delays);
+  if (!queue_delays.empty())
+    detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);
+}
+
 void LinkModel::apply_route_changes(Paths& paths) {
   for (auto& path : paths) {
-    const std::optional<TimePoint> change_time = path->get_estimates().take_route_change_time();
-    if (!change_time) continue;
-    route_change_time_ = *change_time;
-    pacing_search_.discard_overload(*change_time - kMaxTurnInterval);
-    detector_.discard_delay(*change_time - kMaxTurnInterval);
+    path->get_estimates().set_tail_loss(may_have_shallow_queue());
+    const std::optional<RouteChange> change = path->get_estimates().take_route_change();
+    if (!change) continue;
+    for (auto& other : paths) other->get_estimates().follow_route_change(*change);
+    update_common_delay(paths);
+    route_change_time_ = change->time;
+    pacing_search_.discard_overload(change->time - kMaxTurnInterval);
+    detector_.discard_delay(change->time - kMaxTurnInterval);
   }
 }
 
@@ -329,7 +344,6 @@ void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) 
   stream_rate_ = stream_rate;
   if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
   detect_path_bottlenecks(now, paths);
-  absl::InlinedVector<Duration, 12> queue_delays;
   max_common_loss_ = 1;
   for (auto& path : paths) {
     // Senders take turns, so an overflow of the home link hits them unequally.
@@ -337,12 +351,9 @@ void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) 
     if (path->get_bottleneck_detector().has_bottleneck()) continue;
     const LossEstimator& loss = path->get_estimates().get_recent_loss();
     if (loss.get_packet_count() > kPacketsPerPart) max_common_loss_ = std::min(max_common_loss_, loss.get_loss());
-    if (loss.get_packet_count() > 0) queue_delays.push_back(path->get_estimates().get_queue_delay());
   }
   update_uplink_loss(now, paths);
-  std::ranges::sort(queue_delays);
-  if (!queue_delays.empty())
-    detector_.set_common_delay(queue_delays[queue_delays.size() / 2 - (queue_delays.size() > 1 ? 1 : 0)]);
+  update_common_delay(paths);
   apply_route_changes(paths);
   update_link_rate(now);
   for (auto& path : paths) path->set_allowed_rate(compute_path_rate(*path, paths));

@@ -75,6 +75,7 @@ class LinkModel {
   void measure_link(TimePoint now, const Path& path, const BurstSample& sample);
   void detect_path_bottlenecks(TimePoint now, Paths& paths);
   void update_uplink_loss(TimePoint now, Paths& paths);
+  void update_common_delay(const Paths& paths);
   void apply_route_changes(Paths& paths);
   void update_link_rate(TimePoint now);
   void relax_idle_flows(TimePoint now, Paths& paths);

@@ -12,6 +12,7 @@ constexpr int kMinWindowPacketCount = 20;
 constexpr Duration kMinWindowDuration = 60ms;
 constexpr Duration kExactWindowDuration = 400ms;  // Near the limit, a window must be long against jitter.
 constexpr double kOverloadLoss = 0.04;            // Beyond the random loss and three standard errors.
+constexpr Duration kMaxWindowDuration = 2s;       // A longer window spans an outage.
 constexpr double kMaxRunLoss = 0.7;
 constexpr Duration kOverloadDelay = 30ms;
 constexpr double kLastingDelayRise = 0.002;  // Per second. The viewer's own queue builds up and drains much faster.
@@ -45,6 +46,8 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
     return;
 
   const Window window = std::exchange(window_, {now, sample.send_time});
+  // The oversized bursts have left the queue full, or the bucket empty.
+  if (std::exchange(is_restarting_, false)) return;
   const Duration duration = std::max(now - window.start_time, send_duration);
   if (window.min_queue_delay != Duration::max()) {
     lasting_delay_ = std::min(window.min_queue_delay, lasting_delay_ + scale_duration(duration, kLastingDelayRise));
@@ -56,6 +59,11 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   const double error = std::sqrt(random_loss / window.packet_count * (1 + run_loss) / (1 - run_loss));
   const bool is_lossy = loss > random_loss + (now - overload_time_ > kOverloadMemory ? 5 : 3) * error + kOverloadLoss;
   const DataRate carried_rate = kMaxIpPacketSize * window.received_count / duration / (1 - std::min(loss, random_loss));
+  // A job that ends late counts for the next window. The rate keeps its maximum, so it would accumulate those errors.
+  const DataRate previous_rate =
+      std::exchange(carried_rate_, duration < kMaxWindowDuration ? std::optional(carried_rate) : std::nullopt)
+          .value_or(carried_rate);
+  const DataRate proven_rate = std::min(carried_rate, (carried_rate + previous_rate) / 2);
   const bool was_overloaded = std::exchange(is_overloaded_, is_lossy || own_delay_ > kOverloadDelay);
   if (is_overloaded_) {
     // One window may be a single sender's, or unlucky.
@@ -69,13 +77,14 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
     rate_ = carried_rate / kGrowth;
     overload_time_ = now;
   } else if (now - overload_time_ > kHoldDuration) {
-    rate_ = std::max(rate_, carried_rate * (is_far_from_limit ? kFastGrowth : kGrowth));
+    rate_ = std::max(rate_, is_far_from_limit ? carried_rate * kFastGrowth : proven_rate * kGrowth);
   }
 }
 
 void PacingRate::restart_search(TimePoint now) {
   rate_ = std::min(rate_, demand_ * kMaxRestartFactor);
   overload_time_ = now - kHoldDuration;  // The bursts were too long, but no rate has failed yet.
+  is_restarting_ = true;
   first_overload_time_ = kDistantPast;
 }
 

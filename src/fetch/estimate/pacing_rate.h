@@ -39,8 +39,10 @@ class PacingRate {
   LossEstimator run_loss_{200};  // Of packets that follow a lost one. An overflow takes tails, which do not count.
   DataRate rate_;
   DataRate demand_;
-  Duration lasting_delay_{};  // The part of the queueing delay that is other flows', or a longer route's.
+  std::optional<DataRate> carried_rate_;  // In the last window.
+  Duration lasting_delay_{};              // The part of the queueing delay that is other flows', or a longer route's.
   Duration own_delay_{};
+  bool is_restarting_ = false;  // The current window is the first since restart_search.
   bool is_overloaded_ = false;  // In the last window.
   TimePoint overload_time_ = kDistantPast;
   TimePoint first_overload_time_ = kDistantPast;  // Of those that are remembered.

@@ -9,7 +9,7 @@
 namespace braidcast {
 namespace {
 
-constexpr int kMaxRequestCopyCount = 6;
+constexpr int kMaxRequestCopyCount = 12;  // 10% loss in runs of four takes them all once in 240 times.
 constexpr int kCpuBacklogCopyCount = 3;
 constexpr Duration kLongPoolDelay = 1100ms;
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
@@ -28,7 +28,10 @@ constexpr double kNarrowLinkRisk = 1e-3;
 constexpr int kNegligiblePacketCount = 16;
 
 int compute_narrow_link_copy_count(const FetchState& state, int packet_count) {
-  const double loss = std::clamp(state.link.get_run_loss(), 0.01, 0.5);
+  // The copies of one packet are `packet_count` packets apart. This is their loss in a two-state Markov chain.
+  const double mean_loss = state.link.get_loss();
+  const double correlation = std::max(state.link.get_run_loss() - mean_loss, 0.0) / (1 - mean_loss);
+  const double loss = std::clamp(mean_loss + (1 - mean_loss) * std::pow(correlation, packet_count), 0.01, 0.5);
   const double copy_count = std::ceil(std::log(kNarrowLinkRisk / packet_count) / std::log(loss));
   return std::max(static_cast<int>(copy_count), kNegligiblePacketCount / packet_count);
 }
@@ -79,9 +82,9 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
     return 1;
   const double risk = round_count <= kScarceRoundCount ? 0.0015 : round_count <= kSufficientRoundCount ? 0.015 : 1;
   // The client cannot measure the uplink's loss quickly, and presumes that it equals the downlink's random loss. Copies
-  // follow each other, so one run of losses may take them all; that is worth allowing for only in the last round.
+  // follow each other, so one run of losses may take them all; that is worth allowing for only in the last rounds.
   const double loss = std::min(state.link.get_loss(), kMaxRandomLoss);
-  const double copy_loss = round_count <= 1 ? state.link.get_run_loss() : loss;
+  const double copy_loss = round_count <= kScarceRoundCount ? state.link.get_run_loss() : loss;
   int copy_count = 1;
   for (double probability = loss; probability > risk && copy_count < kMaxRequestCopyCount; probability *= copy_loss)
     ++copy_count;

@@ -15,9 +15,10 @@ class RouteChangeTest : public testing::Test {
   }
 
   // Measures the path for 5 s, and returns its queueing delay. Each delay is up to `variation` longer.
-  Duration add_delays(Duration downlink_delay, Duration uplink_delay, Duration variation) {
+  Duration add_delays(Duration downlink_delay, Duration uplink_delay, Duration variation,
+                      Duration growth_per_sample = 0ms) {
     PathEstimates& estimates = path.get_estimates();
-    for (const TimePoint end_time = now + 5s; now < end_time; now += 250ms) {
+    for (const TimePoint end_time = now + 5s; now < end_time; now += 250ms, downlink_delay += growth_per_sample) {
       const Duration downlink_sample = downlink_delay + random.draw_between(0us, variation);
       const Duration uplink_sample = uplink_delay + random.draw_between(0us, variation);
       estimates.add_rtt(downlink_sample + uplink_sample);
@@ -39,7 +40,30 @@ TEST_F(RouteChangeTest, ConstantDelayIsTheRoutes) {
 
 TEST_F(RouteChangeTest, VaryingDelayOfBothDirectionsIsTheRoutes) { EXPECT_LT(add_delays(140ms, 140ms, 30ms), 30ms); }
 
-TEST_F(RouteChangeTest, VaryingDelayOfTheDownlinkIsAQueue) { EXPECT_GT(add_delays(140ms, 20ms, 30ms), 120ms); }
+TEST_F(RouteChangeTest, ConstantDelayUnderJitterIsTheRoutes) { EXPECT_LT(add_delays(140ms, 20ms, 30ms), 30ms); }
+
+TEST_F(RouteChangeTest, VaryingDelayOfAnOverflowingDownlinkIsAQueue) {
+  path.get_estimates().set_tail_loss(true);
+  EXPECT_GT(add_delays(140ms, 20ms, 30ms), 120ms);
+}
+
+TEST_F(RouteChangeTest, GrowingDelayOfTheDownlinkIsAQueue) { EXPECT_GT(add_delays(140ms, 20ms, 1ms, 2ms), 120ms); }
+
+TEST_F(RouteChangeTest, ChangeDatesFromTheFirstDelayedSample) {
+  const TimePoint change_time = now;
+  add_delays(220ms, 20ms, 0ms, 2ms);
+  add_delays(220ms, 20ms, 0ms);
+  EXPECT_EQ(path.get_estimates().take_route_change().value_or(RouteChange{}).time, change_time);
+}
+
+TEST_F(RouteChangeTest, PathFollowsAnEqualChangeOfAnother) {
+  PathEstimates& estimates = path.get_estimates();
+  estimates.add_one_way_delay(now, 220'000);
+  estimates.follow_route_change({.downlink_increase = 100ms});
+  EXPECT_GT(estimates.add_one_way_delay(now, 220'000), 199ms);
+  estimates.follow_route_change({.downlink_increase = 200ms});
+  EXPECT_LT(estimates.add_one_way_delay(now, 220'000), 1ms);
+}
 
 TEST_F(RouteChangeTest, DelayBeyondTheRoundTripIsAClockStep) {
   EXPECT_LT(add_delays(20ms + 5s, 20ms - 5s, 30ms), 30ms);

@@ -1,0 +1,49 @@
+// Losses that come in runs.
+#include <gtest/gtest.h>
+
+#include "fetch/schedule/repair_policy.h"
+
+namespace braidcast {
+namespace {
+
+// A link of 7 Mbit/s that loses 10% in runs of four packets.
+class LossRunTest : public testing::Test {
+ protected:
+  LossRunTest() {
+    Path& path = *state.paths.emplace_back(std::make_unique<Path>(now, 1, Endpoint{}, false, RequestBudget{}));
+    const DataRate cap = DataRate::from_mbps(1000);
+    path.open_connection(now, {.rtt = 300ms, .upload_cap = cap, .available_rate = cap}, {});
+    const PacketMask packets = make_prefix_mask(40);
+    for (; now < TimePoint{5s}; now += 100ms) {
+      state.link.update_rates(now, state.paths, state.profile.get_rate());
+      state.link.add_burst(now, path,
+                           {.send_time = now,
+                            .requested = packets,
+                            .received = packets & ~PacketMask{0xf000},
+                            .arrival_rate = DataRate::from_mbps(6.3)});
+    }
+    select_usable_senders(state);
+  }
+
+  TimePoint now{};
+  FetchState state{{}, 1};
+};
+
+TEST_F(LossRunTest, RequestCopiesOutlastARunWhileRoundsAreScarce) {
+  EXPECT_LT(0.1 * std::pow(0.75, compute_request_copy_count(state, kScarceRoundCount) - 1), 0.005);
+  EXPECT_EQ(compute_request_copy_count(state, kSufficientRoundCount + 1), 1);
+}
+
+TEST_F(LossRunTest, CopiesOfALongRepairBatchCountAsIndependent) {
+  Download download(1);
+  download.deadline = now + 400ms;
+  download.loss_time = now;
+  download.mark_known(now, 0);
+  download.get_part(0).requested = make_prefix_mask(16);
+  EXPECT_EQ(plan_repairs(now, state, download).max_copy_count, 5);
+  download.get_part(0).requested = 1;
+  EXPECT_GE(plan_repairs(now, state, download).max_copy_count, kMaxCopyCount);
+}
+
+}  // namespace
+}  // namespace braidcast
