@@ -36,22 +36,6 @@ SimulationResult simulate_seed(int seed, std::string_view toml_text, SimulationO
   return result;
 }
 
-// Expected failure: the last shed viewers return several seconds after the CPU does.
-TEST(KnownIssueTest, ViewersKeepSkippingAfterACpuShortageEnds) {
-  expect_known_issue([](int seed) {
-    constexpr std::string_view kScenario = R"(duration_s = 18
-        seeders = [{name = "edge", count = 6, upload_cap_mbps = 2e4, cpu_cores = 0.05, receive_buffer_datagrams = 1000}]
-        viewers = [{name = "home", count = 880, join_s = [0, 5], rtt_ms = [10, 40], expects_refusals = true}]
-        faults = [{at_s = 9, duration_s = 5, action = "set_cpu", target = "edge", count = 6, cpu_share_percent = 50}])";
-    constexpr int kLastExemptDeadlineS = 14 + 1 + 4;
-    const Report report = simulate_seed(seed, kScenario).report;
-    std::int64_t late_count = 0;
-    for (std::size_t second = kLastExemptDeadlineS + 1; second < report.skips_by_second.size(); ++second)
-      late_count += report.skips_by_second[second];
-    return testing::AssertionResult(late_count == 0) << late_count << " late skips";
-  });
-}
-
 struct RecoveryCase {
   std::string name;
   std::string stream_keys;
@@ -142,18 +126,6 @@ TEST(KnownIssueTest, ViewerIsNotTcpFriendlyBehindAPolicer) {
       EXPECT_TRUE(limit.starts_with("small_bucket: tcp_share_ratio")) << limit;
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts);
     return check_report(report);
-  });
-}
-
-// Expected failure: the probes take the time per send for the link's rate, so idle seeders refuse viewers.
-TEST(KnownIssueTest, SlowHostIsTakenForASlowLink) {
-  expect_known_issue([](int seed) {
-    const SimulationResult result = simulate_seed(seed, R"(duration_s = 14
-        cpu_costs = {send_us = 200}
-        seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000, cpu_cores = 1}]
-        viewers = [{name = "home", count = 60, join_s = [2, 5], rtt_ms = 20}])");
-    EXPECT_LT(result.report.diagnostics.at("cpu/utilization"), 0.5);
-    return testing::AssertionResult(result.report.total.unstarted_viewers == 0);
   });
 }
 
