@@ -52,9 +52,5 @@ file with a busy pool now check the promises.
 
 ## Still open
 
-- A fault just before a segment begins leaves only one segment to drop, and viewers skip later ones. At 40 ms before it,
-  a restart had 774 violations, and a 1 s stall of 860 viewers on a shared core 452 (`KnownIssueBusyPoolTest`).
-- Seeders that share a core report about 30% when it is 82% busy. Their viewers drop late, and the admission limit hardly applies.
-- Viewers on clean links do not drop, and a restart at 87% still cost a third of them a segment, within the promise.
-- After a CPU hog, 2 of 671 viewers' skips were too late (`KnownIssueTest.ViewersKeepSkippingAfterACpuShortageEnds`).
+- See [the later fixes](bug-busy-pool-fault-before-a-segment.md), and [the return of shed viewers](bug-shed-viewers-return-late.md).
 - Seeders of 0.03 cores can break `replication` after a restart: in 1 of 6 runs at 56%, and in 10 of 12 with 0.2.0.

@@ -12,33 +12,34 @@ namespace {
 // The recovery promise covers the segments whose ingest starts between these times after a failure.
 constexpr Duration kRecoveryIngestLimit = 1s;
 constexpr Duration kRecoveryDuration = 10s;
+constexpr Duration kIngestTimeError = 30ms;
 // The oldest segment that is kept at the end of a longer fault, and after the skip of a required segment.
 constexpr Duration kMaxResumedAge = 1500ms;
 constexpr Duration kMaxAgeAfterSkip = 2500ms;
 // A viewer that is served first after a fault is on time only until the others arrive, which must not move its cutoff.
 constexpr Duration kMinFaultDuration = 2s;
+constexpr Duration kMinFaultSilence = 1300ms;  // Longer than the gaps between the bursts of a backlog.
 
 // The age and lag limits apply to live delays up to this. A longer delay adds its excess to each.
 constexpr Duration kReferenceLiveDelay = 4s;
 // A pool with spare CPU time also reports a backlog while it catches up, so it gets this long to end an excessive lag.
-// Both grow in proportion to a live delay above kReferenceLiveDelay.
-constexpr Duration kCatchUpTimeout = 450ms;
-constexpr Duration kLowLoadCatchUpTimeout = 900ms;
-// Six seeders that share a core report this utilization when it is two thirds busy.
-constexpr double kLowUtilization = 0.1;
+// It grows in proportion to a live delay above kReferenceLiveDelay.
+constexpr Duration kCatchUpTimeout = 900ms;
+constexpr double kMaxSpareUtilization = 0.6;
+// For this long after a reset, the senders report the load of their own start.
+constexpr Duration kStartupLoadDuration = 6s;
 // The timeout starts only while media arrives, with at most this gap.
 constexpr Duration kMaxReceiptGap = 100ms;
 
-// The lag, as a fraction of the live delay or of kReferenceLiveDelay if that is shorter, up to which a viewer is on
-// time.
-constexpr double kOnTimeLagFraction = 0.2;
-// Above these utilizations, a second of backlog takes over 2 s and about 5 s to drain.
+// The lag up to which a viewer is on time.
+constexpr Duration kOnTimeLag = 800ms;
+// Above these utilizations, a second of backlog takes over 2 s and about 6 s to drain.
 constexpr double kBusyUtilization = 0.7;
-constexpr double kFullUtilization = 0.83;
-// The slower a backlog will drain, the smaller the lag at which it is dropped. Seeders that share a core understate
-// their utilization, so even the higher limit leaves time for repairs.
-constexpr double kMaxLagFraction = 0.65;
-constexpr double kMaxFullLagFraction = 0.42;
+constexpr double kFullUtilization = 0.85;
+// The slower a backlog will drain, the smaller the lag at which it is dropped. The deadlines of a short live delay
+// limit the backlog by themselves.
+constexpr Duration kMaxLag = 2600ms;
+constexpr Duration kMaxFullLag = 1680ms;
 // Up to this, a segment needs at most one repair round, so the viewer can catch up from any lag.
 constexpr double kNegligibleLoss = 0.005;
 // Finishing a segment of which this much has arrived costs little.
@@ -56,17 +57,17 @@ Duration compute_extra_delay(const Download& download) {
   return std::max<Duration>(download.deadline - download.ingest_time - kReferenceLiveDelay, 0ms);
 }
 
-// The duration of the media that has been ingested and has not arrived, as a fraction of the live delay.
-double compute_lag_fraction(TimePoint now, const FetchState& state) {
+// The duration of the media that has been ingested and has not arrived.
+Duration compute_lag(TimePoint now, const FetchState& state) {
   const Duration duration = state.profile.get_segment_duration();
-  double lag_fraction = 0;
+  Duration total_lag{};
   for (const Download& download : state.downloads) {
     if (download.has_all_parts()) continue;
     const Duration lag = std::min(now - download.ingest_time, duration) -
                          scale_duration(duration, compute_stored_fraction(state, download));
-    if (lag > 0ms) lag_fraction += to_seconds(lag) / to_seconds(download.deadline - download.ingest_time);
+    total_lag += std::max<Duration>(lag, 0ms);
   }
-  return lag_fraction;
+  return total_lag;
 }
 
 double compute_mean_utilization(const Paths& paths) {
@@ -87,15 +88,23 @@ void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePo
   if (!std::ranges::all_of(state.paths, &Path::has_connection)) reset_time_ = std::min(reset_time_, now);
   const Duration extra_delay = state.downloads.empty() ? 0ms : compute_extra_delay(state.downloads.front());
   const double delay_ratio = 1 + to_seconds(extra_delay) / to_seconds(kReferenceLiveDelay);
+  // A second fault before the first has drained gets its own cutoff and timeout.
+  const auto is_silent = [&](const auto& path) { return path->get_silence(now) > kMinFaultSilence; };
+  if (has_backlog_ && last_packet_time > cutoff_time_ + kMinFaultDuration / 4 &&
+      std::ranges::all_of(state.paths, is_silent)) {
+    on_time_receipt_time_ = last_packet_time;
+    has_backlog_ = false;
+    catch_up_deadline_ = kNever;
+  }
   // The handshakes of a restart take over a second of a busy pool's CPU time.
   const bool expects_backlog = utilization_ > kBusyUtilization && has_pool_restarted(state);
   if (!has_cpu_backlog(state) && !expects_backlog) {
     const bool is_fault_recent = (reset_time_ != kNever && now < reset_time_ + kMinFaultDuration) ||
                                  now < cutoff_time_ - kRecoveryIngestLimit + kMinFaultDuration;
-    if (is_fault_recent || compute_lag_fraction(now, state) > kOnTimeLagFraction / delay_ratio) return;
+    if (is_fault_recent || compute_lag(now, state) > kOnTimeLag) return;
     on_time_receipt_time_ = last_packet_time;
-    utilization_ = compute_mean_utilization(state.paths);
-    was_cpu_limited_ = state.pool_delay > 0ms;
+    if (reset_time_ != kNever) startup_end_time_ = reset_time_ + kStartupLoadDuration;
+    if (now > startup_end_time_) utilization_ = compute_mean_utilization(state.paths);
     has_backlog_ = false;
     reset_time_ = kNever;
     catch_up_deadline_ = kNever;
@@ -103,18 +112,16 @@ void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePo
   }
   if (on_time_receipt_time_ != kNever && !std::exchange(has_backlog_, true)) {
     const TimePoint resume_time = std::min(now, reset_time_);
-    cutoff_time_ = std::max(on_time_receipt_time_ - state.rtt / 2 + kRecoveryIngestLimit,
+    // The packet left one downlink delay before it arrived, and estimated ingest times are one uplink delay early.
+    cutoff_time_ = std::max(on_time_receipt_time_ - state.rtt - kIngestTimeError + kRecoveryIngestLimit,
                             resume_time - kMaxResumedAge - extra_delay);
     recovery_end_time_ = cutoff_time_ + kRecoveryDuration;
   }
-  const bool is_busy = was_cpu_limited_ || utilization_ > kBusyUtilization;
+  const bool is_busy = utilization_ > kMaxSpareUtilization;
   const bool drains_slowly = (is_busy && reset_time_ != kNever) || utilization_ > kFullUtilization;
-  const double max_lag_fraction = 1 - (1 - (drains_slowly ? kMaxFullLagFraction : kMaxLagFraction)) / delay_ratio;
-  const bool has_excess_lag = compute_lag_fraction(now, state) > max_lag_fraction;
-  if (has_excess_lag && last_packet_time > now - kMaxReceiptGap) {
-    const Duration timeout = utilization_ < kLowUtilization ? kLowLoadCatchUpTimeout : kCatchUpTimeout;
-    catch_up_deadline_ = std::min(catch_up_deadline_, now + scale_duration(timeout, delay_ratio));
-  }
+  const bool has_excess_lag = compute_lag(now, state) > (drains_slowly ? kMaxFullLag : kMaxLag) + extra_delay;
+  if (has_excess_lag && last_packet_time > now - kMaxReceiptGap)
+    catch_up_deadline_ = std::min(catch_up_deadline_, now + scale_duration(kCatchUpTimeout, delay_ratio));
   const bool cannot_catch_up =
       (has_excess_lag && (is_busy || now >= catch_up_deadline_)) || (expects_backlog && extra_delay < kMaxResumedAge);
   if (cannot_catch_up && state.link.get_loss() > kNegligibleLoss)

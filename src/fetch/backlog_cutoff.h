@@ -23,12 +23,12 @@ class BacklogCutoff {
   }
 
  private:
-  TimePoint on_time_receipt_time_ = kNever;  // When media last arrived with no backlog at the viewer or its senders.
-  double utilization_ = 0;                   // The senders' mean at that time.
-  bool was_cpu_limited_ = false;             // Whether most of them were short of CPU time then.
-  bool has_backlog_ = false;                 // Whether one has begun since then.
-  TimePoint reset_time_ = kNever;            // When a sender first reset its connection since then.
-  TimePoint catch_up_deadline_ = kNever;     // When a pool that was not busy must have ended an excessive lag.
+  TimePoint on_time_receipt_time_ = kNever;    // When media last arrived with no backlog at the viewer or its senders.
+  double utilization_ = 0;                     // The senders' mean at that time.
+  TimePoint startup_end_time_ = kDistantPast;  // Until then, that mean is not updated.
+  bool has_backlog_ = false;                   // Whether one has begun since that receipt.
+  TimePoint reset_time_ = kNever;              // When a sender first reset its connection since then.
+  TimePoint catch_up_deadline_ = kNever;       // When a pool that was not busy must have ended an excessive lag.
   // These are ingest times.
   TimePoint cutoff_time_ = kDistantPast;
   TimePoint drop_end_time_ = kDistantPast;

@@ -10,12 +10,16 @@ constexpr Duration kAnswerMargin = 120ms;  // For the wait in the sender's socke
 
 // How long `job` waits in the queue of `path` if it is due at `due_time`.
 Duration predict_queue_delay(const Path& path, const PendingJob& job, TimePoint due_time) {
-  if (job.may_arrive_late && std::popcount(job.packets) <= kMaxRepairPacketCount) return 0ms;
+  if (precedes_queue(job)) return 0ms;
   const Duration remaining_time = job.deadline - due_time - path.get_rtt() * 3 / 4;
   return std::max<Duration>(path.get_backlog() - std::max<Duration>(kUrgencyHorizon - remaining_time, 0ms), 0ms);
 }
 
 }  // namespace
+
+bool precedes_queue(const PendingJob& job) {
+  return job.may_arrive_late && std::popcount(job.packets) <= kMaxRepairPacketCount;
+}
 
 TimePoint compute_repetition_time(const FetchState& state, const Path& path) {
   // Polls repeat the jobs of a sender that owes an answer.

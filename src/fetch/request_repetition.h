@@ -4,6 +4,9 @@
 
 namespace braidcast {
 
+// Whether `job` is a repair, which its sender serves ahead of any backlog.
+[[nodiscard]] bool precedes_queue(const PendingJob& job);
+
 // When a viewer repeats the unacknowledged jobs of `path`, or kNever. Senders that are short of CPU time acknowledge a
 // request only with its burst, and job timeouts are then too long to repair a lost one. A repetition duplicates no
 // media.

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/request_repetition.h"
+
 namespace braidcast {
 namespace {
 
 constexpr int kRepeatedJobRoundCount = 6;     // With fewer left, the time is worth more than the duplicates.
 constexpr Duration kCpuBacklogError = 150ms;  // A sender that lacks CPU time reports the mean of its viewers' backlogs.
-constexpr Duration kSenderBurstDuration = 5ms;  // What a sender's cap lets leave back to back.
+constexpr Duration kSenderBurstDuration = 5ms;   // What a sender's cap lets leave back to back.
+constexpr Duration kRepairQueueTimeout = 100ms;  // For the wait in the socket of a sender that lacks CPU time.
 constexpr int kConclusiveRoundCount = 4;
 constexpr double kConclusiveProbability = 0.002;  // That random loss takes a whole job and its Status.
 constexpr double kHeavyLoss = 0.15;
@@ -22,6 +25,7 @@ constexpr Duration kPoolStallTimeout = 1200ms;
 TimePoint ViewerJobMonitor::compute_min_timeout(const Path& path, const PendingJob& job,
                                                 TimePoint expected_time) const {
   const FetchState& state = get_state();
+  if (state.pool_delay > 0ms && precedes_queue(job)) return expected_time + kRepairQueueTimeout;
   TimePoint timeout = kDistantPast;
   // A job counts as queued until a Status shows that its request was lost.
   if (job.is_acknowledged || path.get_last_receive_time() < job.send_time + path.get_rtt()) {

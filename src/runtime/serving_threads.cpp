@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "runtime/core_monitor.h"
 #include "runtime/socket_steering.h"
 #include "runtime/tunnel_host.h"
 
@@ -46,7 +47,8 @@ class ServingThreads::BudgetTimer {
   BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index)
       : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
-            server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time()});
+            server_.record_thread_times(
+                now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(), core_monitor_.read_busy_time(now)});
             server_.set_unix_time_offset(now, read_unix_time_offset());
             update_budget(now);
           });
@@ -85,6 +87,7 @@ class ServingThreads::BudgetTimer {
   BudgetPool& pool_;
   int index_;
   Server& server_;
+  CoreMonitor core_monitor_;
   Timer timer_;
   mutable std::mutex mutex_;
   SocketStatistics socket_statistics_;

@@ -256,7 +256,7 @@ void Seeder::apply_changes(TimePoint now) {
   const PublisherView publishers{publisher_client_.get_origin(now), publisher_client_.is_origin_responsive(now),
                                  publisher_client_.get_owner_reply(now), publisher_client_.find_former_owner(now)};
   if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, publishers, get_own_endpoint());
-  replicator_.update_plans(now, publishers, prober_.get_rate(), !server_.has_startup_backlog());
+  replicator_.update_plans(now, publishers, prober_.get_rate(), server_.has_spare_cpu());
   update_currency(now);
   update_content(now);
 }

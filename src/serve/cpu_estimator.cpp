@@ -22,12 +22,19 @@ constexpr Duration kMaxUncertainDeficit = 1s;
 constexpr double kBaseUtilization = 0.05;
 // A thread that waits longer than this multiple of its running time has a late wakeup, not a lack of CPU time.
 constexpr double kMaxWaitRatio = 8;
+// A thread counts on this share of a core, however busy other threads keep it.
+constexpr double kMaxThreadsPerCore = 1 + kMaxWaitRatio;
+// Cores that are busier without delaying the thread run a process that only takes the time that is left.
+constexpr double kMaxCoreUtilization = 0.98;
 // Of the rate per core: for each sample in or after a saturation, and for each overload.
 constexpr double kSaturationDecay = 0.998;
 constexpr double kOverloadDecay = 0.7;
 constexpr double kMinGrantUsage = 0.8;
 constexpr double kMaxSteadyGrowth = 0.1;  // Of the committed rate, over all samples.
 constexpr double kMaxSteadySetupShare = 0.05;
+constexpr Duration kReadmissionDuration = 10s;
+constexpr double kMinCapacityRise = 1.4;     // More than the end of a saturation alone explains.
+constexpr double kReadmissionMargin = 1.05;  // Returning viewers do not spread evenly over the seeders.
 // A thread that other work keeps busy must still admit some viewers, or it could never measure more.
 constexpr DataRate kMinRatePerCore = DataRate::from_mbps(200);
 
@@ -51,6 +58,8 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
   samples_.front() = {running_fraction, std::min(1 - idle_fraction, running_fraction * (1 + kMaxWaitRatio)),
                       idle_fraction,    send_rate,
                       committed_rate,   std::exchange(setup_size_, {}) / interval};
+  samples_.front().core_busy_fraction =
+      to_seconds(times.all_cores_busy - start_times.all_cores_busy) / to_seconds(interval);
 
   // Viewers take a delay for a failure and ask for more, which is no real demand.
   demand_ = is_late ? std::min(demand_, committed_rate) : samples_[2].committed_rate;
@@ -64,6 +73,7 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
   saturated_count_ = is_late ? std::min(saturated_count_ + 1, kThroughputSampleCount) : 0;
   unsaturated_count_ = is_late ? 0 : std::min(unsaturated_count_ + 1, kSampleCount);
   update_capacity();
+  update_core_utilization();
   return true;
 }
 
@@ -94,6 +104,28 @@ void CpuEstimator::update_capacity() {
   capacity_ = std::max(rate_per_core_, kMinRatePerCore) * core_share;
 }
 
+void CpuEstimator::update_core_utilization() {
+  const Sample mean = compute_mean(kSampleCount);
+  core_utilization_ = mean.core_busy_fraction > kMaxCoreUtilization && !has_recent_delay()
+                          ? 0
+                          : std::min(mean.core_busy_fraction, mean.running_fraction * kMaxThreadsPerCore);
+  if (core_utilization_ < utilization_ + kBaseUtilization) core_utilization_ = 0;
+}
+
+void CpuEstimator::record_shedding() {
+  deficit_ = {};
+  has_shed_ = true;
+  if (interval_start_ > readmission_end_time_) demand_before_shedding_ = demand_;
+  readmission_end_time_ = interval_start_ + kReadmissionDuration;
+  shedding_capacity_ = capacity_.value_or(DataRate{});
+}
+
+DataRate CpuEstimator::get_readmission_rate() const {
+  const bool has_cpu_returned = capacity_ && *capacity_ > shedding_capacity_ * kMinCapacityRise;
+  return has_cpu_returned && interval_start_ < readmission_end_time_ ? demand_before_shedding_ * kReadmissionMargin
+                                                                     : DataRate{};
+}
+
 bool CpuEstimator::has_steady_load() const {
   const Sample mean = compute_mean(kSampleCount);
   return samples_.back().committed_rate > samples_.front().committed_rate * (1 - kMaxSteadyGrowth) &&
@@ -118,6 +150,7 @@ CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
     mean.running_fraction += sample.running_fraction / sample_count;
     mean.busy_fraction += sample.busy_fraction / sample_count;
     mean.idle_fraction += sample.idle_fraction / sample_count;
+    mean.core_busy_fraction += sample.core_busy_fraction / sample_count;
     mean.setup_rate += sample.setup_rate / static_cast<double>(sample_count);
     mean.send_rate += sample.send_rate / static_cast<double>(sample_count);
     mean.committed_rate += sample.committed_rate / static_cast<double>(sample_count);

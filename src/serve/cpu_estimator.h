@@ -8,10 +8,11 @@
 
 namespace braidcast {
 
-// Both are cumulative. In the rest of the time the thread was stalled, or waited for a core.
+// All are cumulative. While it was neither running nor idle, the thread was stalled, or waited for a core.
 struct ThreadTimes {
   Duration running{};
-  Duration idle{};  // It had nothing to do.
+  Duration idle{};            // It had nothing to do.
+  Duration all_cores_busy{};  // Some thread, perhaps this one, ran on each core that it may use.
 };
 
 class CpuEstimator {
@@ -23,8 +24,11 @@ class CpuEstimator {
   // `sent_size` is cumulative. Returns true if an interval ended, which may change the results.
   bool update_estimate(TimePoint now, const ThreadTimes& times, DataSize sent_size, DataRate committed_rate);
 
-  // From 0 to 1.
-  [[nodiscard]] double get_utilization() const { return utilization_; }
+  // Of the thread or of its cores, whichever is higher, from 0 to 1.
+  [[nodiscard]] double get_utilization() const { return std::max(utilization_, core_utilization_); }
+  // Seeders that share a core have their backlogs together, so this decides how fast those drain. It is 0 unless
+  // it clearly exceeds the thread's own utilization.
+  [[nodiscard]] double get_core_utilization() const { return core_utilization_; }
   // Unknown while the thread is nearly idle.
   [[nodiscard]] std::optional<DataRate> get_capacity() const { return capacity_; }
   // Whether it has ever had a steady audience. Until then, the viewers of its predecessor may still be reconnecting.
@@ -42,10 +46,9 @@ class CpuEstimator {
   // Whether the thread keeps falling behind the committed rates, so that all viewers would soon skip.
   [[nodiscard]] bool is_overloaded() const;
   // Must follow the removal of an overload's excess.
-  void record_shedding() {
-    deficit_ = {};
-    has_shed_ = true;
-  }
+  void record_shedding();
+  // About the committed rate before a recent shedding, if the CPU time has returned since. Otherwise 0.
+  [[nodiscard]] DataRate get_readmission_rate() const;
 
  private:
   static constexpr int kSampleCount = 20;
@@ -57,9 +60,11 @@ class CpuEstimator {
     DataRate send_rate;
     DataRate committed_rate;
     DataRate setup_rate;
+    double core_busy_fraction = 0;
   };
 
   void update_capacity();
+  void update_core_utilization();
   [[nodiscard]] bool has_steady_load() const;
   [[nodiscard]] Sample compute_mean(int sample_count) const;
 
@@ -74,11 +79,15 @@ class CpuEstimator {
   int unsaturated_count_ = kSampleCount;
   DataRate demand_;  // The committed rate before the saturation, less what has left since.
   DataRate rate_per_core_;
+  TimePoint readmission_end_time_ = kDistantPast;
+  DataRate demand_before_shedding_;
+  DataRate shedding_capacity_;
   bool has_used_grants_ = false;
   bool is_settled_ = false;
   bool has_shed_ = false;  // In the present saturation.
   Duration deficit_{};     // The committed media time that was not sent during the saturation.
   double utilization_ = 0;
+  double core_utilization_ = 0;
   std::optional<DataRate> capacity_;
 };
 

@@ -72,7 +72,9 @@ bool GrantLedger::has_excess() const { return get_utilization() > kCatchUpUtiliz
 
 DataRate GrantLedger::get_admission_limit() const {
   const DataRate limit = capacity_ * kNewViewerUtilization;
-  return cpu_limit_.capacity ? std::min(limit, *cpu_limit_.capacity * kNewViewerCpuUtilization) : limit;
+  if (!cpu_limit_.capacity) return limit;
+  return std::min(limit, std::clamp(cpu_limit_.readmission_rate, *cpu_limit_.capacity * kNewViewerCpuUtilization,
+                                    *cpu_limit_.capacity * kMaxGrantedUtilization));
 }
 
 DataRate GrantLedger::get_viewer_capacity() const {

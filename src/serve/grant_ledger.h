@@ -37,6 +37,8 @@ struct CpuLimit {
   bool has_reserve = true;  // For playing viewers whose sender has failed.
   bool has_recent_saturation = false;
   bool is_settled = true;  // Otherwise `capacity` is too uncertain to refuse a playing viewer.
+  // Shed viewers lower `capacity` while they return, so the reserve admits the last of them up to this rate.
+  DataRate readmission_rate;
 };
 
 class GrantLedger {

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kMaxSortKeyGap = 100ms;
 // While the CPU is the scarcer resource, each further burst lengthens the backlog of all.
 constexpr Duration kMaxCpuBoundSortKeyGap = 500ms;
+// Bounds the wait of a viewer with a long live delay behind viewers with shorter ones.
+constexpr Duration kCpuBoundUrgencyHorizon = 4s;
+constexpr Duration kMediaDurationUnit = 20ms;
 // Longer than any deadline delay, so that a job's priority decides before its deadline.
 constexpr Duration kPriorityOffset = 2min;
 
@@ -21,6 +24,14 @@ Duration compute_origin_age(TimePoint now, const std::optional<RequestTiming>& t
   if (!timing || !timing->origin_time_us) return {};
   const Duration age{static_cast<std::uint32_t>(now.time_since_epoch().count()) - *timing->origin_time_us};
   return age <= kMaxOriginAge ? age : Duration{};
+}
+
+// Assumes a segment of 1 s. The previous segment predicts the part count of one that has not ended.
+std::uint8_t estimate_remaining_media(const SegmentWindow& window, SegmentNumber segment, int part_index) {
+  int part_count = window.get_part_count(segment);
+  if (part_count == 0) part_count = window.get_part_count(segment - 1);
+  return static_cast<std::uint8_t>((1s - 1000ms * part_index / std::max(part_count, part_index + 1)) /
+                                   kMediaDurationUnit);
 }
 
 }  // namespace
@@ -136,6 +147,8 @@ bool JobList::resolve_job(TimePoint now, const SegmentWindow& window, PendingJob
   } else if (const Part* part = window.find_part(job.segment, job.part_index)) {
     job.packets &= make_prefix_mask(part->get_packet_count());
     if (job.packets == 0) return false;
+    if (has_play_time_order_ && !job.is_repair && job.remaining_media == 0)
+      job.remaining_media = estimate_remaining_media(window, job.segment, job.part_index);
     job.awaits_next_part = job.awaits_next_part && !part->get_manifest().header.is_last_part;
     has_content = !job.awaits_next_part || window.find_part(job.segment, job.part_index + 1) != nullptr;
   } else if (const int part_count = window.get_part_count(job.segment); part_count > 0) {
@@ -161,9 +174,12 @@ int JobList::count_due_packets(TimePoint now, const PendingJob& job) {
 
 TimePoint JobList::get_due_time(const PendingJob& job) { return job.state == State::kWaiting ? kNever : job.due_time; }
 
-TimePoint JobList::get_sort_key(const PendingJob& job) {
+TimePoint JobList::get_sort_key(const PendingJob& job) const {
   if (is_background(job.priority)) return job.deadline + kPriorityOffset * static_cast<int>(job.priority);
-  return std::min(job.deadline, get_due_time(job) + kUrgencyHorizon) - (job.is_repair ? kUrgencyHorizon : 0ms);
+  const TimePoint key = has_play_time_order_ ? std::min(job.deadline - kMediaDurationUnit * int{job.remaining_media},
+                                                        get_due_time(job) + kCpuBoundUrgencyHorizon)
+                                             : std::min(job.deadline, get_due_time(job) + kUrgencyHorizon);
+  return key - (job.is_repair ? kUrgencyHorizon : 0ms);
 }
 
 TimePoint JobList::compute_sort_key_limit(TimePoint now, Duration max_gap) const {

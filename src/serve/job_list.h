@@ -34,6 +34,9 @@ class JobList {
   void cancel_job(JobId id);
   void discard_jobs() { jobs_.clear(); }
   void set_pacing_rate(DataRate rate) { pacing_rate_ = rate; }
+  // Whether jobs are ordered by the play time of their parts, and not by when they became due. Near viewers, who
+  // request sooner, then cannot catch up at the expense of distant ones.
+  void set_play_time_order(bool has_play_time_order) { has_play_time_order_ = has_play_time_order; }
 
   // Removes the jobs that have expired or select nothing. It must also run when the content that a job waits for
   // arrives. Adds the number of expired jobs to `expired_count`.
@@ -65,6 +68,7 @@ class JobList {
     JobPriority priority = JobPriority::kLive;
     bool is_repair : 1 = false;
     bool awaits_next_part : 1 = false;
+    std::uint8_t remaining_media : 6 = 0;  // From its part to the end of the segment, in kMediaDurationUnit.
     State state = State::kScheduled;
     std::uint16_t train_interval_us = 0;  // If not 0, `due_time` is that of the next packet only.
   };
@@ -77,7 +81,7 @@ class JobList {
   [[nodiscard]] static bool is_one_burst(const PendingJob& first, const PendingJob& second);
   [[nodiscard]] static TimePoint get_due_time(const PendingJob& job);
   // Lower is more urgent. Requires a due job.
-  [[nodiscard]] static TimePoint get_sort_key(const PendingJob& job);
+  [[nodiscard]] TimePoint get_sort_key(const PendingJob& job) const;
   // The highest get_sort_key() of a job in the next burst.
   [[nodiscard]] TimePoint compute_sort_key_limit(TimePoint now, Duration max_gap) const;
   void record_sent_job(JobId id);
@@ -85,7 +89,8 @@ class JobList {
   DataRate pacing_rate_;
   absl::InlinedVector<JobId, kStatusJobCount> sent_jobs_;
   absl::InlinedVector<PendingJob, 4> jobs_;  // By priority, then by deadline.
-  JobReplayFilter replay_filter_;
+  [[no_unique_address]] JobReplayFilter replay_filter_;
+  bool has_play_time_order_ = false;  // In the padding of the filter, which saves a cache line per connection.
 };
 
 }  // namespace braidcast

@@ -55,9 +55,9 @@ class JobReplayFilter {
   }
 
  private:
+  std::bitset<kJobIdWindow> seen_;
   JobId newest_ = 0;
   bool is_empty_ = true;
-  std::bitset<kJobIdWindow> seen_;
 };
 
 }  // namespace braidcast

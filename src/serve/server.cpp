@@ -188,6 +188,8 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
   }
   if (!index) {
     if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
+    if (now - arrival_time > kMinBacklog && reset_filter_.has_welcome_after(arrival_time, datagram.source)) return;
+    reset_filter_.record_welcome(now, datagram.source);
     MessageBuffer buffer;
     cpu_.add_setup_work(kResetCost);
     const Reset reset{request->connection_id, cpu_.has_recent_delay() || now - arrival_time > kMinBacklog};
@@ -274,6 +276,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   connection.needs_exact_timing = request.timing.has_value();
   connection.needs_status |= request.needs_status || request.opening.has_value();
   connection.jobs.set_pacing_rate(request.pacing_rate);
+  connection.jobs.set_play_time_order(connection.role == Claims::Role::kViewer && ledger_.is_cpu_bound());
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
 

@@ -39,6 +39,7 @@ class Server {
 
   // Whether work waits for a thread that has not had a steady audience yet, as after a restart of the pool.
   [[nodiscard]] bool has_startup_backlog() const { return cpu_.has_recent_delay() && !cpu_.is_settled(); }
+  [[nodiscard]] bool has_spare_cpu() const { return !has_startup_backlog() && !cpu_.has_recent_saturation(); }
 
   // Restarts every connection's idle timeout, and sends each client a Status. For an owner that is itself cut off.
   void renew_connections(TimePoint now);
@@ -111,6 +112,7 @@ class Server {
   CpuEstimator cpu_;
   SheddingOrder shedding_order_;
   HelloFilter hello_filter_;
+  HelloFilter reset_filter_;                 // The same for the requests of unknown connections, and their Resets.
   TimePoint min_hello_time_ = kDistantPast;  // Earlier Hellos arrived during a stall.
   TimePoint call_time_ = kDistantPast;
   TimePoint opening_time_ = kDistantPast;  // Of the latest connection.

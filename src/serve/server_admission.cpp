@@ -55,7 +55,8 @@ void Server::record_thread_times(TimePoint now, const ThreadTimes& times) {
                          .admits_new_viewers = !cpu_.has_deficit(),
                          .has_reserve = now - shedding_time_ > kReserveClosureDuration,
                          .has_recent_saturation = cpu_.has_recent_saturation(),
-                         .is_settled = cpu_.is_settled()});
+                         .is_settled = cpu_.is_settled(),
+                         .readmission_rate = cpu_.get_readmission_rate()});
   scheduler_.set_cpu_bound(ledger_.is_cpu_bound());
   shed_new_sessions(now);
   if (!cpu_.is_overloaded()) return;
@@ -236,7 +237,8 @@ bool Server::shed_connection(TimePoint now) {
 
 ServerLoad Server::get_load(TimePoint now) const {
   const float max_utilization = has_startup_backlog() ? kMaxHandshakeUtilization : 1;
-  return {.utilization = std::min(static_cast<float>(ledger_.get_utilization()), max_utilization),
+  const double utilization = std::max(ledger_.get_utilization(), cpu_.get_core_utilization());
+  return {.utilization = std::min(static_cast<float>(utilization), max_utilization),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
           .is_draining = scheduler_.get_content().is_draining,
           .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kMinYieldDelay = 300ms;
 constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
+// Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
+constexpr Duration kMaxReturnDelay = 700ms;
 
 bool is_mostly_fetched(const Download& download) {
   int stored_count = 0;
@@ -122,7 +124,8 @@ void AdmissionController::start_waiting(TimePoint now) {
 }
 
 void AdmissionController::schedule_retry(TimePoint now) {
-  retry_time_ = now + scale_duration(retry_delay_, random_.draw_between(0.5, 1.5));
+  const Duration delay = senders_.get_state().has_played ? std::min(retry_delay_, kMaxReturnDelay) : retry_delay_;
+  retry_time_ = now + scale_duration(delay, random_.draw_between(0.5, 1.5));
 }
 
 bool AdmissionController::is_pool_overloaded() const {

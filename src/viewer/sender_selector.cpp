@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fetch/pool_delay.h"
+#include "fetch/schedule/repair_policy.h"
 #include "viewer/load_balancing.h"
 
 namespace braidcast {
@@ -110,9 +112,12 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   const bool is_commit_overdue = is_playing && now > fetcher_.get_commit_due_time();
   const bool is_urgent = !has_enough_senders || lacks_headroom || has_doubtful_sender || is_commit_overdue ||
                          lacks_replacement || evictor_.has_pending_eviction();
+  // Commits are late in any CPU backlog, which Hellos would only lengthen.
+  const bool is_queued =
+      has_enough_senders && has_cpu_backlog(state_) && !is_pool_stalled(now, state_.paths, state_.pool_delay);
   // The whole audience's Hellos would delay a new epoch's first segment, and no candidate has it any sooner.
   if (!evictor_.is_epoch_spreading(now) || std::ranges::any_of(state_.paths, &Path::is_suspected))
-    probes_.send_probes(now, is_urgent, is_playing && senders_.lacks_grants());
+    probes_.send_probes(now, is_urgent && !is_queued, is_playing && senders_.lacks_grants());
   const bool is_recent = now - probes_.get_urgency_start_time() < kUrgencyDuration;
   next_timeout_ = now + (is_urgent && is_recent ? kUrgentUpdateInterval : kUpdateInterval);
   if (is_playing && !is_commit_overdue) next_timeout_ = std::min(next_timeout_, fetcher_.get_commit_due_time() + 1ms);

@@ -47,7 +47,11 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(SpareCpuCase{.name = "Restart",
                                  .fault_keys = R"(target = "edge", action = "kill", duration_s = 1)"},
                     SpareCpuCase{.name = "Stall", .fault_keys = R"(target = "edge", action = "pause", duration_s = 2)"},
-
+                    SpareCpuCase{.name = "TwoRestarts",
+                                 .seeder_keys = "count = 6, cpu_cores = 0.05",
+                                 .viewer_keys = "count = 300, rtt_ms = [20, 100], loss_percent = [1, 3]",
+                                 .fault_keys = R"(target = "edge", action = "kill", duration_s = 1},
+                                     {at_s = 12.3, count = "all", target = "edge", action = "kill", duration_s = 1)"},
                     SpareCpuCase{.name = "LongStall",
                                  .live_delay_s = 10,
                                  .fault_keys = R"(target = "edge", action = "pause", duration_s = 6.5)"},

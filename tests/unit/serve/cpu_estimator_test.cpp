@@ -14,6 +14,7 @@ class CpuEstimatorTest : public testing::Test {
     now += interval;
     times.running += scale_duration(interval, running_fraction);
     times.idle += scale_duration(interval, idle_fraction);
+    times.all_cores_busy += scale_duration(interval, core_busy_fraction);
     sent_size += DataRate::from_mbps(sent_mbps) * interval;
     estimator.add_delay(delay);
     estimator.update_estimate(now, times, sent_size, DataRate::from_mbps(700));
@@ -25,6 +26,7 @@ class CpuEstimatorTest : public testing::Test {
   [[nodiscard]] double get_capacity_mbps() const { return estimator.get_capacity().value_or(DataRate{}).to_mbps(); }
 
   TimePoint now{100s};
+  double core_busy_fraction = 0;
   ThreadTimes times;
   DataSize sent_size;
   CpuEstimator estimator;
@@ -38,6 +40,21 @@ TEST_F(CpuEstimatorTest, ExtrapolatesTheSendRateToAFullThread) {
 TEST_F(CpuEstimatorTest, CountsTheWaitForACoreAsUtilization) {
   run_thread(2s, 0.15, 0.1, 700);
   EXPECT_NEAR(estimator.get_utilization(), 0.9, 0.01);
+}
+
+TEST_F(CpuEstimatorTest, ReportsTheUtilizationOfASharedCoreWithoutLoweringTheCapacity) {
+  core_busy_fraction = 0.72;
+  run_thread(2s, 0.12, 0.86, 700);
+  EXPECT_NEAR(estimator.get_utilization(), 0.72, 0.01);
+  EXPECT_GT(get_capacity_mbps(), 4000);
+}
+
+TEST_F(CpuEstimatorTest, FullCoreCountsOnlyIfItDelaysTheThread) {
+  core_busy_fraction = 1;
+  run_thread(2s, 0.12, 0.86, 700);
+  EXPECT_NEAR(estimator.get_utilization(), 0.14, 0.01);
+  run_thread(1s, 0.12, 0.86, 700, 100ms);
+  EXPECT_NEAR(estimator.get_utilization(), 1, 0.01);
 }
 
 TEST_F(CpuEstimatorTest, LateWakeupsOfALightlyLoadedThreadLeaveItCapacity) {

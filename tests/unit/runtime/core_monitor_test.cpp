@@ -1,0 +1,38 @@
+#include "runtime/core_monitor.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+namespace braidcast {
+namespace {
+
+// Over 1 s in which core 0 is 80% busy, core 1 is idle, and core 2 runs only a process with a positive nice value.
+double measure_busy_fraction(std::initializer_list<std::size_t> core_indexes) {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  for (const std::size_t index : core_indexes) CPU_SET(index, &cores);
+  CoreMonitor monitor;
+  Duration busy_time{};
+  for (const int second : {1, 2}) {
+    std::istringstream statistics(fmt::format(
+        "cpu  9 9 9 9 9 0 0\ncpu0 {0} 0 {0} {1} {1} 0 0\ncpu1 0 0 0 {2} 0 0 0\ncpu2 0 {2} 0 0 0 0 0\nintr 1 2 3 4 5\n",
+        40 * second, 10 * second, 100 * second));
+    busy_time = monitor.update_busy_time(TimePoint{second * 1s}, statistics, cores);
+  }
+  return to_seconds(busy_time);
+}
+
+TEST(CoreMonitorTest, OneCoreReportsItsUtilization) { EXPECT_NEAR(measure_busy_fraction({0}), 0.8, 1e-3); }
+
+TEST(CoreMonitorTest, TwoCoresAreBothBusyLessOftenThanTheirMeanUtilization) {
+  EXPECT_NEAR(measure_busy_fraction({0, 1}), 0.26, 0.01);
+}
+
+TEST(CoreMonitorTest, ProcessWithAPositiveNiceValueIsNoLoad) { EXPECT_EQ(measure_busy_fraction({2}), 0); }
+
+TEST(CoreMonitorTest, UnlistedCoreIsNoLoad) { EXPECT_EQ(measure_busy_fraction({3}), 0); }
+
+}  // namespace
+}  // namespace braidcast
