@@ -9,5 +9,6 @@ is twice as deep and has the same rate.
 
 **Open.** A peer whose machine has restarted can have an earlier clock. Its probes then compete with the replays, but it is still found by
 the probes that go to it. So does one in whose name a probe without a sender field is replayed.
+Only a record of every cookie ever seen would tell them apart (`HolderMonitorTest.KnownIssueReplayDisplacesTheChallengeOfARebootedPeer`).
 
 **Test.** `HolderMonitorTest.ReplayedProbesDoNotDisplaceChallengesOfNewOnes`.

@@ -1,6 +1,7 @@
 #include "replicate/holder_monitor.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/control_output.h"
 #include "support/sample_segment.h"
@@ -55,6 +56,12 @@ class HolderMonitorTest : public testing::Test {
 
   InventoryResult deliver_inventory(const Inventory& inventory) {
     return monitor_.receive_inventory(now_, inventory, get_encoded_size(inventory));
+  }
+
+  void receive_probe(int sender_index, TimePoint issue_time) {
+    const Inventory probe{
+        .sender = make_member(sender_index).endpoint, .recipient = make_member(0).endpoint, .cookie = {issue_time}};
+    monitor_.receive_inventory(now_, probe, 300);
   }
 
   TimePoint now_{2s};
@@ -134,16 +141,19 @@ TEST_F(HolderMonitorTest, ChallengesOnlySomeCopiesOfAReplayedProbe) {
 }
 
 TEST_F(HolderMonitorTest, ReplayedProbesDoNotDisplaceChallengesOfNewOnes) {
-  const auto receive_probe = [&](int sender_index, TimePoint issue_time) {
-    const Inventory probe{
-        .sender = make_member(sender_index).endpoint, .recipient = make_member(0).endpoint, .cookie = {issue_time}};
-    monitor_.receive_inventory(now_, probe, 300);
-  };
   for (int index = 0; index < 10'000; ++index) receive_probe(1, TimePoint{1s * (index % 10)});
   output_.take_messages<Inventory>();
   receive_probe(1, TimePoint{10s});
   receive_probe(2, TimePoint{1s});
   EXPECT_EQ(output_.take_messages<Inventory>().size(), 2);
+}
+
+// Expected failure: the clock of a rebooted machine is earlier than its recorded cookies, like that of a replay.
+TEST_F(HolderMonitorTest, KnownIssueReplayDisplacesTheChallengeOfARebootedPeer) {
+  for (int index = 0; index < 10'000; ++index) receive_probe(1, TimePoint{1h});
+  output_.take_messages<Inventory>();
+  receive_probe(1, TimePoint{20s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.take_messages<Inventory>().size(), 1), "take_messages");
 }
 
 TEST(InventoryValidatorTest, RejectsTheFirstEchoOfAnExpiredCookie) {
