@@ -23,7 +23,7 @@ constexpr double kMaxRandomLoss = 0.6;
 constexpr double kMinRateGrowth = 1.3;
 constexpr double kDrainGain = 0.25;         // Of the send rate to the link's, while a deep queue drains.
 constexpr double kMaxProbeRatePerFeed = 3;  // In stream rates.
-// Probes cost repairs, so their interval grows to this share of the time for which the link has been slow.
+// Probes cost repairs, so their interval grows to this share of the time for which the link has kept its rate.
 constexpr int kProbeIntervalDivisor = 8;
 constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 30s;
@@ -196,11 +196,14 @@ void UplinkMonitor::drain_queue(TimePoint now, DataRate link_rate, Duration answ
 }
 
 void UplinkMonitor::set_link_rate(TimePoint now, std::optional<DataRate> rate) {
+  if (rate && (!link_rate_ || *rate * kMinRateGrowth < stable_rate_ || *rate > stable_rate_ * kMinRateGrowth)) {
+    stable_rate_ = *rate;
+    limit_start_time_ = now;
+  }
   link_rate_ = rate;
   registry_.set_uplink_rate(rate.value_or(upload_cap_));
   set_send_rate(now, rate);
   if (!rate || now - std::exchange(limit_time_, now) < 2 * kMaxProbeInterval) return;
-  limit_start_time_ = now;
   meter_.emit_event(LogEvent{LogEvent::Level::kWarning,
                              fmt::format("the uplink delivers about {:.1f} Mbit/s of the upload cap of {} Mbit/s; this "
                                          "publisher feeds only as many seeders as that carries",

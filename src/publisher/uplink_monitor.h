@@ -60,6 +60,7 @@ class UplinkMonitor {
   std::optional<Measurement> measurement_;
   std::optional<DataRate> link_rate_;
   DataRate delivered_rate_;  // Of the latest measurement.
+  DataRate stable_rate_;     // The link rate at `limit_start_time_`.
   TimePoint padding_time_ = kNever;
   std::size_t padding_count_ = 0;
   TimePoint next_probe_time_ = kDistantPast;
@@ -67,7 +68,7 @@ class UplinkMonitor {
   TimePoint insufficiency_end_time_ = kDistantPast;
   TimePoint congestion_start_time_ = kDistantPast;
   TimePoint congestion_time_ = kDistantPast;   // Of the latest probe that filled the link.
-  TimePoint limit_start_time_ = kDistantPast;  // Of the latest series of link rates.
+  TimePoint limit_start_time_ = kDistantPast;  // Of the latest series of similar link rates.
   TimePoint limit_time_ = kDistantPast;        // When it last set one.
   bool is_active_ = false;
 };

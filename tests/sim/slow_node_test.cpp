@@ -218,6 +218,19 @@ TEST(SlowNodeTest, ShortCongestionCostsDistantSeedersNothingAfterALongOne) {
   }
 }
 
+TEST(SlowNodeTest, ShortCongestionOfASlowUplinkLeavesNoLimit) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 150
+      stream = {bitrate_kbps = 1000}
+      seeders = [{name = "edge", count = 8, upload_cap_mbps = 2.5, rtt_ms = 150}]
+      faults = [{action = "set_link", target = "publisher", at_s = 5.4, duration_s = 120, uplink_mbps = 7},
+                {action = "set_link", target = "publisher", at_s = 125.4, duration_s = 5, uplink_mbps = 2}])");
+  const auto publications = result.find_events<PublishedEvent>(0);
+  EXPECT_GE(
+      std::ranges::count_if(
+          publications, [](const auto& entry) { return entry.first >= 138s && entry.second.commit.commit_delay < 1s; }),
+      12);
+}
+
 // Expected failure: a seeder without any path to the publisher cannot be told from a failed one.
 TEST(SlowNodeTest, KnownIssueQuorumCountsSeedersThatAreCutOff) {
   const SimulationResult result =
