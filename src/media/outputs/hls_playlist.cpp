@@ -43,7 +43,7 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
   const bool needs_references = scope_ == Scope::kPrivate && segment.flags.is_video_paused && has_references_;
   if (position.starts_group) {
     close_group();
-    open_group_ = {position, segment.flags.starts_with_keyframe && !needs_references, segment.position == 0s};
+    open_group_ = {position, segment.flags.starts_with_keyframe, needs_references, segment.position == 0s};
     if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
   }
   if (!open_group_) return;
@@ -60,7 +60,11 @@ void HlsPlaylist::end_stream() {
 }
 
 std::optional<std::string> HlsPlaylist::format_playlist(bool must_be_complete) const {
-  const auto first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups(must_be_complete));
+  auto first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups(must_be_complete, true));
+  // A longer list gains nothing unless it reaches the keyframe before a still picture.
+  const bool lists_references = first != groups_.end() && first->is_entry_point(true);
+  if (!lists_references)
+    first = groups_.end() - static_cast<std::ptrdiff_t>(count_listed_groups(must_be_complete, false));
   if (first == groups_.end()) return std::nullopt;
   std::string text = fmt::format(
       "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n#EXT-X-MEDIA-SEQUENCE:{}\n"
@@ -68,7 +72,7 @@ std::optional<std::string> HlsPlaylist::format_playlist(bool must_be_complete) c
       kTargetDuration.count(), first->position.number,
       first->position.discontinuity_count - (first->position.follows_break ? 1 : 0));
   // A player would otherwise choose a media segment at which it cannot start.
-  if (!std::all_of(first, groups_.end(), [](const Group& group) { return group.starts_with_keyframe; })) {
+  if (!std::all_of(first, groups_.end(), [&](const Group& group) { return group.is_entry_point(lists_references); })) {
     text += "#EXT-X-START:TIME-OFFSET=0\n";
   }
   for (auto group = first; group != groups_.end(); ++group) {
@@ -120,14 +124,15 @@ void HlsPlaylist::remove_expired_groups() {
   consecutive_count_ = std::min(consecutive_count_, count);
 }
 
-std::size_t HlsPlaylist::count_listed_groups(bool must_be_complete) const {
+std::size_t HlsPlaylist::count_listed_groups(bool must_be_complete, bool requires_references) const {
   Duration duration{};
   std::size_t size = 0;
   for (std::size_t count = 1; count <= consecutive_count_; ++count) {
     const Group& group = groups_[groups_.size() - count];
     duration += group.duration;
     size += group.size;
-    if (duration >= (group.starts_with_keyframe ? kMinListedDuration : kMaxListedDuration) || size >= kMaxSize) {
+    if (duration >= (group.is_entry_point(requires_references) ? kMinListedDuration : kMaxListedDuration) ||
+        size >= kMaxSize) {
       return count;
     }
   }

@@ -50,17 +50,22 @@ class HlsPlaylist {
   struct Group {
     GroupPosition position;
     bool starts_with_keyframe = false;
+    bool needs_references = false;  // It lies in a still picture, and the video may return without a keyframe.
     bool starts_stream = false;
     Duration duration{};
     std::size_t size = 0;
     std::vector<SharedBytes> pieces;
     std::string uri;
+
+    [[nodiscard]] bool is_entry_point(bool requires_references) const {
+      return starts_with_keyframe && !(requires_references && needs_references);
+    }
   };
 
   void close_group();
   void remove_expired_groups();
   // Returns 0 if there are too few groups.
-  [[nodiscard]] std::size_t count_listed_groups(bool must_be_complete) const;
+  [[nodiscard]] std::size_t count_listed_groups(bool must_be_complete, bool requires_references) const;
 
   Scope scope_;
   std::deque<Group> groups_;

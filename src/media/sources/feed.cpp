@@ -87,7 +87,10 @@ void Feed::continue_from(const Feed& previous) {
       has_overlap(previous) ? Duration::max() : std::clamp(restart_lag - tolerance, tolerance, kMaxLateCopyLag);
   const bool is_replay = !has_overlap(previous) && index_.has_same_start(previous.index_) &&
                          first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
-  const auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);
+  auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);
+  // Each iteration of a looped clip is such a start too.
+  if (displacement && !has_overlap(previous) && previous.index_.is_near_clock_reset(-*displacement, tolerance))
+    displacement = previous.index_.find_displacement(index_, tolerance);
   // Filler that went on after the media is not part of the shared stream.
   const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;
   const std::int64_t end_offset = has_stopped ? previous.index_.get_size() : previous.media_end_offset_;

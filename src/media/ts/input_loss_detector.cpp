@@ -6,6 +6,7 @@
 namespace braidcast {
 namespace {
 
+constexpr std::size_t kCounterPeriod = 16;
 constexpr std::size_t kPauseCount = 16;
 constexpr int kRecentPauseCount = 4;
 // A muxer sends the other PIDs with a frame, so even a steady pause varies by a frame interval.
@@ -163,9 +164,14 @@ void InputLossDetector::check_frame(const Frame& frame) {
 }
 
 void InputLossDetector::advance_window(PidState& state, TsPacket packet, bool is_media) {
-  // A pause of over a frame within a PES packet may be a loss of 16 packets, which only its declared length can show.
+  // A pause within a PES packet may be a loss of 16 packets, which only its declared length can show. That takes over a
+  // frame, and at least half as long as the PID's previous 16 packets.
+  std::deque<TimePoint>& times = state.packet_times;
+  const Duration period = times.empty() ? 0s : times.back() - times.front();
+  times.push_back(last_ingest_time_);
+  if (times.size() > kCounterPeriod + 1) times.pop_front();
   if (!packet.starts_unit() && !state.window.is_complete && state.window.loss_index == kNoIndex &&
-      last_ingest_time_ - state.window.start_time > kMinPauseVariation + kPauseJitter &&
+      last_ingest_time_ - state.window.start_time > std::max(kMinPauseVariation + kPauseJitter, period / 2) &&
       length_checker_.has_unconfirmed_length(packet.get_pid())) {
     return;
   }

@@ -72,7 +72,8 @@ class InputLossDetector {
     // How reliable the counter has been, within units and at their starts.
     std::array<int, 2> scores{};
     bool may_restart = false;
-    std::deque<Duration> pauses;  // The latest ones between its units.
+    std::deque<Duration> pauses;         // The latest ones between its units.
+    std::deque<TimePoint> packet_times;  // Of its counter's latest period.
     Window window;
     Window pcr_window;
   };

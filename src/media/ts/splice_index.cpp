@@ -1,14 +1,18 @@
 #include "media/ts/splice_index.h"
 
+#include <algorithm>
 #include <bit>
 #include <unordered_map>
 #include <utility>
+
+#include "media/ts/timeline.h"
 
 namespace braidcast {
 namespace {
 
 constexpr Duration kMarkerLifetime = 12s;  // The longest lag of a copy.
 constexpr Duration kMaxLagVariation = 500ms;
+constexpr Ticks kMaxFrameReordering = 1s;
 
 }  // namespace
 
@@ -19,8 +23,12 @@ void SpliceIndex::append_packets(TimePoint arrival_time, ByteView packets) {
     const std::size_t digest = hash_bytes(packet.get_payload());
     if (markers_.empty()) first_digest_ = digest;
     const std::int64_t distance = markers_.empty() ? 0 : offset - markers_.back().offset;
-    markers_.push_back(
-        {digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset, arrival_time});
+    const std::uint64_t timestamp = pes_get_pts(packet.get_payload().data());
+    std::uint64_t& last_timestamp = last_timestamps_.try_emplace(packet.get_pid(), timestamp).first->second;
+    const bool resets_clock =
+        subtract_timestamps(std::exchange(last_timestamp, timestamp), timestamp) > kMaxFrameReordering;
+    markers_.push_back({digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset,
+                        arrival_time, resets_clock});
     while (markers_.size() > kMinMarkerCount && arrival_time - markers_.front().arrival_time > kMarkerLifetime) {
       markers_.pop_front();
     }
@@ -43,6 +51,13 @@ std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& ot
     }
   }
   return displacement;
+}
+
+bool SpliceIndex::is_near_clock_reset(std::int64_t offset, Duration tolerance) const {
+  const auto marker = std::ranges::lower_bound(markers_, offset, {}, &Marker::offset);
+  return marker != markers_.end() && std::ranges::any_of(markers_, [&](const Marker& each) {
+           return each.resets_clock && abs(each.arrival_time - marker->arrival_time) <= tolerance;
+         });
 }
 
 }  // namespace braidcast

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "common/time.h"
 #include "media/ts/packet.h"
@@ -21,6 +22,8 @@ class SpliceIndex {
   // Returns what to add to an offset in this feed to get that of the same byte in `other`, if it is a copy that
   // arrives at most `max_lag` earlier or later.
   [[nodiscard]] std::optional<std::int64_t> find_displacement(const SpliceIndex& other, Duration max_lag) const;
+  // Whether the timestamps began again, as those of a looped clip do, within `tolerance` of the byte at `offset`.
+  [[nodiscard]] bool is_near_clock_reset(std::int64_t offset, Duration tolerance) const;
 
  private:
   static constexpr std::size_t kMinMarkerCount = 2;
@@ -30,9 +33,11 @@ class SpliceIndex {
     std::size_t digest;
     std::int64_t offset;
     TimePoint arrival_time;
+    bool resets_clock;
   };
 
   std::deque<Marker> markers_;
+  std::map<std::uint16_t, std::uint64_t> last_timestamps_;  // By PID.
   std::size_t first_digest_ = 0;
   std::size_t last_packet_digest_ = 0;
   std::int64_t size_ = 0;

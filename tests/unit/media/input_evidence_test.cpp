@@ -347,6 +347,19 @@ TEST_F(IntactInputTest, SegmentDoesNotWaitForAudioThatIsNotYetDue) {
   expect_max_cut_delay(40ms);
 }
 
+TEST_F(IntactInputTest, SegmentDoesNotWaitForTheEndOfAnEvenlyInterleavedPesPacket) {
+  audio_interval = 1ms;  // encode_until sends no audio.
+  while (time < 12s) {
+    Bytes audio = builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(1000));
+    pes_set_length(&audio[TS_HEADER_SIZE], PES_HEADER_SIZE_PTS - PES_HEADER_SIZE + 1000);
+    visit_packets(audio, [&](TsPacket packet) {
+      send_packets(packet.get_bytes());
+      encode_until(time + 80ms);
+    });
+  }
+  expect_max_cut_delay(80ms);
+}
+
 TEST_F(IntactInputTest, SegmentDoesNotWaitForTablesThatHaveJustArrived) {
   separates_tables = true;
   table_interval = 120ms;
@@ -447,6 +460,44 @@ TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheSecondRunLacksItsS
   encode_until(4s);
   add_copy(Datagrams(datagrams), 1s, 4100ms);
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+}
+
+class LoopedFeedTest : public InputEvidenceTest {
+ protected:
+  // Returns the first `duration` of an endless loop of an 8 s clip.
+  Datagrams encode_loop(Duration duration) {
+    for (Duration start_time{}; start_time < duration; start_time += 8s) {
+      random = Random(1);
+      clock_offset = 100s - start_time;
+      encode_until(std::min<Duration>(start_time + 8s, duration));
+    }
+    return datagrams;
+  }
+};
+
+TEST_F(LoopedFeedTest, RestartIsNoCopyOfALaterIteration) {
+  const Datagrams loop = encode_loop(19s);
+  for (const auto& [start_time, end_time] : {std::pair(120ms, 16s), {4000ms, 19s}, {6000ms, 13s}}) {
+    datagrams = loop;
+    datagrams.erase(find_datagram(end_time), datagrams.end());
+    datagrams.erase(datagrams.begin(), find_datagram(start_time));
+    add_copy(loop, 0s, end_time + 100ms);
+    const Bytes media = ingest_datagrams(datagrams).join_media();
+    const Bytes expected = join_datagrams(loop);
+    ASSERT_GT(media.size(), expected.size());
+    EXPECT_TRUE(std::ranges::equal(ByteView(media).last(expected.size()), expected))
+        << "start_time_ms=" << start_time / 1ms;
+  }
+}
+
+TEST_F(LoopedFeedTest, LateCopyThatStartsWithinAnIterationRepeatsNothing) {
+  const Datagrams loop = encode_loop(22s);
+  for (const Duration lag : {2s, 7s}) {
+    datagrams = loop;
+    datagrams.erase(find_datagram(20s), datagrams.end());
+    add_copy(loop, 20'200ms - lag, lag);
+    expect_exact_delivery(join_datagrams(loop));
+  }
 }
 
 TEST_F(FeedCopyTest, CopyOfAMultiplexWithManyPesPacketsIsRecognized) {

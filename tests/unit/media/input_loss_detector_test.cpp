@@ -146,8 +146,8 @@ TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
   send_audio(165);
   end_input();
   // Each frame from the pause of the audio to its next PES packet is a keyframe, and a packet may be missing before it.
-  const std::set damaged_indexes(recorder.damaged_indexes.begin(), recorder.damaged_indexes.end());
-  EXPECT_THAT(damaged_indexes, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  // Each datagram is reported, and audio datagrams resume in segment 6.
+  EXPECT_THAT(recorder.damaged_indexes, ElementsAre(1, 2, 3, 4, 5, 6, 6, 6, 6, 7, 7, 7, 7, 7, 8, 8, 8, 8, 8));
   EXPECT_EQ(recorder.gaps, std::vector<Duration>(8, 1ms));
   EXPECT_EQ(recorder.segments.at(1).duration, 680ms);
   EXPECT_EQ(recorder.segments.at(2).duration, 40ms);
@@ -155,7 +155,8 @@ TEST_F(HiddenLossTest, PesLengthShowsTheJoinedHalvesOfTwoPackets) {
 
 TEST_F(HiddenLossTest, GapCoversTheHoleWithinAnInterleavedPesPacket) {
   send_audio(165);
-  EXPECT_LT(recorder.segments.at(1).duration, 810ms);
+  // The hole follows the frame at 1,640 ms.
+  EXPECT_EQ(recorder.segments.at(1).duration, 680ms);
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

@@ -76,6 +76,13 @@ TEST_F(StreamHubTest, HlsPlayerStartsAtTheKeyframeBeforeAStillPicture) {
   EXPECT_THAT(hub.format_playlist().value(), HasSubstr("hls/0.ts"));
 }
 
+TEST_F(StreamHubTest, PlaylistHasItsUsualLengthOnceTheKeyframeBeforeAStillPictureIsTooOld) {
+  write_seconds('K' + std::string(28, 'P'));
+  EXPECT_THAT(hub.format_playlist().value(), HasSubstr("SEQUENCE:0\n#EXTINF:1.000,\nhls/21.ts\n"));
+  write_seconds("KK");
+  EXPECT_THAT(hub.format_playlist().value(), HasSubstr("SEQUENCE:0\n#EXTINF:1.000,\nhls/23.ts\n"));
+}
+
 TEST_F(StreamHubTest, ViewerThatStartsDuringAStillPictureHasAPlaylistAsEarlyAsAnyOther) {
   write_seconds("PPPPPPPP");
   EXPECT_NE(hub.format_playlist(), std::nullopt);
