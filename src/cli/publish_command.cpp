@@ -33,7 +33,8 @@ int run_publish_command(const PublishOptions& options) {
   RevocationFile revocation_file(state_directory, public_key);
   config.revocation_storage = &revocation_file;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);
-  return session.run_until_finished() ? kExitSuccess : kExitFailure;
+  if (session.run_until_finished()) return kExitSuccess;
+  return session.has_completed_file() ? kExitCompletedWithError : kExitFailure;
 }
 
 }  // namespace

@@ -73,6 +73,8 @@ enum class PublisherActivity : std::uint8_t {
 
 // Random for each publisher process. 0 stands for none.
 using StandbyId = std::uint32_t;
+// No process has this ID. A primary that delays its first epoch sends it, and seeders pass it to inactive publishers.
+inline constexpr StandbyId kStartingPrimaryId = 8;
 
 // Recent segments of the highest known epoch of which a seeder holds a verified copy.
 struct Acknowledgements {

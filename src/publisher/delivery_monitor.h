@@ -11,7 +11,7 @@ class DeliveryMonitor {
  public:
   explicit DeliveryMonitor(Duration max_segment_age) : max_segment_age_(max_segment_age) {}
 
-  // For an own commit, whose whole segment has been on offer since `offer_time`. With `is_late`, its media has missed a
+  // For an own commit, whose segment got its number at `offer_time`. With `is_late`, its media has missed a
   // deadline under an earlier number.
   void record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late);
   // Call it periodically.

@@ -8,6 +8,8 @@ namespace {
 
 // A configured standby leaves this much time to a primary that starts together with it.
 constexpr Duration kStandbyStartDelay = 2s;
+// A primary that has begun its epoch counts as idle until it has read input and the seeders have reported that.
+constexpr Duration kPrimaryInputDelay = 1s;
 // A waiting viewer has passed its newest commit to restarted seeders within this time.
 constexpr Duration kReminderDelay = 3s;
 // Reports that a publisher is active outlast its death by less than this.
@@ -68,6 +70,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
   if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
+    is_start_delayed_ = false;
     return std::nullopt;
   }
   contact_start_time_ = std::min(contact_start_time_, now);
@@ -76,6 +79,8 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   is_on_standby_ |= config_.is_standby ||
                     (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
+  if (awaits_primary(now, input)) primary_wait_time_ = now;
+  is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_reminder(now, input));
   if (!has_sufficient_uplink) return std::nullopt;
   if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
@@ -85,9 +90,25 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   return epoch_record_;
 }
 
-bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
+// After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
+bool EpochController::awaits_reminder(TimePoint now, const InputState& input) const {
+  return highest_epoch_ == 0 && config_.saved_epoch != 0 && input.can_pause &&
+         now - contact_start_time_ < kReminderDelay;
+}
+
+bool EpochController::awaits_primary(TimePoint now, const InputState& input) const {
+  if (!config_.is_standby || std::max(other_active_time_, step_down_time_) != kDistantPast) return false;
   const Duration contact_duration = now - contact_start_time_;
-  if (contact_duration < kLearningDelay) return false;
+  if (registry_.count_standby_reports(kStartingPrimaryId) > 0)
+    return contact_duration < kStandbyStartDelay + kReminderDelay + kLearningDelay;
+  // The viewers of a stream that has just been interrupted would lose media by the wait.
+  const bool is_new_stream = highest_epoch_ == 0 || (newest_commit_ && newest_commit_->flags.is_end_of_stream) ||
+                             (is_rival_stopped_ && input.can_pause);
+  return is_new_stream && contact_duration < kStandbyStartDelay;
+}
+
+bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
+  if (now - contact_start_time_ < kLearningDelay) return false;
   const auto is_named = [&](StandbyId flags) {
     return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
   };
@@ -97,6 +118,7 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   // precede the standby nor displace it while the seeders still report the new epoch as idle.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;
   if (is_reported(PublisherActivity::kIdle)) {
+    if (now - primary_wait_time_ < kPrimaryInputDelay) return false;
     // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
     const TimePoint start_time = input.has_ended || has_little_input
                                      ? sole_input_start_time_
@@ -107,11 +129,9 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   const bool is_other_stalled = is_reported(PublisherActivity::kStalled);
   if (is_other_stalled && now - step_down_time_ < retry_delay_) return false;
   if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
-  // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
-  if (highest_epoch_ == 0 && config_.saved_epoch != 0 && input.can_pause && contact_duration < kReminderDelay)
-    return false;
+  if (awaits_reminder(now, input) || awaits_primary(now, input)) return false;
   // Without a known epoch there has been no other publisher.
-  if (highest_epoch_ == 0) return !config_.is_standby || contact_duration >= kStandbyStartDelay;
+  if (highest_epoch_ == 0) return true;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
   if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
@@ -187,7 +207,7 @@ void EpochController::begin_epoch(StreamTime stream_time, SegmentNumber previous
   sign_record(record, signer_);
   epoch_record_ = record;
   contact_start_time_ = sole_input_start_time_ = kNever;
-  is_on_standby_ = false;
+  is_on_standby_ = is_start_delayed_ = false;
 }
 
 }  // namespace braidcast

@@ -70,8 +70,12 @@ class EpochController {
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
+  // Whether it is a primary that has waited for the viewers' Reminders, and is about to begin its first epoch.
+  [[nodiscard]] bool is_start_delayed() const { return is_start_delayed_; }
 
  private:
+  [[nodiscard]] bool awaits_reminder(TimePoint now, const InputState& input) const;
+  [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
   void raise_epoch(SegmentNumber epoch);
@@ -92,10 +96,12 @@ class EpochController {
   TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
+  TimePoint primary_wait_time_ = kDistantPast;  // When it last waited for a primary to start.
   TimePoint step_down_time_ = kDistantPast;
   Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_rival_stopped_ = false;  // The epoch that has just ended its own does not publish.
+  bool is_start_delayed_ = false;
   bool is_on_standby_ = false;
 };
 

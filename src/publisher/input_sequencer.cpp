@@ -225,6 +225,7 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
   const bool is_late_marker = segment.media.empty() && (is_contiguous_ || timeline_ != epoch_);
   const bool is_late_file = config_.can_pause_input && time < get_min_ingest_time(now);
   ingest_time_ = std::max(ingest_time_, is_late_marker || is_late_file ? now : time);
+  offer_time_ = now;
   fed_size_ = 0;
   pipeline_.open_segment(ingest_time_, timeline_, segment.position + position_offset_,
                          is_contiguous_ && segment.gap == 0s && segment.offset == offset_);
@@ -234,7 +235,7 @@ void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) 
   const TimePoint finish_time = std::min(std::max(remove_input_lag(segment.finish_time), ingest_time_), now);
   pipeline_.finish_segment(finish_time, segment);
   pending_locations_[pipeline_.get_next_segment() - 1] = {{segment.get_end_offset(), position_offset_, ingest_time_},
-                                                          now};
+                                                          offer_time_};
   // The last segment may be empty.
   offset_ = segment.get_end_offset() + (segment.flags.is_end_of_stream ? 1 : 0);
   is_contiguous_ = true;

@@ -68,7 +68,7 @@ class InputSequencer {
 
  private:
   struct PendingLocation : CommitLocator::Location {
-    TimePoint offer_time{};  // When the pipeline got the end of the segment.
+    TimePoint offer_time{};  // When the pipeline got the start of the segment.
   };
 
   void withdraw_all_segments();
@@ -108,6 +108,7 @@ class InputSequencer {
   TimePoint wait_start_time_ = kNever;    // Since when the input has waited for the resume point.
   Duration backlog_delay_{};              // That wait, or the predecessor's delay, if it has cost a deadline.
   TimePoint ingest_time_ = kDistantPast;  // Of the newest segment.
+  TimePoint offer_time_{};                // Of that segment.
   bool is_retrying_ = false;
   bool is_next_commit_late_ = false;  // Its media has missed a deadline under an earlier number.
   // Of the segments that await their quorum, with the signed ingest times.

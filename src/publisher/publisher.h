@@ -58,6 +58,10 @@ class Publisher : public Node {
   [[nodiscard]] PublisherStatistics get_statistics() const;
   // For a file. It may change at each finish_segment and timeout.
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
+  // Whether its input is a file of which nothing remains to be published.
+  [[nodiscard]] bool has_completed_file() const {
+    return input_config_.can_pause_input && input_.has_ended && exit_condition_.is_confirmed();
+  }
   // The next input is the first of the file.
   void restart_input() { sequencer_.restart_input(); }
 

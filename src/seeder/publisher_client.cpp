@@ -340,7 +340,9 @@ void PublisherClient::date_newest_commit(TimePoint now) {
 StandbyId PublisherClient::find_standby_id(TimePoint now, const Route& route) const {
   for (const Route& other : routes_) {
     const StandbyId id = other.session.get_reply().standby_id;
-    if (id != 0 && is_owner(other) != is_owner(route) && other.session.is_responsive(now)) return id;
+    const bool is_recipient =
+        id == kStartingPrimaryId ? &other != &route && !is_owner(route) : is_owner(other) != is_owner(route);
+    if (id != 0 && is_recipient && other.session.is_responsive(now)) return id;
   }
   return 0;
 }

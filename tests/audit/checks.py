@@ -212,6 +212,8 @@ def check_processes(record):
         problem = None
         if run.exit_status != run.expected_status:
             problem = f"has exit status {run.exit_status}; expected {run.expected_status}"
+        elif run.expected_error not in run.log:
+            problem = f"did not log {run.expected_error!r}"
         elif (run.role == "watch" and not run.is_browser
               and run.peak_memory_mb > MAX_VIEWER_MEMORY_MB * max(1, run.live_delay_s / 12)):
             problem = f"used {run.peak_memory_mb:.1f} MB"

@@ -192,7 +192,8 @@ def run_file_without_quorum(deployment, injector):
     deployment.select_source("keyframes_1s", duration_s=25)
     seeders = start_stream(deployment, seeder_count=4, transport="file", viewer_count=2, load_viewer_count=0)
     deployment.expect_completion(["publisher0"])
-    deployment.get_process("publisher0").run.expected_status = 1  # Some segments are published too late.
+    deployment.get_process("publisher0").run.expected_status = 3  # The file is complete, but partly late.
+    deployment.get_process("publisher0").run.expected_error = "reached the seeders too late"
     for name in deployment.get_names("watch"):
         deployment.get_process(name).run.expected_status = 0
     injector.sleep_for(4)

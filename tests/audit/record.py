@@ -66,6 +66,7 @@ class Run:
     start: float
     end: float = math.inf
     expected_status: int = None  # None: the process must still run at the end of the scenario.
+    expected_error: str = ""  # A substring of its log.
     exit_status: int = None
     peak_memory_mb: float = 0.0
     events: list = dataclasses.field(default_factory=list)

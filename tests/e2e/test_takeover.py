@@ -2,6 +2,7 @@
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -117,3 +118,17 @@ def test_restart_without_a_standby_reports_the_lost_duration(deployment):
     viewer.terminate()
     viewer.wait(timeout=10)
     assert_reports_match_gap(viewer, media)
+
+
+def test_service_does_not_repeat_a_file_that_was_published_late(deployment, sample_path):
+    seeders = deployment.start_seeders(3)
+    publisher = deployment.start_publisher(sample_path)
+    publisher.wait_for_events("published")
+    seeders[0].send_signal(signal.SIGSTOP)
+    time.sleep(5)
+    seeders[0].send_signal(signal.SIGCONT)
+    assert publisher.wait(timeout=40) == 3
+    assert "reached the seeders too late" in publisher.read_log()
+    assert sum(event["size_bytes"] for event in publisher.read_events("published")) == sample_path.stat().st_size
+    unit_path = Path(__file__).parents[2] / "packaging/braidcast.service.in"
+    assert "RestartPreventExitStatus=3" in unit_path.read_text().splitlines()

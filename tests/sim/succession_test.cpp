@@ -294,6 +294,45 @@ TEST(SuccessionTest, ImmediateRestartOfAllServersContinuesAFile) {
   }
 }
 
+TEST(SuccessionTest, StandbyLetsAPrimaryStartThatWaitsForViewers) {
+  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
+    for (const auto& [start_time, has_saved_epoch] : {std::pair(-1500ms, true), {0ms, false}, {0ms, true}}) {
+      SCOPED_TRACE(fmt::format("kind={} start_time={} has_saved_epoch={}", static_cast<int>(kind), start_time / 1ms,
+                               has_saved_epoch));
+      const SuccessionResult result =
+          simulate_succession({.publishers = {{.kill_time = -3s},
+                                              {.kind = kFile, .start_time = 0s, .has_saved_epoch = true},
+                                              {.kind = kind,
+                                               .start_time = start_time,
+                                               .encoder = 1,
+                                               .is_standby = true,
+                                               .has_saved_epoch = has_saved_epoch}},
+                               .outage_start_time = -3s,
+                               .outage_end_time = -2s});
+      expect_whole_source(result);
+      EXPECT_EQ(sum_played_duration(result, 0), 12s);
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyLetsThePrimaryStartTheNextStreamOfAPool) {
+  for (const Duration kill_time : {kNoTime, Duration{-1500ms}}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kind = kFile, .kill_time = kill_time, .input_duration = 4s, .encoder = 2},
+          {.kind = kFile, .start_time = 3s},
+          {.kind = kFile, .start_time = 2s, .input_duration = 8s, .encoder = 1, .is_standby = true}}});
+    EXPECT_THAT(result.log, HasSubstr("publisher 1: publishing"));
+    EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+  }
+}
+
+TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
+  const SuccessionResult result = simulate_succession(
+      {{{.start_time = 0s, .lag = 500ms}, {.start_time = -1s, .lag = -1s, .encoder = 1, .is_standby = true}}});
+  expect_whole_source(result);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+}
+
 // Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
 // seeders.
 TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {

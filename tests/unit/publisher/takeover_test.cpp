@@ -40,6 +40,7 @@ class FiniteInputTest : public PublisherTest {
     start_pool(3);
     ingest_source_segment(0);
     publish_all();
+    advance_time(100ms);  // The seeders confirm segment 0.
     seeders_.pop_back();
     ingest_source_segment(1);
     advance_time(5s);
@@ -61,8 +62,18 @@ class FileInputTest : public FiniteInputTest {
 };
 
 TEST_F(FileInputTest, WaitsForAQuorumAndPublishesEverythingButReportsTheDelay) {
-  EXPECT_THAT(publish_across_outage(), HasSubstr("2000 bytes of the input reached the seeders too late"));
+  EXPECT_THAT(publish_across_outage(), HasSubstr("least 1000 bytes of the input reached the seeders too late"));
   EXPECT_EQ(publish_all(), hash_ranges({0, 1000, 2000, 3000}));
+}
+
+TEST_F(FileInputTest, PauseOfThePublisherWithinASegmentIsReported) {
+  start_pool(3);
+  publisher_.append_media(now_, now_, media_);
+  advance_time(3500ms);
+  ingest_source_segment(0, 0s, true);
+  EXPECT_THAT(publish_all(), SizeIs(1));
+  advance_time(200ms);
+  EXPECT_THAT(output_.get_events<FinishedEvent>().at(0).error, HasSubstr("least 2000 bytes of the input reached"));
 }
 
 TEST_F(FiniteInputTest, DiscardedInputIsAnError) {
