@@ -194,6 +194,16 @@ std::optional<Duration> CommitLocator::compute_input_lead() const {
   return buffer_.get_finished_position() + anchor->location.value().position_offset - commit->get_end_position();
 }
 
+bool CommitLocator::may_be_earlier_copy() const {
+  const Commit* commit = get_newest_commit();
+  const InputSegment* segment = buffer_.find_timestamped_segment();
+  if (commit == nullptr || segment == nullptr || find_compared_record(commit->descriptor.timeline) != nullptr)
+    return false;
+  const std::optional<Duration> offset = segment->compute_timestamp_offset(*commit);
+  return offset && segment->position + *offset <= commit->get_end_position() + kMaxCopyLag &&
+         buffer_.get_finished_position() + *offset >= commit->get_end_position() + kMinFrameDuration;
+}
+
 const CommitLocator::Record* CommitLocator::find_anchor(SegmentNumber timeline) const {
   int different_count = 0;
   for (auto entry = records_.rbegin(); entry != records_.rend() && different_count < kDivergedSegmentCount; ++entry) {

@@ -61,6 +61,8 @@ class CommitLocator {
   [[nodiscard]] bool has_passed_stream() const { return compute_input_lead() >= kMinFrameDuration; }
   // By how much. Negative if they lag.
   [[nodiscard]] std::optional<Duration> compute_input_lead() const;
+  // Whether no segment has been compared yet, and the timestamps put the input ahead of the stream like a copy.
+  [[nodiscard]] bool may_be_earlier_copy() const;
   // An input that begins after the end of a stream is the next stream, whatever its bytes. Requires a commit.
   [[nodiscard]] bool follows_ended_stream() const;
 

@@ -195,8 +195,9 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool is_overdue = !config_.can_pause_input && arrival_time < get_min_ingest_time(now);
   backlog_delay_ = is_overdue ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
   // Nor may a successor lose the media that its predecessor had yet to catch up with.
-  if (is_overdue && is_contiguous_ && predecessor_ && predecessor_->ingest_time) {
-    const Duration delay = std::min(*predecessor_->ingest_time + predecessor_->commit.duration, now) - arrival_time;
+  if (is_overdue && point->position && predecessor_ && predecessor_->ingest_time) {
+    const Duration distance = *point->position - predecessor_->commit.descriptor.position;
+    const Duration delay = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
     if (delay > std::max(backlog_delay_, kMaxInputLag)) {
       backlog_delay_ = std::min(delay, kMaxCopyLag);
       wait_start_time_ = arrival_time;

@@ -173,8 +173,11 @@ bool Publisher::awaits_publication(TimePoint now) const {
   const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
   const bool has_stream_ended =
       commit && commit->flags.is_end_of_stream && commit->descriptor.segment > segment_before_input_;
-  return !input_.has_ended ||
-         (!has_stream_ended && now - handover_.get_input_end_time() < input_config_.max_segment_age);
+  if (!input_.has_ended) return true;
+  const Duration copy_timeout =
+      sequencer_.get_locator().may_be_earlier_copy() ? kMaxCopyLag + kMaxPublicationDelay : 0s;
+  return !has_stream_ended &&
+         now - handover_.get_input_end_time() < std::max(input_config_.max_segment_age, copy_timeout);
 }
 
 }  // namespace braidcast

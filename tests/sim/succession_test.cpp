@@ -155,6 +155,17 @@ TEST(SuccessionTest, SecondSuccessorContinuesALoopedFileAfterAnEarlierStream) {
   EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
 }
 
+// Expected failure: the commits of a live feed that began in the second iteration do not tell which one that was.
+TEST(SuccessionTest, KnownIssueLoopedFileRepeatsAnIterationAfterALiveFeedThatJoinedLate) {
+  const SuccessionResult result =
+      simulate_succession({{{.start_time = 7s, .kill_time = 11'500ms, .input_duration = 21s, .loop_duration = 7s},
+                            {.kind = kFile, .start_time = 11'600ms, .input_duration = 21s, .loop_duration = 7s}},
+                           36s});
+  const Duration played_duration = sum_played_duration(result, 0);
+  ASSERT_GE(played_duration, 14s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 14s), "played_duration");
+}
+
 TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
   for (const Duration kill_time : {8s, 9s, 12s}) {
     const SuccessionResult result =
@@ -267,6 +278,28 @@ TEST(SuccessionTest, StandbyPublishesTheRestOfAnEarlierFeedLongAfterItsEnd) {
       expect_whole_source(result);
       if (kind == kPipe) expect_clean_end(result, 1);
     }
+  }
+}
+
+TEST(SuccessionTest, StandbyWithAnEarlierFeedAndNoCommonSegmentDiscardsNothing) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    const SuccessionResult result =
+        simulate_succession({{{.lag = 7s, .kill_time = 14'500ms},
+                              {.kind = kind, .start_time = 8s, .input_duration = 20s, .is_standby = true}},
+                             36s});
+    expect_exact_reports(result);
+    EXPECT_EQ(sum_played_duration(result, 0), 19s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, StandbyWhosePipeEndsAheadOfTheStreamStaysUntilItsEnd) {
+  for (const Duration kill_time : {23'500ms, 25'500ms}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kPipe, .lag = 11s, .kill_time = kill_time, .input_duration = 16s},
+                              {.kind = kPipe, .start_time = 12s, .input_duration = 16s, .is_standby = true}},
+                             36s});
+    expect_whole_source(result, 16s);
+    expect_clean_end(result, 1);
   }
 }
 
@@ -471,6 +504,15 @@ TEST(SuccessionTest, PauseOfAllSeedersIsAnErrorIfItCostsMedia) {
       }
     }
   }
+}
+
+TEST(SuccessionTest, OnlyThePublisherOfALateSegmentReportsIt) {
+  const SuccessionResult result =
+      simulate_pool_pause({{.kind = kPipe}, {.kind = kPipe, .is_standby = true}}, 4050ms, 6800ms);
+  EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+  EXPECT_GT(result.skipped_duration, 0s);
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("too late"));
+  EXPECT_EQ(result.exits.at(1).error, "");
 }
 
 TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {

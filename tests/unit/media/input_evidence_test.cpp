@@ -562,6 +562,27 @@ TEST_F(RtpRecoveryTest, MediaThatWaitsForTheSlowerPathIsAnnounced) {
   EXPECT_LE(*held_media_times.rbegin(), TimePoint{2450ms});
 }
 
+// Expected failure: duplicates are no input, so the pause exceeds the 400 ms after which a standby may take over.
+TEST_F(RtpRecoveryTest, KnownIssueFailureOfAMuchFasterPathMakesTheInputIdle) {
+  encode_until(4s);
+  add_rtp_headers(datagrams);
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(2s), datagrams.end());
+  add_copy(originals, 0s, 450ms);
+  ScriptedSource source;
+  for (const TimedDatagram& datagram : datagrams) source.add_message(datagram.time, datagram.sender, datagram.bytes);
+  TimePoint input_time{1s};
+  Duration max_pause{};
+  for (SourceData data; data.horizon < TimePoint{4s}; data = source.read_data(10ms)) {
+    const TimePoint previous_time = input_time;
+    input_time =
+        std::max({input_time, data.held_media_time, data.runs.empty() ? kDistantPast : data.runs.back().ingest_time});
+    max_pause = std::max(max_pause, input_time - previous_time);
+  }
+  ASSERT_LE(max_pause, 490ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_pause, 400ms), "max_pause");
+}
+
 TEST_F(RtpRecoveryTest, FirstPacketMayArriveLate) {
   encode_until(2s);
   datagrams[0].time = 400ms;

@@ -1,6 +1,7 @@
 #include "media/ts/input_loss_detector.h"
 
 #include <bitstream/mpeg/aac.h>
+#include <gtest/gtest-spi.h>
 
 #include "segmenter_fixture.h"
 
@@ -72,7 +73,8 @@ class HiddenLossTest : public InputLossDetectorTest {
   }
 
   // Sends 4 s of video, with 160 ms of AAC in each PES packet of 16 transport packets. Loses 16 audio packets.
-  void send_audio(std::size_t first_lost_index) {
+  // With `is_burst`, those are sent at once, and so leave no pause.
+  void send_audio(std::size_t first_lost_index, bool is_burst = false) {
     Bytes audio;
     for (Duration time{}; time < 4s; time += 160ms) {
       Bytes frame{0xFF, 0xF1, 0x4C, 0x80, 0, 0, 0xFC};
@@ -82,10 +84,12 @@ class HiddenLossTest : public InputLossDetectorTest {
       pes_set_length(&packets[TS_HEADER_SIZE], PES_HEADER_SIZE_PTS - PES_HEADER_SIZE + 2 * frame.size());
       append_bytes(audio, packets);
     }
+    const auto first_lost_byte = audio.begin() + static_cast<std::ptrdiff_t>(first_lost_index * kTsPacketSize);
+    if (is_burst) audio.erase(first_lost_byte, first_lost_byte + 16 * kTsPacketSize);
     for (std::size_t index = 0; index < audio.size() / kTsPacketSize; ++index) {
       const Duration time = index * 10ms;
       if (index % 4 == 0) send_packets(time, join_bytes({builder.build_tables(), builder.build_frame(time, true)}));
-      if (index >= first_lost_index && index < first_lost_index + 16) continue;
+      if (!is_burst && index >= first_lost_index && index < first_lost_index + 16) continue;
       send_packets(time, join_bytes({ByteView(audio).subspan(index * kTsPacketSize, kTsPacketSize)}));
     }
   }
@@ -157,6 +161,13 @@ TEST_F(HiddenLossTest, GapCoversTheHoleWithinAnInterleavedPesPacket) {
   send_audio(165);
   // The hole follows the frame at 1,640 ms.
   EXPECT_EQ(recorder.segments.at(1).duration, 680ms);
+}
+
+// Expected failure: without a pause, nothing holds the packets after the loss until their PES packet ends.
+TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleOfABurstWithinAnInterleavedPesPacket) {
+  send_audio(165, true);
+  ASSERT_FALSE(recorder.gaps.empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(recorder.segments.at(1).duration, 680ms), "duration");
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {
