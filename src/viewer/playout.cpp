@@ -26,6 +26,7 @@ bool is_unused_number(std::span<const TimelineEntry> entries, const SegmentDescr
 }  // namespace
 
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+  reporter_.add_position(edge, edge.position);
   if (timeline_.add_descriptor(now, edge)) next_timeout_ = now;
 }
 
@@ -165,7 +166,7 @@ TimePoint Playout::release_entries(TimePoint now) {
       return deadline - kFinalGuard;
     }
   }
-  return refresh_time;
+  return std::min(refresh_time, reporter_.report_unreplaced_media(now, timeline_.get_entries().front()));
 }
 
 void Playout::end_stream() {

@@ -51,7 +51,13 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
   if (origin.timeline > ended_timeline_ && follows_end) begin_at_origin(origin);
 }
 
+void SkipReporter::add_position(const SegmentDescriptor& descriptor, Duration position) {
+  if (descriptor.timeline == timeline_)
+    known_end_ = std::max(known_end_, {descriptor.timeline, position, descriptor.epoch});
+}
+
 void SkipReporter::add_commit(const Commit& commit) {
+  add_position(commit.descriptor, commit.get_end_position());
   if (newest_commit_.descriptor.timeline == timeline_ && newest_commit_.end_timestamp != 0)
     timestamp_commit_ = newest_commit_;
   newest_commit_ = commit;
@@ -93,6 +99,17 @@ bool SkipReporter::is_contiguous(const Commit& commit) const {
 
 void SkipReporter::record_duplicate(const TimelineEntry& entry) {
   if (entry.descriptor && entry.descriptor->timeline != timeline_) duplicate_timeline_ = entry.descriptor->timeline;
+}
+
+TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry) {
+  const auto [timeline, end_position, epoch] = known_end_;
+  if (timeline != timeline_ || epoch >= next_entry.epoch || is_between_streams()) return kNever;
+  while (end_position - position_ > kMaxEstimateError) {
+    if (const TimePoint time = get_next_deadline() + kRecordTimeout; now < time) return time;
+    report_skip(next_entry.segment, SkipReason::kIncomplete,
+                std::min(end_position - position_, std::max<Duration>(max_segment_duration_, 1s)));
+  }
+  return kNever;
 }
 
 bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {

@@ -25,6 +25,8 @@ class SkipReporter {
   void begin_next_stream(Entries entries, const StreamEnd* end);
   // Dates an epoch in which the viewer has no sender yet. `hello_time` precedes the reading.
   void add_welcome_clock(TimePoint hello_time, const ClockReading& reading);
+  // Records that the epoch of `descriptor` has media up to `position`.
+  void add_position(const SegmentDescriptor& descriptor, Duration position);
   void add_commit(const Commit& commit);
   // Requires a call at least every 300 ms while the viewer runs, so that a longer interval shows a pause.
   void detect_pause(TimePoint now);
@@ -49,6 +51,9 @@ class SkipReporter {
   void record_played(const TimelineEntry& entry);
   // For an entry whose media has another number.
   void record_duplicate(const TimelineEntry& entry);
+  // Reports the overdue media that only an earlier epoch has announced, under the number of `next_entry`.
+  // Requires that no known entry is left. Returns when the next report is due.
+  TimePoint report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry);
   // Whether the bytes of `commit` follow those that were played last.
   [[nodiscard]] bool is_contiguous(const Commit& commit) const;
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
@@ -80,6 +85,7 @@ class SkipReporter {
   std::optional<SegmentNumber> ended_timeline_;
   TimePoint end_time_ = kDistantPast;     // `ingest_time_` at that end.
   SegmentNumber duplicate_timeline_ = 0;  // The latest other timeline that had the same media, in a split network.
+  std::tuple<SegmentNumber, Duration, SegmentNumber> known_end_;  // Timeline, position and epoch.
   Duration max_segment_duration_{};
   Commit played_commit_;
   Commit timestamp_commit_;  // Relates the positions of `timeline_` to the stream's timestamps.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -77,13 +75,26 @@ TEST_F(GapReportTest, ReportsAReplacedSegmentThatTheNewEpochNeverReaches) {
   EXPECT_EQ(sum_reports_until(5100ms), 1s);
 }
 
-// Expected failure: the old numbers give way to a new epoch that is behind them, and are reported only as it catches
-// up.
-TEST_F(GapReportTest, KnownIssueLaggingSideOfASplitDelaysReports) {
+TEST_F(GapReportTest, LaggingSideOfASplitDoesNotDelayReports) {
   deliver_segment(seal_at_position(0, 0, 0s));
   announce_segment(3, kOldEpoch + 3);
   announce_segment(1, kNewEpoch, kOldEpoch);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_reports_until(8s), 3s), "sum_reports_until");
+  EXPECT_EQ(sum_reports_until(8s), 3s);
+  announce_segment(2, kNewEpoch + 1, kOldEpoch);
+  deliver_segment(seal_segment(describe_segment(7, kNewEpoch + 6, kOldEpoch)));
+  EXPECT_EQ(sum_reports_until(12s), 6s);
+  EXPECT_EQ(playout.get_played_count(), 2);
+}
+
+TEST_F(GapReportTest, LaggingSideOfASplitPlaysIfItCatchesUpBeforeTheDeadline) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  announce_segment(3, kOldEpoch + 3);
+  announce_segment(1, kNewEpoch, kOldEpoch);
+  advance_time(5800ms);
+  for (const int index : {2, 3})
+    deliver_segment(seal_segment(describe_segment(index, kNewEpoch + index - 1, kOldEpoch)));
+  EXPECT_EQ(sum_reports_until(9s), 1s);
+  EXPECT_EQ(playout.get_played_count(), 3);
 }
 
 TEST_F(GapReportTest, ReportsNothingBetweenConsecutiveBytesWhosePositionsHaveShifted) {
