@@ -245,6 +245,17 @@ TEST(SlowNodeTest, ShortStallDoesNotHandTheStreamToASlowStandby) {
   EXPECT_EQ(result.report.total.skipped_segments, 0);
 }
 
+TEST(SlowNodeTest, CongestionThatHasEndedDoesNotDelayATakeover) {
+  const SimulationResult result = simulate_pool(true, 3, R"(
+      {action = "set_link", target = "standby", at_s = 7.6, duration_s = 1.5, uplink_mbps = 1.5},
+      {action = "set_link", target = "publisher", at_s = 7.6, duration_s = 1.5, uplink_mbps = 1.5},
+      {action = "kill", target = "publisher", at_s = 9.3})");
+  const auto publications = result.find_events<PublishedEvent>(1);
+  ASSERT_THAT(publications, testing::Not(testing::IsEmpty()));
+  EXPECT_LT(to_seconds(publications.front().first), 10.8);
+  EXPECT_EQ(result.report.total.skipped_segments, 0);
+}
+
 TEST(SlowNodeTest, StandbyComparesItsUplinkWithTheRateOfItsInput) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 20
       stream = {bitrate_kbps = 200}
