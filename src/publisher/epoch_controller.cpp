@@ -81,7 +81,8 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
   if (awaits_primary(now, input)) primary_wait_time_ = now;
   is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_reminder(now, input));
-  if (!has_sufficient_uplink) return std::nullopt;
+  // Without another publisher, a slow link is better than none, and it may have recovered.
+  if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
   if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
   } else if (should_begin_epoch(now, input)) {

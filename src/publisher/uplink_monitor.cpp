@@ -85,11 +85,6 @@ void UplinkMonitor::send_padding(TimePoint now) {
     server_.send_message(now, seeders[padding_count_++ % std::min(seeders.size(), kPaddedSeederCount)], padding_);
 }
 
-bool UplinkMonitor::is_insufficient(TimePoint now) const {
-  return now < insufficiency_end_time_ &&
-         2 * registry_.count_activity_reports(PublisherActivity::kStalled) >= registry_.get_voter_count();
-}
-
 void UplinkMonitor::begin_measurement(TimePoint now, std::optional<DataRate> probe_rate) {
   std::vector<Endpoint> seeders;
   for (const bool is_fed : {true, false}) {

@@ -27,9 +27,8 @@ class UplinkMonitor {
   void send_padding(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return padding_time_; }
 
-  // Whether a recent probe has shown that the uplink carries less than one copy of the stream, and another
-  // publisher is alive. Without one, a slow link is better than none, and it may have recovered.
-  [[nodiscard]] bool is_insufficient(TimePoint now) const;
+  // Whether a recent probe has shown that the uplink carries less than one copy of the stream.
+  [[nodiscard]] bool is_insufficient(TimePoint now) const { return now < insufficiency_end_time_; }
 
  private:
   struct Measurement {
