@@ -8,7 +8,8 @@ Distant seeders' viewers skipped most of the next 28 s.
 
 **Fix.** It grows with the time for which the link has stayed within 30% of one rate. In two simulations each, skips from 6 s after the
 recovery fell from 19 and 23 to none, and those of four congestions 50 s apart from 48 and 43 to 22 and 24.
+A stalled publisher also probes every 4 s. After eight long congestions that left one copy, those late skips fell from 66 to 15.
 
-**Cost.** A link whose rate keeps changing is probed more often. Results on steady links are unchanged.
+**Cost.** A link whose rate keeps changing, or that stalls the stream, is probed more often.
 
-**Test.** `SlowNodeTest.ShortCongestionOfASlowUplinkLeavesNoLimit`.
+**Tests.** `SlowNodeTest.ShortCongestionOfASlowUplinkLeavesNoLimit` and `StalledPublisherDetectsTheEndOfALongCongestion`.

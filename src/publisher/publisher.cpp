@@ -241,7 +241,7 @@ void Publisher::check_progress(TimePoint now) {
   const bool has_late_feeds = segment && now - pipeline_.get_finish_time() >= kMaxFeedDelay &&
                               registry_.has_late_feeds(now, get_epoch(), *segment);
   uplink_.update_estimate(now, compute_input_rate(sequencer_.get_buffer()).value_or(pipeline_.get_stream_rate()),
-                          has_late_feeds);
+                          has_late_feeds, progress_.is_stalled());
 }
 
 // While it is cut off or lacks seeders, it keeps the fed seeders' connections. Each heartbeat then causes a Status to

@@ -27,6 +27,7 @@ constexpr double kMaxProbeRatePerFeed = 3;  // In stream rates.
 constexpr int kProbeIntervalDivisor = 8;
 constexpr Duration kMinProbeInterval = 1s;
 constexpr Duration kMaxProbeInterval = 30s;
+constexpr Duration kStalledProbeInterval = 4s;
 constexpr Duration kIntactProbeInterval = 5s;
 constexpr Duration kMinCongestionDuration = 1300ms;  // The first late segment is lost by then.
 constexpr Duration kInsufficiencyLifetime = 3s;      // Until the result of the next probe.
@@ -52,7 +53,7 @@ void UplinkMonitor::set_active(TimePoint now, bool is_active) {
   set_link_rate(now, std::nullopt);
 }
 
-void UplinkMonitor::update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds) {
+void UplinkMonitor::update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds, bool is_stalled) {
   stream_rate_ = stream_rate;
   if (drain_end_time_) {
     if (now < *drain_end_time_ && (registry_.get_live_count() == 0 || has_queued_packets(now - kAnswerTimeout))) return;
@@ -60,6 +61,8 @@ void UplinkMonitor::update_estimate(TimePoint now, DataRate stream_rate, bool ha
     set_send_rate(now, link_rate_);
     if (!link_rate_) begin_measurement(now, delivered_rate_ * kConfirmingProbeGain);
   }
+  // The limit may be all that still stalls it.
+  if (is_stalled && link_rate_) next_probe_time_ = std::min(next_probe_time_, now + kStalledProbeInterval);
   if (!measurement_ && link_rate_ && now >= next_probe_time_) {
     delivered_rate_ = *link_rate_;
     begin_measurement(now, delivered_rate_ * kPeriodicProbeGain);

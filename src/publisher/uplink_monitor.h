@@ -20,7 +20,7 @@ class UplinkMonitor {
   // Call it when an own epoch begins or ends.
   void set_active(TimePoint now, bool is_active);
   // Call it periodically.
-  void update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds);
+  void update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds, bool is_stalled);
   // Requires an authentic `message`.
   void receive_message(TimePoint now, const Endpoint& source, const DeliveryCount& message);
   // Call it after the server has sent its due media.
