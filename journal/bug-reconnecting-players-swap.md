@@ -13,5 +13,9 @@ time, so that either queue is right for either player.
 (`slow_reconnection_delays_identical_player`). A resumed queue now keeps its segments' ages, and a player that is 1 s
 behind waits no longer; the slower one then starts at the latest break.
 
+**Still open.** Over many breaks under 1 s apart, either player can thus miss media without a report
+(`identical_player_loses_media_without_report`, `StreamHubTest.KnownIssueSlowerOfTwoIdenticalPlayersMissesASegment`).
+The two earlier rules repeated media, or delayed a player without a bound.
+
 **Test.** `StreamHubTest.ResumesEachOfSeveralPlayersAtItsOwnBreak`, `SuspendsIdenticalPlayersAtOneBreakAtATime` and
 `ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond`.

@@ -15,4 +15,9 @@ The first version judged by the file's size and by whether its last line was inc
 with an interrupted write (`valid_revocation_backup_is_refused`), and accepted a truncated file once a server had
 appended to it (`running_server_hides_truncated_backup`).
 
+**Still open.** The checkpoint counts revocations, and does not name them. A running server that completes a truncated
+backup, or has more revocations than its checkpoint, records the cut line as harmless
+(`checkpoint_records_truncation_as_harmless`). A start then accepts that backup, at most with a warning
+(`KnownIssueTruncatedBackupPassesAtItsSecondRestoration`). Keeping such lines in a second list has not been tried.
+
 **Test.** `SavedRevocationFileTest`.

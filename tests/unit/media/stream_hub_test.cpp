@@ -191,6 +191,21 @@ TEST_F(StreamHubTest, ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond) {
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[2]);
 }
 
+// Expected failure: with equal requests, the slower player either delays the other without a bound or loses media.
+TEST_F(StreamHubTest, KnownIssueSlowerOfTwoIdenticalPlayersMissesASegment) {
+  constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
+  const auto slow_queue = hub.add_player(kStart);
+  const auto fast_queue = hub.add_player(kStart);
+  write_seconds("GG");
+  now += 1100ms;
+  EXPECT_TRUE(hub.suspend_player(slow_queue));
+  fast_queue->pop_segment();
+  EXPECT_TRUE(hub.suspend_player(fast_queue));
+  EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[1]);
+  const Bytes expected = join_bytes({written_media[0], written_media[1]});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drain_queue(*hub.add_player(kStart)) == expected), "expected");
+}
+
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {
   const Bytes keyframe = builder.build_frame(0s, true);
   const Bytes tables = builder.build_tables();

@@ -230,6 +230,18 @@ TEST_F(SavedRevocationFileTest, AppendsToARestoredCopyThatEndsWithZeros) {
   EXPECT_EQ(load_token_ids().size(), 4);
 }
 
+// Expected failure: once a server has completed it, the truncated file is an earlier copy of the present one.
+TEST_F(SavedRevocationFileTest, KnownIssueTruncatedBackupPassesAtItsSecondRestoration) {
+  {
+    RevocationFile file(directory_, key_);
+    EXPECT_EQ(file.load_revocations().size(), 3);
+    write_file(text_.substr(0, 500));
+    wait_for_sync(file);
+  }
+  write_file(text_.substr(0, 500));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+}
+
 // Expected failure: without its checkpoint, the file has the bytes that an interrupted write leaves.
 TEST_F(RevocationFileTest, KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete) {
   write_file(format_line(1) + '\n' + format_line(2).substr(0, 200));
