@@ -16,3 +16,4 @@ within E-AC-3 are not detected, nor any in a stream whose PES packets never star
 
 **Tests.** `AudioFormatFilterTest`, `BrowserFeedTest.ReportsAnotherAudioFormatButNotAFalseHeader` and
 `test_page_plays_through_an_audio_format_change_between_keyframes`.
+Open: `BrowserFeedTest.KnownIssueFormatChangeInEac3IsNotReported`.

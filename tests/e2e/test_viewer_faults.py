@@ -2,12 +2,15 @@
 import fcntl
 import os
 import random
+import select
 import signal
 import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
 
 from processes import wait_until
 from streams import assert_consistent_output
@@ -40,6 +43,27 @@ def test_suspended_viewer_reports_what_it_missed_and_returns_to_the_live_edge(de
     assert {event["reason"] for event in viewer.read_events("skipped")} == {"late"}
     assert_consistent_output(viewer, [publisher])
     assert_played_by_deadline(viewer, publisher)
+
+
+@pytest.mark.xfail(reason="a write that SIGSTOP interrupts completes after the deadline", strict=False)
+def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline(deployment, publisher):
+    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)
+    # A segment exceeds the pipe's capacity, so the first write blocks until the pipe is read.
+    assert select.select([viewer.stdout], [], [], 30)[0]
+    viewer.send_signal(signal.SIGSTOP)
+    time.sleep(LIVE_DELAY_MS / 1000 + 1)
+    timely_size = len(viewer.stdout.read1(1 << 24))
+    resumption_time_ms = time.time() * 1000
+    viewer.send_signal(signal.SIGCONT)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(viewer.stdout.read)
+        try:
+            wait_until(lambda: viewer.read_events("played"), "a played event")
+        finally:
+            viewer.kill()
+    # A `played` event has the time of the deadline check, not that of the write's completion.
+    first_event = viewer.read_events("played")[0]
+    assert first_event["time_ms"] >= resumption_time_ms or first_event["size_bytes"] <= timely_size
 
 
 def test_stalled_player_costs_reported_skips_and_no_memory(deployment, publisher):

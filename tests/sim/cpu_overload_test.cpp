@@ -8,13 +8,14 @@ namespace {
 
 // The seeders carry about 1,000 viewers.
 Report simulate_pool(int duration_s, int early_count, int late_count, std::string_view late_join_s,
-                     std::string_view fault, int upload_cap_mbps = 20'000) {
-  return simulate_scenario(fmt::format(R"(duration_s = {}
+                     std::string_view fault, int upload_cap_mbps = 20'000, int seed = 1) {
+  return simulate_scenario(fmt::format(R"(seed = {}
+      duration_s = {}
       seeders = [{{name = "edge", count = 6, upload_cap_mbps = {}, cpu_cores = 0.05, receive_buffer_datagrams = 1000}}]
       viewers = [{{name = "early", count = {}, join_s = [0, 2], rtt_ms = [10, 40]}},
                  {{name = "late", count = {}, join_s = {}, rtt_ms = [10, 40], expects_refusals = true}}]
       faults = [{}])",
-                                       duration_s, upload_cap_mbps, early_count, late_count, late_join_s, fault))
+                                       seed, duration_s, upload_cap_mbps, early_count, late_count, late_join_s, fault))
       .report;
 }
 
@@ -59,6 +60,18 @@ TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
   EXPECT_TRUE(check_report(report));
   EXPECT_GT(get_mean_figure(report, 7, "utilization"), 0.78);
   EXPECT_EQ(get_mean_figure(report, 18, "played_segments_per_s"), 840);
+}
+
+// Expected failure, but not a strict one: the previous test's scenario violates `recovery` with some other seeds.
+TEST(CpuOverloadTest, KnownIssueViewerSkipsASegmentIngestedAfterALongPause) {
+  for (const int seed : {4, 5, 2}) {
+    const Report report =
+        simulate_pool(22, 420, 420, "[2, 4]",
+                      R"({at_s = 10, duration_s = 5, action = "pause", target = "edge", count = "all"})", 20'000, seed);
+    if (report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery)) > 0)
+      GTEST_SKIP() << "expected failure with seed " << seed << ": " << format_report_summary(report);
+    EXPECT_TRUE(check_report(report));
+  }
 }
 
 TEST(CpuOverloadTest, RestartOfAllSeedersCostsNoSkip) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "sim/pool_fixture.h"
 #include "viewer/stream_status.h"
 
@@ -34,6 +36,22 @@ TEST(StreamStateTest, ViewerThatJoinsAfterTheWindowHasExpiredKnowsThatTheSourceS
       faults = [{action = "kill", target = "publisher", at_s = 5}])",
                     {.wrap_node = wrap_group<StateObserver>("home", &state)});
   EXPECT_STREQ(format_stream_state(state), "source_stopped");
+}
+
+// Expected failure: seeders that drain or catch up offer no rate, which a new viewer classifies as overload.
+TEST(StreamStateTest, KnownIssueViewerOfARestartedIdlePoolLogsALackOfCapacity) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 15
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000}]
+      viewers = [{name = "home", count = 32, join_s = [4.5, 7], rtt_ms = 20}]
+      faults = [{at_s = 5, action = "stop", target = "edge", count = "all", duration_s = 1},
+                {at_s = 5, action = "kill", target = "publisher", duration_s = 1}])");
+  std::string log;
+  const NodeRange viewers = result.world.get_viewers();
+  for (NodeIndex viewer = viewers.begin; viewer < viewers.end; ++viewer) {
+    EXPECT_FALSE(result.find_events<PlayedEvent>(viewer).empty());
+    log += collect_log(result, viewer);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(log, testing::Not(testing::HasSubstr("no capacity"))), "");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "media/outputs/browser_feed.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -90,6 +91,22 @@ TEST_F(BrowserFeedTest, ReportsAnotherAudioFormatButNotAFalseHeader) {
     convert_media(join_bytes({builder.build_second(0s, true), builder.build_pes(builder.audio_pid, 0s, frames)}));
     EXPECT_EQ(description["changes_audio_format"], is_change) << frames.size();
   }
+}
+
+// Expected failure: AudioFormatFilter has no parser for E-AC-3 frame headers.
+TEST_F(BrowserFeedTest, KnownIssueFormatChangeInEac3IsNotReported) {
+  builder.audio_stream_type = PMT_STREAMTYPE_ATSC_A52E;
+  feed = BrowserFeed({"H.264", "E-AC-3"});
+  // ATSC A/52, Annex E: frames of 768 bytes at 48 kHz. The fifth byte has acmod and lfeon.
+  const Bytes stereo{0x0B, 0x77, 0x01, 0x7F, 0x34, 0x87, 0xC0};
+  const Bytes surround{0x0B, 0x77, 0x01, 0x7F, 0x3F, 0x87, 0xC0};
+  for (Bytes frame : {stereo, surround}) {
+    frame.resize(768);
+    convert_media(join_bytes({builder.build_second(0s, true), builder.build_pes(builder.audio_pid, 0s, frame)}));
+    ASSERT_EQ(description["audio_codec"], "E-AC-3");
+  }
+  EXPECT_EQ(description["is_break"], false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(description["changes_audio_format"], true), "changes_audio_format");
 }
 
 TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {

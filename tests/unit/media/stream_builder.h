@@ -24,12 +24,13 @@ inline Bytes join_bytes(std::initializer_list<ByteView> pieces) {
   return bytes;
 }
 
-// One program with H.264 and AAC. Each function returns whole packets.
+// One program with H.264 and, by default, AAC. Each function returns whole packets.
 struct StreamBuilder {
   std::uint16_t pmt_pid = 0x40;
   std::uint16_t video_pid = 0x41;
   std::uint16_t audio_pid = 0x42;
   int audio_stream_count = 1;
+  std::uint8_t audio_stream_type = PMT_STREAMTYPE_AUDIO_ADTS;
   bool has_video = true;
   std::map<std::uint16_t, std::uint8_t> counters;
 
@@ -69,7 +70,7 @@ struct StreamBuilder {
     for (int index = 0; index < stream_count; ++index) {
       std::uint8_t* entry = &pmt[PMT_HEADER_SIZE + index * PMT_ES_SIZE];
       const bool is_video = index == audio_stream_count;
-      pmtn_set_streamtype(entry, is_video ? PMT_STREAMTYPE_VIDEO_AVC : PMT_STREAMTYPE_AUDIO_ADTS);
+      pmtn_set_streamtype(entry, is_video ? PMT_STREAMTYPE_VIDEO_AVC : audio_stream_type);
       pmtn_set_pid(entry, is_video ? video_pid : audio_pid + index);
     }
     return join_bytes({build_section(PAT_PID, pat.data()), build_section(pmt_pid, pmt.data())});
