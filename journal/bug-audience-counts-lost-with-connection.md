@@ -10,3 +10,4 @@ therefore reports its skips only when it does again. Counts sent between a failu
 sending them again could count them twice.
 
 **Test.** `AudienceMetricsTest.CountsTheSegmentsOfViewersWhoseConnectionsHaveExpired`.
+Open: `KnownIssueReportSentAsItsConnectionFailsIsNotCounted`, where 40 outages of a viewer lose 32 counts.

@@ -1,5 +1,6 @@
 // What the seeders' counters say about the audience.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "seeder/seeder.h"
 #include "sim/simulation_fixture.h"
@@ -71,6 +72,26 @@ TEST_F(AudienceMetricsTest, CountsTheSegmentsOfViewersWhoseConnectionsHaveExpire
     EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
     EXPECT_EQ(sum_counters(&ServerStatistics::reported_skipped_count), count_events<SkippedEvent>(result));
   }
+}
+
+// Expected failure: counts that are sent between a connection's failure and its detection are never retransmitted.
+TEST_F(AudienceMetricsTest, KnownIssueReportSentAsItsConnectionFailsIsNotCounted) {
+  std::int64_t missing_count = 0;
+  // The partitions start at each tenth of a segment's duration, so that one of them coincides with a report.
+  for (int offset = 0; offset < 10; ++offset) {
+    const SimulationResult result = simulate_pool(fmt::format(R"(
+      duration_s = 16
+      seeders = [{{name = "edge", count = 5, upload_cap_mbps = 100}}]
+      viewers = [{{name = "home", count = 4, rtt_ms = [20, 200]}}]
+      faults = [{{at_s = 4.{}, action = "partition", target = "home", count = "all", duration_s = 8}}])",
+                                                              offset));
+    const auto event_count = count_events<PlayedEvent>(result) + count_events<SkippedEvent>(result);
+    const auto reported_count = static_cast<std::int64_t>(sum_counters(&ServerStatistics::reported_played_count) +
+                                                          sum_counters(&ServerStatistics::reported_skipped_count));
+    EXPECT_LE(reported_count, event_count) << "offset " << offset;
+    missing_count += event_count - reported_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
 TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {
