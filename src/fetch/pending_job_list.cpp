@@ -15,6 +15,19 @@ bool is_one_range(PacketMask packets, PacketMask next_part_packets) {
          std::popcount(packets) + std::popcount(next_part_packets) <= kMaxBurstPacketCount;
 }
 
+// While a job waits at the sender for the next part, it is credited with the packets of a later job that repeats it.
+// They are not losses of that job.
+void remove_miscredited_packets(std::vector<PendingJob>& jobs) {
+  for (const PendingJob& waiting_job : jobs) {
+    if (!waiting_job.awaits_next_part || !waiting_job.is_ambiguous || waiting_job.sent_report_time != kNever) continue;
+    for (PendingJob& job : jobs) {
+      if (job.sent_report_time != kNever && job.segment == waiting_job.segment &&
+          job.part_index == waiting_job.part_index)
+        job.packets &= job.received | ~waiting_job.received;
+    }
+  }
+}
+
 }  // namespace
 
 bool PendingJobList::is_full() const {
@@ -108,6 +121,7 @@ void PendingJobList::record_sent_jobs(TimePoint now, const Status& status, PathE
     job->burst_offset = std::max(preceding_count, 0);
     first_job = &*job;
   }
+  if (first_job != nullptr) remove_miscredited_packets(jobs_);
   if (first_job == nullptr || preceding_count > 0 || first_job->received == 0 || first_job->spans_pause) return;
   // One sample that is too low would pass for the base delay, and all later ones for a standing queue.
   if (first_job->is_ambiguous) return;

@@ -34,6 +34,19 @@ TEST(LatePublisherTest, JobsWaitForAPredictedSegment) {
   EXPECT_EQ(count_skips_from(simulate_return(1, 140, 15.9), 17), 0);
 }
 
+// The outage interrupts the segment that is due at 12 s, and ends a round trip and 150 ms before the next deadline.
+TEST(LatePublisherTest, JobsKeepWaitingForAReachableSegmentOnALosslessLink) {
+  for (const int rtt_ms : {20, 100, 300}) {
+    const Report report = simulate_scenario(fmt::format(R"(duration_s = 15
+        seeders = [{{name = "edge", count = 8, upload_cap_mbps = 100}}]
+        viewers = [{{name = "home", count = 4, join_s = [0, 2], rtt_ms = {}}}]
+        faults = [{{action = "partition", target = "publisher", at_s = 8.3, duration_s = {}}}])",
+                                                        rtt_ms, 4.55 - rtt_ms / 1000.0))
+                              .report;
+    EXPECT_EQ(report.total.skipped_segments, 4) << rtt_ms;
+  }
+}
+
 // The shorter round trip moves the viewers' deadlines 140 ms later, and one segment then needs all of its time.
 double measure_stall_ms(int join_s) {
   const Report report = simulate_scenario(fmt::format(R"(duration_s = 14

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kReplicationDelay = 30ms;  // From the end of a part's ingest until the senders usually hold it.
 constexpr Duration kStallTimeout = 500ms;
 constexpr Duration kQueueDuration = 100ms;
+constexpr Duration kNegligibleTransferDuration = 200ms;  // If it ends too late, it hardly delays the next segment.
 // An edge's part index is not signed, so a false one must not fill the schedule with packets that do not exist.
 constexpr int kMaxUnprovenPartCount = 4;
 
@@ -27,8 +28,10 @@ Edge find_newest_edge(const PathList& senders) {
 bool can_await_packets(TimePoint now, const FetchState& state, const Download& download, int packet_count) {
   const bool needs_repair = packet_count * state.link.get_loss() > 2;
   const Duration repair_duration = needs_repair ? state.rtt : 0ms;
-  return now + state.rtt + kMaxIpPacketSize * packet_count / compute_max_fetch_rate(state) + repair_duration <
-         download.deadline;
+  // Waiting jobs leave in one burst, which may be faster than this estimate.
+  Duration transfer_duration = kMaxIpPacketSize * packet_count / compute_max_fetch_rate(state);
+  if (transfer_duration <= kNegligibleTransferDuration) transfer_duration = 0ms;
+  return now + state.rtt + transfer_duration + repair_duration < download.deadline;
 }
 
 SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const Edge& edge, const Download& download) {
