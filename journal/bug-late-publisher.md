@@ -35,10 +35,11 @@ instead of in advance.
 round trip later, it would violate `live_edge` on the second.
 
 **What is impossible.** The checker exempted a segment with less than half a round trip and its transfer left, and the audit any with under
-150 ms. Both now compute a bound from the link: a whole round trip, and the transfer of as many copies as the loss requires if no repair fits.
-The checker also exempts a backlog that the pool or the link provably cannot carry. docs/reports.md has the rules.
+150 ms. Both now compute a bound from the link: one way, the uncertainty of the clock, and the transfer at the mean loss.
+The checker also exempts a backlog that the viewer's link provably cannot carry. docs/reports.md has the rules, whose first version
+[exempted too much](bug-checker-exempts-possible-deliveries.md).
 
-**Open.** 88 of the 150 scenarios still break `recovery` (95 before, with the former checker), nearly all with under 1.5 s left.
+**Open.** At least 88 of the 150 scenarios still break `recovery` (95 before, with the former checker), nearly all with under 1.5 s left.
 The bound assumes that the servers notice the return at once and that seeders send at their links' rates. The product needs about 100 ms
 to publish, and a viewer takes only its share of a pool whose other viewers it cannot see. These skips are not proved impossible, so they stay violations.
 

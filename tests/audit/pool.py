@@ -1,6 +1,5 @@
 """The nodes with which a scenario begins."""
 
-import math
 import time
 
 from deployment import start_thread
@@ -10,23 +9,19 @@ from record import SOURCE_BIT_RATE
 # (loss_percent, rtt_ms) of the emulated home links of viewer0, viewer1, and so on. The others have the bare veth pair.
 HOME_LINKS = [(2, 60), (5, 150), (10, 300)]
 DOWNLINK_BIT_RATE = 50e6  # The default of --emulate-link.
-SEGMENT_PACKET_COUNT = 400
 # Wall clock errors of viewer3 and viewer4.
 CLOCK_OFFSETS_S = {3: 3 * 3600, 4: -5 * 3600}
 
 
 def compute_min_delivery_time_s(viewer_index):
-    """With less time before its deadline, no protocol delivers a segment of 1 s with a probability of one half.
+    """With less time before its deadline, no protocol delivers a segment of 1 s.
 
-    A viewer cannot know how much of its round trip is in the downlink, so all of it counts. A repair needs a second
-    one. Without that, n packets with k copies each all arrive with a probability of at most exp(-n * loss ** k).
+    A viewer cannot know how much of its round trip is in the downlink, so all of it counts.
     """
     if viewer_index >= len(HOME_LINKS):
         return 0
     loss_percent, rtt_ms = HOME_LINKS[viewer_index]
-    loss, rtt_s, copy_duration_s = loss_percent / 100, rtt_ms / 1000, SOURCE_BIT_RATE / DOWNLINK_BIT_RATE
-    copy_count = math.log(math.log(2) / SEGMENT_PACKET_COUNT, loss)
-    return rtt_s + max(copy_duration_s / (1 - loss), min(copy_duration_s * copy_count, rtt_s))
+    return rtt_ms / 1000 + SOURCE_BIT_RATE / DOWNLINK_BIT_RATE / (1 - loss_percent / 100)
 
 
 def start_stream(deployment, seeder_count=8, cap_mbps=60, has_standby=False, viewer_count=6, load_viewer_count=30,

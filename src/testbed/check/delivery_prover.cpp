@@ -3,8 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
-#include <numbers>
 #include <numeric>
 
 namespace braidcast {
@@ -26,28 +24,23 @@ RecordTime DeliveryProver::compute_arrival_time(const ViewerProfile& viewer, std
   const StreamSegment& segment = timeline_.get_segments()[segment_index];
   const Link link = find_best_link(viewer, {segment.ingest_time, segment.deadline});
   const RecordTime transfer_duration = to_record_time(compute_sent_size(viewer, segment_index) / link.rate);
-  return std::max(publish_time, get_release_time(segment_index) + transfer_duration) + link.rtt;
+  return std::max(publish_time, get_release_time(segment_index) + transfer_duration) + link.delay;
 }
 
 DataSize DeliveryProver::compute_sent_size(const ViewerProfile& viewer, std::size_t segment_index) {
   const StreamSegment& segment = timeline_.get_segments()[segment_index];
   const Link link = find_best_link(viewer, {segment.ingest_time, segment.deadline});
-  const auto size_bytes = static_cast<double>(segment.size_bytes);
-  const double loss = 1 - link.delivery_ratio;
-  double copy_count = 1 / link.delivery_ratio;
-  if (loss > 0 && get_release_time(segment_index) + 2 * link.rtt > segment.deadline) {
-    // No sender can learn in time which packets were lost. With k copies of each of n packets, all arrive with a
-    // probability of at most exp(-n * loss^k), which must reach 1/2. A run of losses counts as one.
-    const double run_count = size_bytes / kPacketSize / viewer.loss_burst_packets;
-    copy_count = std::max(copy_count, std::log(std::numbers::ln2 / run_count) / std::log(loss));
-  }
-  return {static_cast<std::int64_t>(size_bytes * copy_count)};
+  return {static_cast<std::int64_t>(static_cast<double>(segment.size_bytes) / link.delivery_ratio)};
+}
+
+RecordTime DeliveryProver::compute_send_deadline(const ViewerProfile& viewer, std::size_t segment_index) const {
+  const StreamSegment& segment = timeline_.get_segments()[segment_index];
+  return segment.deadline - find_best_link(viewer, {segment.ingest_time, segment.deadline}).delay;
 }
 
 void DeliveryProver::add_requirement(const ViewerProfile& viewer, std::size_t segment_index) {
-  const StreamSegment& segment = timeline_.get_segments()[segment_index];
-  const RecordTime rtt = find_best_link(viewer, {segment.ingest_time, segment.deadline}).rtt;
-  pool_demands_[segment_index][segment.deadline - rtt] += compute_sent_size(viewer, segment_index);
+  pool_demands_[segment_index][compute_send_deadline(viewer, segment_index)] +=
+      compute_sent_size(viewer, segment_index);
 }
 
 std::string DeliveryProver::find_proof(const ViewerProfile& viewer, std::span<const std::size_t> required_indexes,
@@ -58,6 +51,9 @@ std::string DeliveryProver::find_proof(const ViewerProfile& viewer, std::span<co
       const std::span<const std::size_t> indexes = required_indexes.subspan(offset, count);
       if (segment_index < indexes.front() || indexes.back() < segment_index) continue;
       if (std::string proof = find_cut_proof(viewer, indexes); !proof.empty()) return proof;
+      if (const PoolProof& proof = find_pool_proof(indexes);
+          !proof.text.empty() && compute_send_deadline(viewer, indexes.front()) <= proof.end_time)
+        return proof.text;
     }
   }
   return {};
@@ -94,16 +90,16 @@ std::string DeliveryProver::find_cut_proof(const ViewerProfile& viewer, std::spa
     const char* name;
     DataSize demand;
     DataSize capacity;
-  } cuts[] = {{"the viewer's link", viewer_demand, link.rate * (interval.end_time - interval.start_time - link.rtt)},
+  } cuts[] = {{"the viewer's link", viewer_demand, link.rate * (interval.end_time - interval.start_time - link.delay)},
               {"the seeders that reach the publisher", size, capacities.connected_seeders},
               {"the eight largest seeders", viewer_demand, capacities.largest_senders}};
   for (const auto& [name, demand, capacity] : cuts) {
     if (demand > capacity) return format_cut_proof(name, demand, capacity, interval);
   }
-  return find_pool_proof(indexes);
+  return {};
 }
 
-std::string DeliveryProver::find_pool_proof(std::span<const std::size_t> indexes) {
+const DeliveryProver::PoolProof& DeliveryProver::find_pool_proof(std::span<const std::size_t> indexes) {
   const auto [entry, is_new] = pool_proofs_.try_emplace(std::vector(indexes.begin(), indexes.end()));
   if (!is_new) return entry->second;
   PoolDemand demands;
@@ -114,13 +110,13 @@ std::string DeliveryProver::find_pool_proof(std::span<const std::size_t> indexes
   DataSize demand;
   for (const auto& [send_time, size] : demands) {
     demand += size;
-    // That viewer's own link proves its skip, and says nothing about the others.
-    if (send_time <= release_time) demand = {};
     const TimeInterval interval{release_time, std::max(send_time, release_time)};
-    if (const DataSize capacity = get_capacities(interval).pool; demand > capacity)
-      return entry->second = format_cut_proof("the pool", demand, capacity, interval);
+    if (const DataSize capacity = get_capacities(interval).pool; demand > capacity) {
+      entry->second = {format_cut_proof("the pool", demand, capacity, interval), send_time};
+      demand = capacity;  // The excess says nothing about viewers that have more time.
+    }
   }
-  return {};
+  return entry->second;
 }
 
 // The first time at which a byte of the segment can leave a publisher for a seeder, or else its deadline.
@@ -161,11 +157,16 @@ const DeliveryProver::Capacities& DeliveryProver::get_capacities(TimeInterval in
 
 DeliveryProver::Link DeliveryProver::find_best_link(const ViewerProfile& viewer, TimeInterval interval) const {
   Link link;
+  RecordTime rtt = kNoRecordTime;
   for (const NodePeriod& period : timeline_.list_periods(NodeRole::kViewer, viewer.index, interval)) {
     link.rate = std::max(link.rate, period.link_rate.value_or(viewer.downlink_rate));
     link.delivery_ratio = std::max(link.delivery_ratio, 1 - period.compute_link_loss(viewer));
-    link.rtt = std::min(link.rtt, period.rtt.value_or(viewer.rtt) - viewer.path_rtt);
+    rtt = std::min(rtt, period.rtt.value_or(viewer.rtt));
   }
+  RecordTime clock_rtt = rtt;
+  for (const NodePeriod& period : timeline_.list_periods(NodeRole::kViewer, viewer.index, {0ms, interval.start_time}))
+    clock_rtt = std::min(clock_rtt, period.rtt.value_or(viewer.rtt));
+  link.delay = (rtt + clock_rtt) / 2 - viewer.path_rtt;
   return link;
 }
 

@@ -110,7 +110,6 @@ struct ViewerProfile {
   int tcp_flow_count = 0;
   float path_loss = 0;  // This and the next are those of the mean path alone.
   RecordTime path_rtt{};
-  float loss_burst_packets = 1;  // The mean length of a run of losses.
 };
 
 // Consecutive segment numbers.

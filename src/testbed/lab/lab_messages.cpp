@@ -33,8 +33,7 @@ BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, upl
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
                     sent_kilobytes, sent_bytes_by_peer_group)
-BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt,
-                    loss_burst_packets)
+BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)

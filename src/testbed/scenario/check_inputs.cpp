@@ -91,8 +91,7 @@ ViewerProfile make_viewer_profile(const World& world, NodeIndex viewer) {
           .rtt = to_record_time(node.link.rtt + path.rtt),
           .tcp_flow_count = world.get_scenario().viewers[node.group_index].tcp_flows,
           .path_loss = static_cast<float>(path.loss_ratio),
-          .path_rtt = to_record_time(path.rtt),
-          .loss_burst_packets = static_cast<float>(node.link.loss_burst_packets)};
+          .path_rtt = to_record_time(path.rtt)};
 }
 
 FaultRecord make_fault_record(const World& world, const FaultSchedule& schedule, const FaultChange& change) {

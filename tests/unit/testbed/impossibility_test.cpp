@@ -92,9 +92,21 @@ TEST_F(DeliveryProverTest, PoolMustSendTheBacklogOfAnOutageToAllThatItServed) {
   add_fault(NodeRole::kPublisher, 0, 11s, 15599ms);
   EXPECT_EQ(find_proof(), "");
   records.faults.back().end_time = 15601ms;
-  EXPECT_EQ(find_proof(), "no violation");      // After an outage, the proof is an exemption.
+  EXPECT_THAT(find_proof(), HasSubstr("the pool can carry"));
   records.viewers.back().sender_spans.clear();  // The promise does not apply to it.
   EXPECT_EQ(find_proof(), "");
+}
+
+// The pool has 100 ms for three distant viewers, which need 240 ms, and 300 ms more for the two others.
+TEST_F(DeliveryProverTest, PoolShortageOfDistantViewersProvesNothingForNearOnes) {
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(10);
+  for (int index = 1; index < 5; ++index) records.viewers.emplace_back(get_viewer()).profile.index = index;
+  for (int index = 2; index < 5; ++index) records.viewers[index].profile.rtt = 300ms;
+  add_fault(NodeRole::kPublisher, 0, 11s, 15600ms);
+  const Report report = check_records();
+  constexpr auto kIndex = static_cast<std::size_t>(Promise::kRecovery);
+  EXPECT_EQ(report.violations.counts[kIndex], 5);
+  EXPECT_EQ(report.violations.impossible_counts[kIndex], 3);
 }
 
 TEST_F(DeliveryProverTest, ProvesNothingWithoutTheRecordsOfAllSeeders) {

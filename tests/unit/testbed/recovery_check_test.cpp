@@ -172,22 +172,14 @@ TEST_F(RecoveryCheckTest, PublisherOutageExemptsOnlyASegmentThatCannotArriveInTi
   EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
 }
 
-// Without a repair round, 2.76 copies take 221 ms. With one, 1.11 copies take 89 ms.
-TEST_F(RecoveryCheckTest, LossNeedsCopiesOnlyIfNoRepairRoundIsLeft) {
+// The mean loss requires 1.11 copies, which take 89 ms. A delivery that is merely improbable is not exempt.
+TEST_F(RecoveryCheckTest, LossProlongsTheTransferOnlyByItsMean) {
   get_viewer().profile.rtt = 300ms;
   get_viewer().profile.loss = 0.1F;
-  skip_segment_published_at(12, 15990ms);
-  add_fault(NodeRole::kPublisher, 0, 11s, 15475ms);
+  skip_segment_published_at(12, 15690ms);
+  add_fault(NodeRole::kPublisher, 0, 11s, 15609ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.faults.back().end_time = 15485ms;
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  get_viewer().profile.loss_burst_packets = 4;
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-
-  get_viewer().profile.rtt = 100ms;
-  records.faults.back().end_time = 15800ms;
-  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
-  records.faults.back().end_time = 15801ms;
+  records.faults.back().end_time = 15614ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
@@ -204,7 +196,7 @@ TEST_F(RecoveryCheckTest, BacklogThatTheLinkCannotCarryExemptsOnlyItsFirstSegmen
 }
 
 // Five seeders of 10 Mbit/s need 400 ms to send a segment to five viewers, and must finish a round trip early.
-TEST_F(RecoveryCheckTest, OutageExemptsASegmentThatThePoolCannotSendToAllViewers) {
+TEST_F(RecoveryCheckTest, PoolShortageAfterAnOutageExemptsNoViewer) {
   for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(10);
   get_viewer().profile.rtt = 100ms;
   skip_segment_published_at(12, 15990ms);
@@ -212,8 +204,20 @@ TEST_F(RecoveryCheckTest, OutageExemptsASegmentThatThePoolCannotSendToAllViewers
   add_fault(NodeRole::kPublisher, 0, 11s, 15499ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 5);
   records.faults.back().end_time = 15501ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 5);
+  EXPECT_EQ(count_exempt_skips("publication_outage"), 0);
+}
+
+// The segment needs 150 ms for one way, 10 ms for the uncertainty of the viewer's clock, and 80 ms for the transfer.
+TEST_F(RecoveryCheckTest, ClockUncertaintyIsThatOfTheShortestEarlierRoundTrip) {
+  get_viewer().profile.rtt = 20ms;
+  skip_segment_published_at(12, 15990ms);
+  limit_link(NodeRole::kViewer, 0, 5s, 20s, 50);
+  records.faults.back().rtt = 300ms;
+  add_fault(NodeRole::kPublisher, 0, 11s, 15759ms);
+  EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 15762ms;
   EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  EXPECT_EQ(count_exempt_skips("publication_outage"), 5);
 }
 
 TEST_F(RecoveryCheckTest, ArrivalAfterAnOutageUsesTheRoundTripOfSetLink) {
