@@ -92,7 +92,8 @@ void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePo
   const auto is_silent = [&](const auto& path) { return path->get_silence(now) > kMinFaultSilence; };
   if (has_backlog_ && last_packet_time > cutoff_time_ + kMinFaultDuration / 4 &&
       std::ranges::all_of(state.paths, is_silent)) {
-    on_time_receipt_time_ = last_packet_time;
+    // A packet of a canceled job does not end a path's silence, so the last packet may be from after the fault.
+    on_time_receipt_time_ = std::min(last_packet_time, now - kMinFaultSilence);
     has_backlog_ = false;
     catch_up_deadline_ = kNever;
   }
