@@ -10,6 +10,8 @@ so the viewer reserved a repair round and moved its jobs to the next segment a r
 
 **Fix.** Packets that were credited to a waiting job are no losses of its repetition, which recovers 26 of the 32. A transfer of up to 200 ms no
 longer counts against a segment, since a failed attempt hardly delays the next. That recovers the other 6. On real processes, two runs skipped 0 of 12.
+Small senders, which split their bursts, are excluded: after a long congestion of the publisher, it cost their viewer 3 to 7 more skips on three
+of six seeds. The table was measured without that exclusion.
 
 Skips in 180 simulated partitions, with 12 viewers, 0 to 10% loss and 5 to 65% utilization:
 

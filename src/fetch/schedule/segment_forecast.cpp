@@ -28,9 +28,9 @@ Edge find_newest_edge(const PathList& senders) {
 bool can_await_packets(TimePoint now, const FetchState& state, const Download& download, int packet_count) {
   const bool needs_repair = packet_count * state.link.get_loss() > 2;
   const Duration repair_duration = needs_repair ? state.rtt : 0ms;
-  // Waiting jobs leave in one burst, which may be faster than this estimate.
+  // Waiting jobs leave in one burst, which may be faster than this estimate, unless small senders split them.
   Duration transfer_duration = kMaxIpPacketSize * packet_count / compute_max_fetch_rate(state);
-  if (transfer_duration <= kNegligibleTransferDuration) transfer_duration = 0ms;
+  if (transfer_duration <= kNegligibleTransferDuration && !has_small_senders(state)) transfer_duration = 0ms;
   return now + state.rtt + transfer_duration + repair_duration < download.deadline;
 }
 
