@@ -46,7 +46,7 @@ INSTANTIATE_TEST_SUITE_P(
                     PoolFaultCase{.name = "TwoStalls",
                                   .fault_keys = R"(action = "pause", duration_s = 1.2},
             {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)",
-                                  .max_viewer_percent = 2},
+                                  .max_viewer_percent = 0},
                     PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, R"(action = "pause", duration_s = 1)"},
                     PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, R"(action = "kill", duration_s = 0.2)"},
                     PoolFaultCase{"LongStallOnASharedCore", "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67",
