@@ -23,6 +23,7 @@ export class LivePlayer {
   #transmuxer = null;
   #controller = null;
   #isContinuous = false; // The transmuxer has had every segment up to the latest.
+  #hasAudioFormatChanged = false; // Since the transmuxer started.
   #isPreview = false; // The latest segment is not yet due.
   #recentSegments = []; // Since the latest keyframe.
   #appendTime = 0;
@@ -86,13 +87,16 @@ export class LivePlayer {
     }
     // The new decoder needs the pictures since the keyframe, but must not get their sound.
     if (segment.changes_audio_format) {
+      this.#hasAudioFormatChanged = true;
       this.#recentSegments = this.#recentSegments.map((each) => removeTrack(each, segment.audio_pid));
     }
     if (segment.starts_with_keyframe || this.#recentSegments.length > 0) this.#recentSegments.push(segment);
     if (!this.#isContinuous) return;
 
+    // Until a new decoder can start, the old one continues with the new audio format.
+    const replacesDecoder = this.#hasAudioFormatChanged && this.#recentSegments[0]?.can_start_decoder;
     // A paused element gets nothing, since its buffer would overflow. It continues from the live edge.
-    if (segment.is_break || segment.changes_audio_format || this.isPaused) {
+    if (segment.is_break || replacesDecoder || this.isPaused) {
       const remaining = this.isPlaying ? Math.min(this.#controller.getBufferedDuration(), SEEK_MARGIN_S) : 0;
       this.#restartTime = this.#appendTime + 1000 * remaining;
       this.#isContinuous = false;
@@ -130,6 +134,7 @@ export class LivePlayer {
     const [first, ...others] = this.#recentSegments;
     this.#controller = new LatencyController(this.#video, first.entry_size ? () => (this.#isContinuous = false) : null);
     this.#isContinuous = true;
+    this.#hasAudioFormatChanged = false;
     this.#unplayedSegmentCount = 0;
     transmuxer.appendMedia(first.entryMedia);
     for (const segment of others) transmuxer.appendMedia(segment.media);

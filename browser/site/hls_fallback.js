@@ -23,7 +23,8 @@ export class HlsFallback {
   #startTime = 0;
   #pauseTime = Infinity;
   #progress = { time: -Infinity, position: 0 };
-  #playlist = { text: '', changeTime: 0, hasAdvanced: false };
+  #playlist = { text: '', changeTime: 0, hasAdvanced: false, previousFetchTime: -Infinity };
+  #fetchTime = -Infinity;
   #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
   #checkTime = -Infinity; // When a playlist or the picture last confirmed `#playlistState`.
 
@@ -32,7 +33,7 @@ export class HlsFallback {
     this.#url = url;
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
     addListener('timeupdate', () => this.#recordProgress());
-    addListener('pause', () => (this.#pauseTime = performance.now()));
+    addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
@@ -63,16 +64,28 @@ export class HlsFallback {
     return performance.now() - this.#checkTime < MAX_CHECK_AGE_MS;
   }
 
+  // No playlist is fetched during playback, so the first one after it differs even if the stream has stopped.
+  get #hasAdvancedSincePlayback() {
+    return this.#playlist.previousFetchTime > this.#progress.time;
+  }
+
+  #handlePause() {
+    this.#pauseTime = performance.now();
+    // With this baseline, the next check shows whether the playlist advances. That check also reports errors.
+    if (this.#isActive) this.#fetchPlaylistState().catch(() => {});
+  }
+
   // The buffer is old after a pause or the end, and so is the live edge of a playlist that does not advance.
   #handleResumption() {
     if (this.#isActive && performance.now() - this.#pauseTime <= CONTROL_INTERVAL_MS) return;
-    if (this.#isActive && this.#playlistState === 'playing' && this.#hasRecentCheck) this.#startPlayback();
+    const isAdvancing = this.#playlistState === 'playing' && this.#hasRecentCheck && this.#hasAdvancedSincePlayback;
+    if (this.#isActive && isAdvancing) this.#startPlayback();
     else this.#stopPlayback();
   }
 
   #recordProgress() {
-    const { currentTime, seeking } = this.#video;
-    if (!seeking && currentTime > this.#progress.position) this.#progress.time = performance.now();
+    const { currentTime, paused, seeking } = this.#video;
+    if (!paused && !seeking && currentTime > this.#progress.position) this.#progress.time = performance.now();
     this.#progress.position = currentTime;
   }
 
@@ -86,7 +99,9 @@ export class HlsFallback {
         continue;
       }
       const previousState = this.#playlistState;
-      this.#playlistState = await this.#fetchPlaylistState().catch(() => 'no_seeder');
+      const state = await this.#fetchPlaylistState().catch(() => 'no_seeder');
+      if (state === 'playing' && !this.#hasAdvancedSincePlayback) continue;
+      this.#playlistState = state;
       // A browser's own HLS player needs no CORS, unlike fetch.
       if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
       if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
@@ -103,9 +118,11 @@ export class HlsFallback {
     if (!response.ok) return 'playlist_refused';
     const text = await response.text();
     if (text !== this.#playlist.text) {
-      this.#playlist = { text, changeTime: performance.now(), hasAdvanced: this.#hasRecentCheck };
+      this.#playlist = {
+        text, changeTime: performance.now(), hasAdvanced: this.#hasRecentCheck, previousFetchTime: this.#fetchTime,
+      };
     }
-    this.#checkTime = performance.now();
+    this.#checkTime = this.#fetchTime = performance.now();
     if (text.includes('#EXT-X-ENDLIST')) return 'ended';
     if (performance.now() - this.#playlist.changeTime > MAX_PLAYLIST_AGE_MS) return 'source_stopped';
     return this.#playlist.hasAdvanced ? 'playing' : 'connecting';

@@ -1,6 +1,8 @@
 """Each state of the two pages is true, and ends when its cause does."""
 import subprocess
 
+import pytest
+
 from players import start_http_viewer
 from processes import allocate_address, wait_until
 from streams import FFMPEG
@@ -122,6 +124,19 @@ def test_hls_fallback_plays_no_old_media_when_its_tab_is_shown(site, long_sample
     browser.wait_for_state("Live")
 
 
+def test_hls_fallback_replays_nothing_when_resumed_just_after_a_stall(site, long_sample_path, browser):
+    encoder = start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
+    start_position = browser.read_video_property("currentTime")
+    wait_until(lambda: browser.read_video_property("currentTime") > start_position + 4, "4 s of playback")
+    encoder.kill()
+    wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
+    browser.execute_async_script("document.querySelector('video').pause(); setTimeout(arguments[0], 2200);")
+    assert "Live" not in list_labels_after(browser, PLAY_SCRIPT)
+    start_hls_stream(site, long_sample_path, 1000)
+    browser.wait_for_state("Live")
+
+
 def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):
     deployment.start_seeders(3)
     site.write_config(deployment.get_seeder_addresses())
@@ -135,17 +150,21 @@ def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_p
     assert list_labels_after(browser, PLAY_SCRIPT) == ["Ended"]
 
 
-def test_page_plays_through_an_audio_format_change_between_keyframes(deployment, tmp_path, browser):
+@pytest.mark.parametrize("change_time_s, new_channel_count", [(4.5, 6), (17.5, 1), pytest.param(
+    17.5, 6, marks=pytest.mark.xfail(reason="5.1 needs a new decoder, and the page keeps no keyframe for over 16 s"))])
+def test_page_plays_through_an_audio_format_change_between_keyframes(
+        deployment, tmp_path, browser, change_time_s, new_channel_count):
     audio = b"".join(subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}",
                                               "-ac", str(channel_count), "-f", "adts", "-"])
-                     for duration_s, channel_count in [(4.5, 2), (25, 6)])
+                     for duration_s, channel_count in [(change_time_s, 2), (29.5 - change_time_s, new_channel_count)])
     subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=30", "-i", "-", "-c:v", "libx264",
                     "-preset", "ultrafast", "-g", "750", "-c:a", "copy", tmp_path / "clip.ts"], input=audio, check=True)
     deployment.start_seeders(3)
     browser.get(start_http_viewer(deployment).url)
     browser.wait_for_state("Waiting")
     browser.execute_script(RECORD_LABELS_SCRIPT)
-    deployment.start_publisher(tmp_path / "clip.ts").wait_for_events("published", 12, timeout_s=60)
+    publisher = deployment.start_publisher(tmp_path / "clip.ts")
+    publisher.wait_for_events("published", int(change_time_s) + 8, timeout_s=60)
     assert "Cannot decode" not in browser.execute_script("return labels")
     browser.wait_for_state("Live")
 

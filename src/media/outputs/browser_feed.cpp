@@ -19,6 +19,8 @@ void append_size(Bytes& output, std::size_t size) {
 Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
   selector_.read_segment(segment);
   bool is_break = segment.follows_break();
+  // After a long time without a keyframe, the publisher flags every segment as one. Those lack parameter sets.
+  bool can_start_decoder = false;
   // Other tracks need a new decoder, which can start only here.
   if (segment.flags.starts_with_keyframe) {
     const TrackSelection previous = std::exchange(selection_, selector_.select_tracks());
@@ -27,6 +29,7 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
     const Bytes parameters = find_picture_format(*segment.media, selection_.video);
     is_break |= !parameters.empty() && !sequence_parameters_.empty() && parameters != sequence_parameters_;
     if (!parameters.empty()) sequence_parameters_ = parameters;
+    can_start_decoder = !parameters.empty() || selection_.video.pid == kNullPid;
   }
   Bytes tracks = filter_media(segment);
   const bool changes_audio_format = audio_filter_.filter_packets(tracks, selection_.audio);
@@ -39,6 +42,7 @@ Bytes BrowserFeed::make_record(const PlayerSegment& segment, Duration age) {
   const std::string description = nlohmann::json{
       {"number", segment.number},
       {"starts_with_keyframe", segment.flags.starts_with_keyframe},
+      {"can_start_decoder", can_start_decoder},
       {"is_break", is_break},
       {"changes_audio_format", changes_audio_format},
       {"audio_pid", selection_.audio.pid},
