@@ -10,7 +10,8 @@ the seeder's own probes see that loss.
 
 **Test.** monitoring/alerts_test.yml, "all viewers have left a link whose loss the seeder's own probes do not see".
 On real processes, the stream `abandoned` of tests/e2e/check_alerts.py. No viewer that had left returned within 225 s of
-the repair, so the alert stayed true; that check therefore ends it with new viewers.
+the repair, so the alert kept firing: see bug-viewers-never-return-to-repaired-seeder.md.
 
 **Still open.** When viewers retry a link that is still lossy, one alert ends before the other fires again. In one of
-five runs at 8% loss, neither fired for about 20 s. It has no expected failure.
+five runs at 8% loss, neither fired for about 20 s. Its expected failure is
+`test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder`, on synthetic series: a retry of 5 s silences both for 25 s.

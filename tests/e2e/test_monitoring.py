@@ -3,6 +3,8 @@ import re
 import subprocess
 import urllib.parse
 
+import pytest
+
 from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
@@ -11,6 +13,28 @@ ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
 def test_example_rules_and_configuration_pass_promtool():
     for arguments in ["test", "rules", "alerts_test.yml"], ["check", "config", "prometheus.yml"]:
         assert subprocess.run(["promtool", *arguments], cwd=ALERTS_PATH.parent).returncode == 0
+
+
+@pytest.mark.parametrize("retrying_viewer_count", [0, pytest.param(2, marks=pytest.mark.xfail(
+    strict=True, reason="a retry ends SeederUnreachable, and is too short to raise SeederLinkLossy"))])
+def test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder(tmp_path, retrying_viewer_count):
+    """Samples are 5 s apart. The loss starts at 125 s, all viewers have left at 155 s, and some retry at 240 s."""
+    series = {
+        'seeder_reported_excess_loss_ratio{instance="lossy"}': "0x24 0.2x6 0x35",
+        'seeder_probe_loss{instance="lossy"}': "0x67",
+        'healthy{instance="lossy"}': "1x67",
+        'seeder_viewer_hellos_total{instance="lossy"}': "0+5x67",
+        'seeder_viewer_connections{instance="lossy"}': f"100x30 0x16 {retrying_viewer_count} 0x18",
+        'seeder_viewer_connections{instance="other"}': "100x30 200x36",
+        'server_capacity_bytes_per_second{instance="lossy"}': "1000x67",
+        'server_capacity_bytes_per_second{instance="other"}': "1000x67"}
+    test_path = tmp_path / "test.yml"
+    test_path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "evaluation_interval": "5s", "tests": [{
+        "interval": "5s",
+        "input_series": [{"series": f"braidcast_{name}", "values": values} for name, values in series.items()],
+        "promql_expr_test": [{"expr": 'group(ALERTS{alertstate="firing", instance="lossy"})', "eval_time": f"{time_s}s",
+                              "exp_samples": [{"labels": "{}", "value": 1}]} for time_s in range(180, 300, 5)]}]}))
+    assert subprocess.run(["promtool", "test", "rules", test_path]).returncode == 0
 
 
 def start_prometheus(deployment, targets_by_stream):
