@@ -6,3 +6,5 @@ steady 0.9 skips a second until they were stopped. The first 30 skipped none.
 
 That rate suggests one viewer that was admitted with too little rate and kept skipping instead of waiting. No report by viewer was
 read. Only check_alerts.py shows it, and it has no exemption there.
+
+The same pool and audience did not show it in 40 seeds of the simulator: viewers that never started accounted for all skips of the crowd.
