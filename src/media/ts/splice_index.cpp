@@ -5,6 +5,7 @@
 #include <unordered_map>
 #include <utility>
 
+#include "media/ts/stream_parser.h"
 #include "media/ts/timeline.h"
 
 namespace braidcast {
@@ -23,10 +24,11 @@ void SpliceIndex::append_packets(TimePoint arrival_time, ByteView packets) {
     const std::size_t digest = hash_bytes(packet.get_payload());
     if (markers_.empty()) first_digest_ = digest;
     const std::int64_t distance = markers_.empty() ? 0 : offset - markers_.back().offset;
-    const std::uint64_t timestamp = pes_get_pts(packet.get_payload().data());
-    std::uint64_t& last_timestamp = last_timestamps_.try_emplace(packet.get_pid(), timestamp).first->second;
-    const bool resets_clock =
-        subtract_timestamps(std::exchange(last_timestamp, timestamp), timestamp) > kMaxFrameReordering;
+    bool resets_clock = false;
+    if (const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet)) {
+      std::uint64_t& last_timestamp = last_timestamps_.try_emplace(packet.get_pid(), *timestamp).first->second;
+      resets_clock = subtract_timestamps(std::exchange(last_timestamp, *timestamp), *timestamp) > kMaxFrameReordering;
+    }
     markers_.push_back({digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset,
                         arrival_time, resets_clock});
     while (markers_.size() > kMinMarkerCount && arrival_time - markers_.front().arrival_time > kMarkerLifetime) {

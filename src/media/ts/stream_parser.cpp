@@ -29,12 +29,11 @@ std::optional<std::uint64_t> parse_decoding_timestamp(ByteView header) {
   return std::nullopt;
 }
 
-// Of the PES packet that `packet` starts.
+}  // namespace
+
 std::optional<std::uint64_t> parse_decoding_timestamp(TsPacket packet) {
   return packet.starts_unit() && !packet.is_scrambled() ? parse_decoding_timestamp(packet.get_payload()) : std::nullopt;
 }
-
-}  // namespace
 
 PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   const Program& program = tables_.get_program();

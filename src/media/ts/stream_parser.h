@@ -8,6 +8,9 @@
 
 namespace braidcast {
 
+// Returns the DTS, or else the PTS, of the PES packet that `packet` starts.
+std::optional<std::uint64_t> parse_decoding_timestamp(TsPacket packet);
+
 // A PES packet of the boundary stream: normally one picture, or a few audio frames.
 struct Frame {
   Duration position{};  // The decoding time, counted from the first frame and across discontinuities.

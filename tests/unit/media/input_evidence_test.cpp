@@ -462,6 +462,37 @@ TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheSecondRunLacksItsS
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
 }
 
+TEST_F(FeedCopyTest, LateCopyWithReorderedFramesRepeatsNothing) {
+  frame_interval = 1s;
+  while (time < 14s) {
+    // A second video stream, whose PTS decreases by 2 s at every other frame.
+    Bytes pes(PES_HEADER_SIZE_PTSDTS);
+    pes_init(pes.data());
+    pes_set_streamid(pes.data(), PES_STREAM_ID_VIDEO_MPEG);
+    pes_set_headerlength(pes.data(), 0);
+    pes_set_pts(pes.data(), (time + clock_offset + 3 * (time % 2s)) / 1ms * 90);
+    pes_set_dts(pes.data(), (time + clock_offset) / 1ms * 90);
+    send_packets(builder.build_packets(0x200, pes));
+    encode_until(time + 1s);
+  }
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(12s), datagrams.end());
+  add_copy(originals, 7s, 5s);
+  expect_exact_delivery(join_datagrams(originals));
+}
+
+// Expected failure: the copy passes for the restart of a looping sender whose first datagrams are lost.
+TEST_F(FeedCopyTest, KnownIssueLateCopyThatStartsNearAnEncoderRestartRepeatsMedia) {
+  encode_until(7s);
+  clock_offset -= 7s;
+  encode_until(14s);
+  const Datagrams originals = datagrams;
+  datagrams.erase(find_datagram(12s), datagrams.end());
+  add_copy(originals, 7480ms, 4600ms);
+  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(media_size, join_datagrams(originals).size()), "media_size");
+}
+
 class LoopedFeedTest : public InputEvidenceTest {
  protected:
   // Returns the first `duration` of an endless loop of an 8 s clip.
