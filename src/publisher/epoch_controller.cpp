@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStandbyStartDelay = 2s;
 // A primary that has begun its epoch counts as idle until it has read input and the seeders have reported that.
 constexpr Duration kPrimaryInputDelay = 1s;
+// A live feed begins a new stream if the newest commit of a stopped epoch is older than this.
+constexpr Duration kMaxInterruptionDuration = 12s;
 // A waiting viewer has passed its newest commit to restarted seeders within this time.
 constexpr Duration kReminderDelay = 3s;
 // Reports that a publisher is active outlast its death by less than this.
@@ -79,7 +81,10 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   is_on_standby_ |= config_.is_standby ||
                     (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
-  if (awaits_primary(now, input)) primary_wait_time_ = now;
+  if (awaits_primary(now, input)) {
+    primary_wait_start_time_ = contact_start_time_;
+    primary_wait_time_ = now;
+  }
   is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_reminder(now, input));
   // Without another publisher, a slow link is better than none, and it may have recovered.
   if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
@@ -102,11 +107,17 @@ bool EpochController::awaits_primary(TimePoint now, const InputState& input) con
   const Duration contact_duration = now - contact_start_time_;
   if (registry_.count_standby_reports(kStartingPrimaryId) > 0)
     return contact_duration < kStandbyStartDelay + kReminderDelay + kLearningDelay;
+  if (contact_duration >= kStandbyStartDelay) return false;
+  if (highest_epoch_ == 0 || (newest_commit_ && newest_commit_->flags.is_end_of_stream)) return true;
   // The viewers of a stream that has just been interrupted would lose media by the wait.
-  const bool is_new_stream = highest_epoch_ == 0 || (newest_commit_ && newest_commit_->flags.is_end_of_stream) ||
-                             (is_rival_stopped_ && input.can_pause);
-  return is_new_stream && contact_duration < kStandbyStartDelay;
+  const auto reports_old_commit = [](const Heartbeat& each) {
+    return each.is_epoch_stopped && each.newest_commit_age > kMaxInterruptionDuration;
+  };
+  return is_rival_stopped_ &&
+         (input.can_pause || 2 * registry_.count_live_seeders(reports_old_commit) > registry_.get_live_count());
 }
+
+bool EpochController::has_awaited_primary(TimePoint now) const { return now - primary_wait_time_ < kPrimaryInputDelay; }
 
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
   if (now - contact_start_time_ < kLearningDelay) return false;
@@ -119,7 +130,7 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   // precede the standby nor displace it while the seeders still report the new epoch as idle.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;
   if (is_reported(PublisherActivity::kIdle)) {
-    if (now - primary_wait_time_ < kPrimaryInputDelay) return false;
+    if (has_awaited_primary(now)) return false;
     // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
     const TimePoint start_time = input.has_ended || has_little_input
                                      ? sole_input_start_time_

@@ -72,8 +72,13 @@ class EpochController {
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
   // Whether it is a primary that has waited for the viewers' Reminders, and is about to begin its first epoch.
   [[nodiscard]] bool is_start_delayed() const { return is_start_delayed_; }
+  // The start of a wait for the primary that has just ended, or kNever.
+  [[nodiscard]] TimePoint get_wait_start_time(TimePoint now) const {
+    return has_awaited_primary(now) ? primary_wait_start_time_ : kNever;
+  }
 
  private:
+  [[nodiscard]] bool has_awaited_primary(TimePoint now) const;
   [[nodiscard]] bool awaits_reminder(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
@@ -97,6 +102,7 @@ class EpochController {
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.
   TimePoint other_active_time_ = kDistantPast;  // When the seeders last reported another publisher.
   TimePoint primary_wait_time_ = kDistantPast;  // When it last waited for a primary to start.
+  TimePoint primary_wait_start_time_ = kNever;
   TimePoint step_down_time_ = kDistantPast;
   Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;

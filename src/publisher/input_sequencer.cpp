@@ -27,12 +27,12 @@ InputSequencer::InputSequencer(const SequencerConfig& config, SegmentPipeline& p
 
 void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
                                  const std::function<bool(const Commit&)>& is_held,
-                                 std::optional<Duration> clock_offset) {
+                                 std::optional<Duration> clock_offset, TimePoint wait_start_time) {
   pipeline_.begin_epoch(now, record);
   epoch_ = record.epoch;
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
-  wait_start_time_ = kNever;
+  wait_start_time_ = wait_start_time;
   locate_commits();
   if (const Commit* own = find_own_predecessor(now);
       own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {

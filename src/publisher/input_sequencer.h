@@ -28,9 +28,10 @@ class InputSequencer {
   [[nodiscard]] const CommitLocator& get_locator() const { return locator_; }
 
   // `is_held` tells whether the pool has enough copies of a segment. `clock_offset` is the clock of the newest commit
-  // minus the node's, if it is known.
+  // minus the node's, if it is known. The input has waited for a primary since `wait_start_time`, unless that is
+  // kNever.
   void begin_epoch(TimePoint now, const EpochRecord& record, const std::function<bool(const Commit&)>& is_held,
-                   std::optional<Duration> clock_offset);
+                   std::optional<Duration> clock_offset, TimePoint wait_start_time);
   void end_epoch();
   // The oldest own commit after which the media can still be played, so that the viewers of a stopped epoch get that
   // media too. Null if there is none, or if that epoch's newest commit is such a one.

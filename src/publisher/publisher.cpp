@@ -280,7 +280,8 @@ void Publisher::update_epoch(TimePoint now) {
     };
     progress_.set_epoch(now, record->epoch);
     uplink_.set_active(now, true);
-    sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset());
+    sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset(),
+                           epoch_controller_.get_wait_start_time(now));
     update_content(now);
     send_notice(now, {.epoch_record = record});
     output_.emit_event(LogEvent{

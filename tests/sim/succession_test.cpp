@@ -359,6 +359,42 @@ TEST(SuccessionTest, StandbyLetsThePrimaryStartTheNextStreamOfAPool) {
   }
 }
 
+// A network feed stops at 4 s. A standby on encoder 1 starts at `start_time`, and a primary on a file 1 s later.
+SuccessionResult simulate_next_stream(InputKind standby_kind, Duration start_time) {
+  return simulate_succession(
+      {{{.shutdown_time = 4s, .encoder = 2},
+        {.kind = kFile, .start_time = start_time + 1s},
+        {.kind = standby_kind, .start_time = start_time, .lag = start_time, .encoder = 1, .is_standby = true}},
+       start_time + 19s});
+}
+
+TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    const SuccessionResult result = simulate_next_stream(kind, 19s);
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+    EXPECT_EQ(sum_played_duration(result, 1), 0s) << result.log;
+  }
+}
+
+// Expected failure: the standby cannot tell this from a failure of the active publisher, and takes over at once.
+TEST(SuccessionTest, KnownIssueLiveStandbyPrecedesThePrimarySoonAfterAStreamWithoutAnEndMarker) {
+  const Duration played_duration = sum_played_duration(simulate_next_stream(kNetwork, 13s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 12s), "played_duration");
+}
+
+TEST(SuccessionTest, StandbyPublishesAllInputThatWaitedForAFailedPrimary) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    for (const Duration kill_time : {2000ms, 3000ms, 3500ms, 4000ms, 4400ms}) {
+      SCOPED_TRACE(fmt::format("kind={} kill_time={}", static_cast<int>(kind), kill_time / 1ms));
+      const PublisherPlan primary{.kind = kFile, .start_time = 1500ms, .kill_time = kill_time, .has_saved_epoch = true};
+      expect_whole_source(simulate_succession(
+          {.publishers = {{.kill_time = -3s}, primary, {.kind = kind, .start_time = 0s, .is_standby = true}},
+           .outage_start_time = -3s,
+           .outage_end_time = -2s}));
+    }
+  }
+}
+
 TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
   const SuccessionResult result = simulate_succession(
       {{{.start_time = 0s, .lag = 500ms}, {.start_time = -1s, .lag = -1s, .encoder = 1, .is_standby = true}}});
