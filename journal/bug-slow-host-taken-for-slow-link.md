@@ -1,22 +1,16 @@
-# A slow host was taken for a slow link
+# A seeder on a slow host underestimates its link (open)
 
-Found by the overload benchmark and the simulator's CPU model, both of which were then changed to avoid it.
+Found in a benchmark that slowed each send. Idle seeders then refuse viewers, and `status` shows too little capacity.
 
-**Symptom.** Idle seeders with a high cost per message advertised a fraction of their caps, and refused viewers.
+**Cause.** The uplink's rate follows from the gaps in a train of probes. If the host takes longer to send a probe than the
+link does, those gaps measure the host; see [capacity-estimator.md](capacity-estimator.md).
 
-**Cause.** The host spaced the probes of a train as evenly as a link does. Media leaves in bursts, so it is not limited to that rate.
+**What failed.** The driver reported the CPU time of sending each train, and a gap within 1.25 times that time set no limit. With a tc
+filter of 21,000 steps on every message, seeders with caps of 1 Gbit/s then offered 219 to 240 Mbit/s instead of 12 to 17.
 
-**Fix.** The driver reports the CPU time of sending each train. A gap within 1.25 times that time sets no limit. The thread's CPU
-time is used because a preemption after the last probe would lengthen the elapsed time, and hide a real link.
+An independent test of links, `slow_host_hides_slow_seeder_link.py`, showed that this also hid real links. Seeders with links of
+60 Mbit/s and about 150 us per message offered 180 Mbit/s and admitted a crowd. The 30 viewers that were playing skipped 543 of 955
+segments, against none before; loss reports did not protect them within 25 s. That is worse than refusals, so the change was reverted.
+A train that the host spaces gives only a lower bound of the link's rate. A fix must send it faster, or raise the estimate in steps.
 
-Real processes, four seeders with caps of 1 Gbit/s, one run each. Figures are the available rates in `status`, in Mbit/s.
-
-| fault | before | now |
-| --- | --- | --- |
-| A tc filter of 21,000 steps on every message | 12 to 17 | 219 to 240 |
-| One seeder behind an HTB class of 20 Mbit/s | 24 | 19 |
-
-**Cost.** Each train takes two clock readings and a system call of its own. A link that is faster than the host's lone messages
-is found only by the viewers' loss reports. The estimate behind a token bucket was not examined.
-
-**Test.** `SlowHostTest`.
+**Test.** `KnownIssueTest.SlowHostIsTakenForASlowLink`, an expected failure.

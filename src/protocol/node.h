@@ -36,9 +36,6 @@ class NodeOutput {
   // alive until their next call, so that a driver can batch bursts without touching reference counts.
   virtual void send_burst(const Burst& burst) = 0;
   virtual void emit_event(Event event) = 0;
-  // Sends any batched bursts. The difference of two results is the CPU time of the bursts in between, or 0 if the
-  // driver does not measure it.
-  virtual Duration flush_and_read_cpu_time() { return {}; }
 
   void send_message(const Endpoint& destination, ByteView message) { send_burst({destination, {}, message}); }
 };

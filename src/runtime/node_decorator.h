@@ -19,7 +19,6 @@ class NodeDecorator : public Node, public NodeOutput {
 
   void send_burst(const Burst& burst) override { output_.send_burst(burst); }
   void emit_event(Event event) override { output_.emit_event(std::move(event)); }
-  Duration flush_and_read_cpu_time() override { return output_.flush_and_read_cpu_time(); }
 
  private:
   NodeOutput& output_;

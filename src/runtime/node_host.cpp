@@ -123,11 +123,6 @@ void NodeHost::send_burst(const Burst& burst) {
   batches.send.add_burst(*socket_, burst);
 }
 
-Duration NodeHost::flush_and_read_cpu_time() {
-  flush_bursts();
-  return read_thread_cpu_time();
-}
-
 void NodeHost::send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
   if (socket_ && !send_segmented_message(*socket_, destination, datagrams, segment_size))
     ++statistics_.send_error_count;

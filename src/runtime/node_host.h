@@ -65,7 +65,6 @@ class NodeHost : public NodeOutput {
   [[nodiscard]] SocketStatistics get_socket_statistics() const;
 
   void send_burst(const Burst& burst) override;
-  Duration flush_and_read_cpu_time() override;
   void emit_event(Event event) override;
   // As in TunnelOutput.
   void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size);

@@ -118,16 +118,13 @@ void PacedOutput::queue_train(TimePoint send_time, std::vector<QueuedMessage> me
   train_send_time_ = send_time;
   train_ = std::move(messages);
   train_size_ = {};
-  train_cpu_time_ = {};
   for (const QueuedMessage& message : train_) train_size_ += compute_queued_size(message.payload);
 }
 
 void PacedOutput::flush_owner_messages(TimePoint now) {
   if (get_train_time() <= now) {
-    const Duration start_cpu_time = output_.flush_and_read_cpu_time();
     for (const QueuedMessage& message : std::exchange(train_, {}))
       send_burst(now, {message.destination, {}, message.payload}, 0);
-    train_cpu_time_ = output_.flush_and_read_cpu_time() - start_cpu_time;
   }
   for (; !owner_queue_.messages.empty() && get_message_time() <= now; owner_queue_.pop_message()) {
     const QueuedMessage& message = owner_queue_.messages.front();

@@ -57,8 +57,6 @@ class PacedOutput final : public TransportBudget {
   // Sends `messages` back to back, no earlier than `send_time` and before any further media. They replace a train that
   // is still queued, and are not sent while they exceed the size of a burst.
   void queue_train(TimePoint send_time, std::vector<QueuedMessage> messages);
-  // The CPU time that the host took to send the latest train, or 0 while that is queued.
-  [[nodiscard]] Duration get_train_cpu_time() const { return train_cpu_time_; }
 
   // Each sends as many queued messages as the rate allows.
   void flush_owner_messages(TimePoint now);
@@ -103,7 +101,6 @@ class PacedOutput final : public TransportBudget {
   std::vector<QueuedMessage> train_;
   DataSize train_size_;
   TimePoint train_send_time_;
-  Duration train_cpu_time_{};
 };
 
 }  // namespace braidcast

@@ -29,7 +29,6 @@ constexpr Duration kLossMemory = 10s;  // A link that drops 3% of its packets lo
 constexpr Duration kMediaPause = 30ms;
 constexpr int kMinPausedLossCount = 2;
 constexpr int kMaxPausedLossCount = 4;
-constexpr double kMaxHostGapRatio = 1.25;  // For the variation of the CPU time between the probes of a train.
 
 }  // namespace
 
@@ -44,7 +43,6 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
   std::erase(peers, peer);
   const Endpoint padding_peer = peers[random_.draw_index(peers.size())];
 
-  if (!trains_.empty()) trains_.back().cpu_time = output_.get_train_cpu_time();
   // A lost train may have overflowed the link's queue.
   const bool was_lost = !trains_.empty() && !trains_.back().is_complete();
   lost_count_ = was_lost ? lost_count_ + 1 : 0;
@@ -62,7 +60,6 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
   const DataSize size{
       std::max(std::min(estimator_.get_train_size(), max_size).bytes * size_percent / 100, kMinProbeSize.bytes * 2)};
   const int probe_count = std::max(2, static_cast<int>(std::ceil(size / kMaxIpPacketSize)));
-  train.probe_count = probe_count;
   // Equal sizes: a queue that drops one probe then drops the last too, and other links delay all of them alike.
   const std::size_t padding_size = size.bytes / probe_count - kMinProbeSize.bytes;
   std::vector<QueuedMessage> messages;
@@ -90,11 +87,7 @@ void UplinkProber::receive_probe(TimePoint now, const Datagram& datagram, const 
   (probe.id == train->id ? first_time : last_time) = probe.arrival_time;
   if (!first_time || !last_time || std::exchange(sampled_peer_, train->peer) == train->peer) return;
   ++sample_count_;
-  // Probes that arrive as fast as the host sent them have not waited for the link.
-  const Duration cpu_time = &*train == &trains_.back() ? output_.get_train_cpu_time() : train->cpu_time;
-  const Duration host_gap = cpu_time * (train->probe_count - 1) / train->probe_count;
-  const Duration gap = *last_time - *first_time;
-  estimator_.add_sample(train->size, gap > scale_duration(host_gap, kMaxHostGapRatio) ? gap : 0us);
+  estimator_.add_sample(train->size, *last_time - *first_time);
   const Duration interval = std::max(kMinInterval, kMinProbeSize * 4 / (get_rate() * kTrainShare));
   schedule_train(estimator_.is_confirmed() ? now + interval : now);
 }

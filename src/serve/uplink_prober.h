@@ -42,8 +42,6 @@ class UplinkProber {
     std::uint64_t id = 0;  // Of its first probe. The last has the next one.
     DataSize size;         // Without the first probe.
     std::array<std::optional<TimePoint>, 2> arrival_times;
-    int probe_count = 0;
-    Duration cpu_time{};  // That of sending all of them. It is set when the next train is queued.
 
     [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
   };

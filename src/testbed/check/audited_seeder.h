@@ -28,7 +28,6 @@ class AuditedSeeder : public Node, private NodeOutput {
 
   void send_burst(const Burst& burst) override;
   void emit_event(Event event) override;
-  Duration flush_and_read_cpu_time() override { return output_.flush_and_read_cpu_time(); }
 
   NodeOutput& output_;
   TimePoint now_{};

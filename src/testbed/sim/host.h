@@ -52,7 +52,6 @@ class Host : protected NodeOutput {
 
  private:
   void send_burst(const Burst& burst) final;
-  Duration flush_and_read_cpu_time() final { return loop_ ? loop_->get_total_send_cost() : Duration{}; }
   void emit_event(Event event) final;
 
   [[nodiscard]] LinkTime get_next_timer_time() const {

@@ -39,10 +39,6 @@ class ServerLoop {
   [[nodiscard]] CpuModel& get_cpu() { return cpu_; }
   [[nodiscard]] const CpuModel& get_cpu() const { return cpu_; }
   [[nodiscard]] const LoopCounters& get_counters() const { return counters_; }
-  // Of the messages without media, on a whole core.
-  [[nodiscard]] Duration get_total_send_cost() const {
-    return from_seconds(static_cast<double>(counters_.lone_message_count) * costs_.send_us * 1e-6);
-  }
 
  private:
   CpuModel cpu_;
