@@ -5,12 +5,25 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdint>
 #include <fstream>
 #include <limits>
 #include <string>
 #include <utility>
 
 namespace braidcast {
+
+std::optional<Duration> read_run_queue_delay() {
+  std::ifstream statistics("/proc/thread-self/schedstat");
+  return parse_run_queue_delay(statistics);
+}
+
+std::optional<Duration> parse_run_queue_delay(std::istream& statistics) {
+  std::int64_t running_ns = 0;
+  std::int64_t delay_ns = 0;
+  if (!(statistics >> running_ns >> delay_ns)) return std::nullopt;
+  return std::chrono::duration_cast<Duration>(std::chrono::nanoseconds(delay_ns));
+}
 
 Duration CoreMonitor::read_busy_time(TimePoint now) {
   cpu_set_t cores;

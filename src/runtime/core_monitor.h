@@ -4,10 +4,16 @@
 #include <sched.h>
 
 #include <istream>
+#include <optional>
 
 #include "common/time.h"
 
 namespace braidcast {
+
+// Returns ThreadTimes::run_queue_delay for the calling thread.
+std::optional<Duration> read_run_queue_delay();
+// The same for `statistics` in the format of /proc/thread-self/schedstat.
+std::optional<Duration> parse_run_queue_delay(std::istream& statistics);
 
 class CoreMonitor {
  public:

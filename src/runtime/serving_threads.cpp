@@ -47,8 +47,8 @@ class ServingThreads::BudgetTimer {
   BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index)
       : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
           host_.call_node([this](TimePoint now) {
-            server_.record_thread_times(
-                now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(), core_monitor_.read_busy_time(now)});
+            server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(),
+                                              core_monitor_.read_busy_time(now), read_run_queue_delay()});
             server_.set_unix_time_offset(now, read_unix_time_offset());
             update_budget(now);
           });

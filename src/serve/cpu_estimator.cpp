@@ -60,6 +60,10 @@ bool CpuEstimator::update_estimate(TimePoint now, const ThreadTimes& times, Data
                       committed_rate,   std::exchange(setup_size_, {}) / interval};
   samples_.front().core_busy_fraction =
       to_seconds(times.all_cores_busy - start_times.all_cores_busy) / to_seconds(interval);
+  samples_.front().run_queue_fraction =
+      times.run_queue_delay && start_times.run_queue_delay
+          ? to_seconds(*times.run_queue_delay - *start_times.run_queue_delay) / to_seconds(interval)
+          : 1;
 
   // Viewers take a delay for a failure and ask for more, which is no real demand.
   demand_ = is_late ? std::min(demand_, committed_rate) : samples_[2].committed_rate;
@@ -109,6 +113,12 @@ void CpuEstimator::update_core_utilization() {
   core_utilization_ = mean.core_busy_fraction > kMaxCoreUtilization && !has_recent_delay()
                           ? 0
                           : std::min(mean.core_busy_fraction, mean.running_fraction * kMaxThreadsPerCore);
+  // Competitors of equal priority with utilization u delay the thread by at least u times its running time. Any further
+  // load is that of processes that it preempts.
+  if (mean.running_fraction > 0) {
+    core_utilization_ =
+        std::min(core_utilization_, mean.running_fraction + mean.run_queue_fraction / mean.running_fraction);
+  }
   if (core_utilization_ < utilization_ + kBaseUtilization) core_utilization_ = 0;
 }
 
@@ -151,6 +161,7 @@ CpuEstimator::Sample CpuEstimator::compute_mean(int sample_count) const {
     mean.busy_fraction += sample.busy_fraction / sample_count;
     mean.idle_fraction += sample.idle_fraction / sample_count;
     mean.core_busy_fraction += sample.core_busy_fraction / sample_count;
+    mean.run_queue_fraction += sample.run_queue_fraction / sample_count;
     mean.setup_rate += sample.setup_rate / static_cast<double>(sample_count);
     mean.send_rate += sample.send_rate / static_cast<double>(sample_count);
     mean.committed_rate += sample.committed_rate / static_cast<double>(sample_count);

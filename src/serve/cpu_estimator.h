@@ -13,6 +13,7 @@ struct ThreadTimes {
   Duration running{};
   Duration idle{};            // It had nothing to do.
   Duration all_cores_busy{};  // Some thread, perhaps this one, ran on each core that it may use.
+  std::optional<Duration> run_queue_delay = std::nullopt;  // It was runnable without a core. Unset if not measured.
 };
 
 class CpuEstimator {
@@ -61,6 +62,7 @@ class CpuEstimator {
     DataRate committed_rate;
     DataRate setup_rate;
     double core_busy_fraction = 0;
+    double run_queue_fraction = 0;  // 1 if ThreadTimes::run_queue_delay is unset.
   };
 
   void update_capacity();

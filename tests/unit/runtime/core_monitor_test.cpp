@@ -34,5 +34,12 @@ TEST(CoreMonitorTest, ProcessWithAPositiveNiceValueIsNoLoad) { EXPECT_EQ(measure
 
 TEST(CoreMonitorTest, UnlistedCoreIsNoLoad) { EXPECT_EQ(measure_busy_fraction({3}), 0); }
 
+TEST(CoreMonitorTest, RunQueueDelayIsTheSecondFieldOfSchedstat) {
+  std::istringstream statistics("211165000 107620000 2\n");
+  EXPECT_EQ(parse_run_queue_delay(statistics), 107620us);
+  std::istringstream empty_statistics;
+  EXPECT_FALSE(parse_run_queue_delay(empty_statistics));
+}
+
 }  // namespace
 }  // namespace braidcast

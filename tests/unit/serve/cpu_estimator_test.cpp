@@ -49,6 +49,20 @@ TEST_F(CpuEstimatorTest, ReportsTheUtilizationOfASharedCoreWithoutLoweringTheCap
   EXPECT_GT(get_capacity_mbps(), 4000);
 }
 
+TEST_F(CpuEstimatorTest, RunQueueDelayLimitsTheLoadOfOtherProcesses) {
+  core_busy_fraction = 0.88;
+  Duration total_delay{};
+  const auto measure_utilization = [&](Duration delay_per_sample) {
+    for (int sample_index = 0; sample_index < 30; ++sample_index) {
+      times.run_queue_delay = total_delay += delay_per_sample;
+      run_thread(100ms, 0.1, 0.9 - to_seconds(delay_per_sample) / 0.1, 700);
+    }
+    return estimator.get_utilization();
+  };
+  EXPECT_NEAR(measure_utilization(3500us), 0.45, 0.01);  // As measured beside a SCHED_IDLE process.
+  EXPECT_NEAR(measure_utilization(15ms), 0.88, 0.01);    // The same process with the default priority.
+}
+
 TEST_F(CpuEstimatorTest, FullCoreCountsOnlyIfItDelaysTheThread) {
   core_busy_fraction = 1;
   run_thread(2s, 0.12, 0.86, 700);
