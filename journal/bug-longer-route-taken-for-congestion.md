@@ -33,6 +33,9 @@ have risen too, because busy seeders' batches passed the first version. The trou
 can therefore pass for a route. Two more faults showed behind short queues. A change was dated by the window that proved it,
 which could be after the false verdict. And a path that the verdict starved had too few samples for 12 s; it now follows the others.
 
+**Open.** Without tail loss, a standing queue that varies as jitter does passes for a route. So does one that grows by 8 ms a second
+under 30 ms of jitter. `RouteChangeTest.KnownIssue*` show both in the estimator; the effect on other flows was not measured.
+
 With mixed caps, `needs_trains` depends on the last burst's sender. Deciding by all senders gained nothing, with 4 skips of 12,516
 against 2, so that is unchanged.
 

@@ -25,7 +25,8 @@ The comparison precedes a last change, which exempts a window that spans an outa
 | `PacedLinkTest` at 2 s | 30 | 3 to 2 | 3 to 2 | 8 to 6 |
 | `queue_depths`, 25 s at scale 0.3 | 12 | 4 to 0 | none | 4 to 0 |
 
-**Cost.** A viewer with long loss runs and few rounds or a narrow link sends up to four times as many requests.
+**Cost.** A viewer with long loss runs and few rounds or a narrow link sends up to four times as many requests,
+[unless its uplink is narrow](bug-request-copies-congest-narrow-uplink.md).
 
 **What remains.**
 - Small caps: eight senders deliver about 6 Mbit/s, and several large segments in succession need as much.

@@ -55,6 +55,11 @@ Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_d
   return queue_delay - detect_route_change(now);
 }
 
+void PathEstimates::add_request_delay(TimePoint now, std::uint32_t delay_us) {
+  request_queue_delay_ = uplink_delay_.add_sample(now, delay_us);
+  max_request_queue_delay_ = std::max(max_request_queue_delay_, request_queue_delay_);
+}
+
 // A download fills only the downlink's queue, whose delay then varies. A lasting delay is therefore the route's if it
 // is constant, or as far as the requests have it too. One beyond the round trip is a step of a clock.
 Duration PathEstimates::detect_route_change(TimePoint now) {

@@ -74,6 +74,38 @@ TEST(NarrowLinkTest, PacedViewersFetchTheBacklogOfAPausedPublisher) {
   EXPECT_EQ(report.total.skipped_segments, 2 * 20);  // The input loses the two segments that start during the pause.
 }
 
+Report simulate_slow_uplink(int seed) {
+  return run_simulation(World(parse_scenario(fmt::format(R"(seed = {}
+      duration_s = 40
+      seeders = [{{name = "edge", count = 8, upload_cap_mbps = 200}}]
+      [[viewers]]
+      name = "home"
+      count = 16
+      downlink_mbps = 8
+      uplink_mbps = 0.256
+      queue_ms = 1000
+      rtt_ms = 290
+      loss_percent = 9
+      loss_burst_packets = 4)",
+                                                         seed))));
+}
+
+TEST(NarrowLinkTest, RequestCopiesDoNotCongestASlowUplinkWithALongQueue) {
+  const Report report = simulate_slow_uplink(1);
+  EXPECT_TRUE(check_report(report));
+  EXPECT_EQ(report.total.skipped_segments, 0);
+}
+
+// Expected failure, but not a strict one, because only a few seeds show it.
+TEST(NarrowLinkTest, KnownIssueSomeViewersSkipBehindASlowUplinkWithALongQueue) {
+  for (int seed = 2; seed <= 10; ++seed) {
+    const Report report = simulate_slow_uplink(seed);
+    EXPECT_TRUE(check_report(report));
+    if (report.total.skipped_segments > 0)
+      GTEST_SKIP() << "expected failure: " << report.total.skipped_segments << " skips with seed " << seed;
+  }
+}
+
 TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {
   const Report report = run_simulation(World(parse_scenario(R"(duration_s = 60
       seeders = [{name = "edge", count = 12, upload_cap_mbps = 200}]

@@ -10,6 +10,12 @@ namespace braidcast {
 namespace {
 
 constexpr int kMaxRequestCopyCount = 12;  // 10% loss in runs of four takes them all once in 240 times.
+// Copies can congest an uplink, whose delay then leaves all requests few rounds. So it carries fewer if it has ever
+// queued a request for longer than jitter explains, and fewer still while its queue is long.
+constexpr Duration kNarrowUplinkDelay = 30ms;
+constexpr int kNarrowUplinkCopyCount = 6;
+constexpr Duration kCongestedUplinkDelay = 100ms;
+constexpr int kCongestedUplinkCopyCount = 2;
 constexpr int kCpuBacklogCopyCount = 3;
 constexpr Duration kLongPoolDelay = 1100ms;
 // Of a segment's size: the most that a batch and its copies may request, and the same in a saturated pool.
@@ -26,6 +32,18 @@ constexpr Duration kOutageDuration = 2500ms;  // Of the home link. A segment tha
 // On a narrow link, copies delay the next segment. A batch gets those that this risk needs, or this many packets.
 constexpr double kNarrowLinkRisk = 1e-3;
 constexpr int kNegligiblePacketCount = 16;
+
+bool is_uplink_narrow(const FetchState& state) {
+  return std::ranges::any_of(state.paths, [](const auto& path) {
+    return path->get_estimates().get_max_request_queue_delay() > kNarrowUplinkDelay;
+  });
+}
+
+bool is_uplink_congested(const FetchState& state) {
+  return std::ranges::any_of(state.senders, [](const auto& path) {
+    return path->get_estimates().get_request_queue_delay() > kCongestedUplinkDelay;
+  });
+}
 
 int compute_narrow_link_copy_count(const FetchState& state, int packet_count) {
   // The copies of one packet are `packet_count` packets apart. This is their loss in a two-state Markov chain.
@@ -84,9 +102,13 @@ int compute_request_copy_count(const FetchState& state, int round_count) {
   // The client cannot measure the uplink's loss quickly, and presumes that it equals the downlink's random loss. Copies
   // follow each other, so one run of losses may take them all; that is worth allowing for only in the last rounds.
   const double loss = std::min(state.link.get_loss(), kMaxRandomLoss);
-  const double copy_loss = round_count <= kScarceRoundCount ? state.link.get_run_loss() : loss;
+  const bool is_narrow = is_uplink_narrow(state);
+  const double copy_loss = round_count <= (is_narrow ? 1 : kScarceRoundCount) ? state.link.get_run_loss() : loss;
+  const int max_copy_count = is_uplink_congested(state) ? kCongestedUplinkCopyCount
+                             : is_narrow                ? kNarrowUplinkCopyCount
+                                                        : kMaxRequestCopyCount;
   int copy_count = 1;
-  for (double probability = loss; probability > risk && copy_count < kMaxRequestCopyCount; probability *= copy_loss)
+  for (double probability = loss; probability > risk && copy_count < max_copy_count; probability *= copy_loss)
     ++copy_count;
   return copy_count;
 }

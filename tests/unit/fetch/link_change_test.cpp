@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/random.h"
@@ -48,6 +49,18 @@ TEST_F(RouteChangeTest, VaryingDelayOfAnOverflowingDownlinkIsAQueue) {
 }
 
 TEST_F(RouteChangeTest, GrowingDelayOfTheDownlinkIsAQueue) { EXPECT_GT(add_delays(140ms, 20ms, 1ms, 2ms), 120ms); }
+
+// Expected failure: these are the samples of ConstantDelayUnderJitterIsTheRoutes, so the queue passes for a route.
+TEST_F(RouteChangeTest, KnownIssueStandingQueueWithoutTailLossPassesForARoute) {
+  const Duration queue_delay = add_delays(140ms, 20ms, 30ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(queue_delay, 120ms), "queue_delay");
+}
+
+// Expected failure: within one window, a growth of 8 ms per second is less than the jitter.
+TEST_F(RouteChangeTest, KnownIssueGrowingQueueUnderJitterPassesForARoute) {
+  const Duration queue_delay = add_delays(140ms, 20ms, 30ms, 2ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(queue_delay, 120ms), "queue_delay");
+}
 
 TEST_F(RouteChangeTest, ChangeDatesFromTheFirstDelayedSample) {
   const TimePoint change_time = now;

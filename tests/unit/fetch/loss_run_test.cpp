@@ -34,6 +34,18 @@ TEST_F(LossRunTest, RequestCopiesOutlastARunWhileRoundsAreScarce) {
   EXPECT_EQ(compute_request_copy_count(state, kSufficientRoundCount + 1), 1);
 }
 
+TEST_F(LossRunTest, QueueOfTheUplinkLimitsRequestCopies) {
+  PathEstimates& estimates = state.paths.front()->get_estimates();
+  estimates.add_request_delay(now, 150'000);
+  estimates.add_request_delay(now, 175'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 12);
+  estimates.add_request_delay(now, 300'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 2);
+  estimates.add_request_delay(now, 150'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 6);
+  EXPECT_EQ(compute_request_copy_count(state, 2), 3);
+}
+
 TEST_F(LossRunTest, CopiesOfALongRepairBatchCountAsIndependent) {
   Download download(1);
   download.deadline = now + 400ms;
