@@ -10,3 +10,7 @@ for viewers, who then lacked the first 2 s.
 **Cost.** The stream begins up to 5.3 s late and then catches up.
 
 **Test.** `SuccessionTest.StandbyPublishesAllInputThatWaitedForAFailedPrimary`.
+
+**Still open.** An independent test of this fix found two regressions, for which no fix has been tried. After a wait of over
+3 s, the first segments play late (`standby_wait_delays_live_feed`). After one of 2 to 3 s, the first is skipped
+(`standby_wait_skips_first_segment`). The change stays, because a fallback that replaces the program is worse.

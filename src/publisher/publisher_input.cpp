@@ -152,7 +152,9 @@ void Publisher::finish_if_done(TimePoint now) {
     event.error =
         fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
                     sequencer_.get_discarded_size());
-  } else if (input_config_.is_input_finite && event.error.empty() && delivery_monitor.get_late_size() > 0) {
+  } else if (input_config_.is_input_finite && event.error.empty() && delivery_monitor.get_late_size() > 0 &&
+             !handover_.is_shutting_down()) {
+    // A requested stop fails only for a certain loss, since viewers may have played the late segments.
     event.error =
         fmt::format("at least {} bytes of the input reached the seeders too late for viewers to fetch them reliably",
                     delivery_monitor.get_late_size());
