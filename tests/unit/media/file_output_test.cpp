@@ -168,14 +168,14 @@ struct StalledRecording : RecordingFile {
 
   int write_segment(const PlayerSegment& segment) override {
     if (resumption.valid()) {
-      stall.set_value();
+      stall.set_value(gettid());
       resumption.get();
     }
     return RecordingFile::write_segment(segment);
   }
 
   std::future<void> resumption;
-  std::promise<void> stall;
+  std::promise<pid_t> stall;
   std::promise<void> destruction;  // Its future is ready when it is destroyed.
 };
 
@@ -183,15 +183,17 @@ TEST_F(FileOutputTest, NeitherEventsNorTheExitWaitForAStalledDisk) {
   const TemporaryPath file;
   std::promise<void> resumption;
   auto target = std::make_unique<StalledRecording>(file.path, resumption.get_future());
-  const std::future<void> stall = target->stall.get_future();
+  std::future<pid_t> stall = target->stall.get_future();
   const std::future<void> destruction = target->destruction.get_future();
   output.emplace(std::move(target), "", FileOutput::Handlers{});
   EXPECT_TRUE(output->write_segment(make_numbered_segment(1)));
-  stall.wait();
+  const std::string thread_path = fmt::format("/proc/self/task/{}", stall.get());
   EXPECT_EQ(output->drop_stalled_segments(0s), 0);
   output.reset();
   resumption.set_value();
   destruction.wait();
+  // The exit of the detached thread would race with OpenSSL's cleanup at the exit of the process.
+  while (std::filesystem::exists(thread_path)) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(read_file_bytes(file.path), Bytes{});
 }
 
