@@ -10,8 +10,10 @@ segment number would not do, because some players keep this count in 32 bits.
 
 The next stream likewise starts above the count of the previous one, whatever its publisher's clock says.
 
-**Still open.** After a restart of all servers with an earlier clock, nobody knows the previous count
-(`discontinuity_sequence_decreases_after_full_restart`). The saved epoch bounds only the count at that epoch's start. A
-fix needs the publisher to save a bound every few seconds, which has not been tried.
+After a restart of all or most servers with an earlier clock, nobody knew the previous count
+(`discontinuity_sequence_decreases_after_full_restart`, `discontinuity_sequence_decreases_after_partial_restart`). The saved epoch bounds only
+the count at that epoch's start. Every publisher, a standby too, now saves a bound that leads the count by 2 to 12, and starts a new timeline there.
 
-**Test.** `StreamHubTest.StartsBothSequenceNumbersFromTheStream`, and `GroupPositionTest`, with an expected failure.
+**Cost.** One small file is replaced about every 20 s. A publisher with an empty state directory still has only its clock.
+
+**Test.** `StreamHubTest.StartsBothSequenceNumbersFromTheStream`, `GroupPositionTest` and `SavedDiscontinuityCountTest`.

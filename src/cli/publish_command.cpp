@@ -30,6 +30,9 @@ int run_publish_command(const PublishOptions& options) {
   EpochFile epoch_file(state_directory, public_key);
   config.saved_epoch = epoch_file.load_epoch();
   config.save_epoch = std::bind_front(&EpochFile::save_epoch, &epoch_file);
+  EpochFile discontinuity_file(state_directory, public_key, "discontinuity-count", UINT32_MAX);
+  config.saved_discontinuity_count = static_cast<std::uint32_t>(discontinuity_file.load_epoch());
+  config.save_discontinuity_count = std::bind_front(&EpochFile::save_epoch, &discontinuity_file);
   RevocationFile revocation_file(state_directory, public_key);
   config.revocation_storage = &revocation_file;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);

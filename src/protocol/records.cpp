@@ -48,9 +48,11 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
 
 }  // namespace
 
-GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit) {
+GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit,
+                                     std::uint32_t min_discontinuity_count) {
   const SegmentDescriptor& descriptor = commit.descriptor;
   GroupPosition first_group = make_first_group(descriptor.segment, descriptor.ingest_time);
+  first_group.discontinuity_count = std::max(first_group.discontinuity_count, min_discontinuity_count);
   if (!previous) return first_group;
   if (descriptor.timeline != previous->descriptor.timeline) {
     // The previous publisher's clock may have been ahead.

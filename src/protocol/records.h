@@ -74,8 +74,10 @@ struct MemberRecord {
   bool operator==(const MemberRecord&) const = default;
 };
 
-// Returns the `group` of `commit`, from the last commit before it, if the publisher knows one.
-GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit);
+// Returns the `group` of `commit`, from the last commit before it, if the publisher knows one. A new timeline starts
+// with at least `min_discontinuity_count`.
+GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit,
+                                     std::uint32_t min_discontinuity_count = 0);
 // The same for its `history`.
 StreamHistory compute_stream_history(const std::optional<Commit>& previous, const Commit& commit);
 

@@ -30,6 +30,9 @@ constexpr Duration kMaxTakeoverRetryDelay = 240s;
 constexpr SegmentNumber kMaxEpochJitter = 100'000;
 // The numbers left to a predecessor that is cut off and still active: two days of segments.
 constexpr SegmentNumber kEpochStride = 180'000;
+// How far the saved discontinuity count leads that of the stream. The minimum leaves time for the write.
+constexpr std::uint32_t kMinDiscontinuityMargin = 2;
+constexpr std::uint32_t kMaxDiscontinuityMargin = 12;
 
 }  // namespace
 
@@ -55,7 +58,7 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
       commit && (!newest_commit_ || commit->descriptor.segment > newest_commit_->descriptor.segment) &&
       verify_record(*commit, verifier_)) {
     raise_epoch(commit->descriptor.epoch);
-    newest_commit_ = commit;
+    set_newest_commit(*commit);
   }
   // The seeders that have only just learned of that epoch may be the first to report it.
   is_rival_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
@@ -201,8 +204,15 @@ void EpochController::raise_epoch(SegmentNumber epoch) {
   save_number(epoch);
 }
 
-void EpochController::record_commit(const Commit& commit) {
+void EpochController::set_newest_commit(const Commit& commit) {
   newest_commit_ = commit;
+  const std::uint32_t count = compute_max_discontinuity_count(commit.group, commit.get_end_position());
+  if (count + kMinDiscontinuityMargin >= saved_discontinuity_count_ && config_.save_discontinuity_count)
+    config_.save_discontinuity_count(saved_discontinuity_count_ = count + kMaxDiscontinuityMargin);
+}
+
+void EpochController::record_commit(const Commit& commit) {
+  set_newest_commit(commit);
   if (commit.descriptor.segment > saved_number_ + kEpochStride / 2) save_number(commit.descriptor.segment);
 }
 

@@ -14,6 +14,7 @@ struct EpochConfig {
   std::uint64_t random_seed = 0;
   SegmentNumber saved_epoch = 0;
   std::function<void(SegmentNumber)> save_epoch;
+  std::function<void(std::uint32_t)> save_discontinuity_count;
 };
 
 struct InputState {
@@ -83,6 +84,7 @@ class EpochController {
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
+  void set_newest_commit(const Commit& commit);
   void raise_epoch(SegmentNumber epoch);
   void begin_epoch(StreamTime stream_time, SegmentNumber previous_segment);
   // Whether half of the voters report at least `activity`.
@@ -95,6 +97,7 @@ class EpochController {
   Random random_;
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber saved_number_ = config_.saved_epoch;
+  std::uint32_t saved_discontinuity_count_ = 0;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
   SegmentNumber named_segment_ = 0;             // The newest predecessor in an epoch record.

@@ -59,9 +59,10 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
       uplink_(control_key_, config.upload_cap, delivery_meter_, server_, registry_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
       epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
-                         config.saved_epoch, config.save_epoch},
+                         config.saved_epoch, config.save_epoch, config.save_discontinuity_count},
                         signer_, registry_),
-      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_, output),
+      pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_,
+                config.saved_discontinuity_count, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
               sequencer_.get_locator()) {}
 

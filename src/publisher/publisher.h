@@ -29,6 +29,9 @@ struct PublisherConfig {
   // The epoch that an earlier process has saved. Its own epochs are higher, whatever the wall clock says.
   SegmentNumber saved_epoch = 0;
   std::function<void(SegmentNumber)> save_epoch;  // Optional. Called when it learns of a higher epoch or begins one.
+  // The same for a bound on the discontinuity counts of all HLS playlists. A new timeline starts at or above it.
+  std::uint32_t saved_discontinuity_count = 0;
+  std::function<void(std::uint32_t)> save_discontinuity_count;  // Optional. Called about every 20 s.
 };
 
 struct PublisherStatistics {

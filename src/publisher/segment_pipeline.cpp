@@ -20,11 +20,12 @@ Salt derive_salt(const Secret& entropy, SegmentNumber segment) {
 }  // namespace
 
 SegmentPipeline::SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy,
-                                 Duration clock_offset, NodeOutput& output)
+                                 Duration clock_offset, std::uint32_t min_discontinuity_count, NodeOutput& output)
     : signer_(signer),
       content_secret_(content_secret),
       entropy_(entropy),
       clock_offset_(clock_offset),
+      min_discontinuity_count_(min_discontinuity_count),
       output_(output) {}
 
 void SegmentPipeline::begin_epoch(TimePoint now, const EpochRecord& record) {
@@ -99,7 +100,7 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
   // The segment before it may have been discarded.
   if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
-  pending.commit.group = compute_group_position(previous_commit_, pending.commit);
+  pending.commit.group = compute_group_position(previous_commit_, pending.commit, min_discontinuity_count_);
   pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
   pending.commit.history.input_origin = input_origin_;
   sign_record(pending.commit, signer_);

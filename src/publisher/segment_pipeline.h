@@ -14,7 +14,7 @@ class SegmentPipeline {
  public:
   // `signer` and `output` must outlive the pipeline. `clock_offset` is stream time minus the node's time.
   SegmentPipeline(const Signer& signer, const Secret& content_secret, const Secret& entropy, Duration clock_offset,
-                  NodeOutput& output);
+                  std::uint32_t min_discontinuity_count, NodeOutput& output);
 
   void begin_epoch(TimePoint now, const EpochRecord& record);
   void discard_unpublished_segments();
@@ -66,6 +66,7 @@ class SegmentPipeline {
   Secret content_secret_;
   Secret entropy_;
   Duration clock_offset_;
+  std::uint32_t min_discontinuity_count_;
   NodeOutput& output_;
 
   EpochRecord epoch_record_;

@@ -11,18 +11,19 @@
 
 namespace braidcast {
 
-EpochFile::EpochFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key)
-    : path_(absolute(directory / fmt::format("epoch-{}.txt", compute_key_fingerprint(publisher_public_key)))),
+EpochFile::EpochFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key, std::string name,
+                     SegmentNumber limit)
+    : name_(std::move(name)),
+      limit_(limit),
+      path_(absolute(directory / fmt::format("{}-{}.txt", name_, compute_key_fingerprint(publisher_public_key)))),
       thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
 
 SegmentNumber EpochFile::load_epoch() const {
-  constexpr SegmentNumber kMaxEpoch = SegmentNumber{1} << 53;  // JavaScript represents numbers up to this exactly.
   std::ifstream file(path_);
   if (!file.is_open() && errno == ENOENT) return 0;
   std::string word;
   SegmentNumber epoch = 0;
-  if (file >> word && absl::SimpleAtoi(absl::StripPrefix(word, "\xEF\xBB\xBF"), &epoch) && epoch < kMaxEpoch)
-    return epoch;
+  if (file >> word && absl::SimpleAtoi(absl::StripPrefix(word, "\xEF\xBB\xBF"), &epoch) && epoch < limit_) return epoch;
   log_warning("ignoring {}; expected a readable file with a segment number", path_.string());
   return 0;
 }
@@ -34,15 +35,19 @@ void EpochFile::save_epoch(SegmentNumber epoch) {
 }
 
 void EpochFile::run_thread(const std::stop_token& stop) {
+  bool has_failed = false;
   std::unique_lock lock(mutex_);
   while (change_.wait(lock, stop, [&] { return unsaved_epoch_ != 0; })) {
     const SegmentNumber epoch = std::exchange(unsaved_epoch_, 0);
     lock.unlock();
     try {
       if (epoch > load_epoch()) write_epoch(epoch);  // A standby may share the file.
+      has_failed = false;
     } catch (const std::exception& error) {
-      log_warning("cannot save the epoch to {}: {}; expected a writable --state-directory", path_.string(),
-                  error.what());
+      if (!std::exchange(has_failed, true)) {
+        log_warning("cannot save the {} to {}: {}; expected a writable --state-directory", name_, path_.string(),
+                    error.what());
+      }
     }
     lock.lock();
   }

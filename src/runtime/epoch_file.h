@@ -14,7 +14,11 @@ namespace braidcast {
 // on it.
 class EpochFile {
  public:
-  EpochFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key);
+  static constexpr SegmentNumber kMaxEpoch = SegmentNumber{1} << 53;  // JavaScript's limit for exact integers.
+
+  // With another `name`, it keeps another number that must never decrease. A value of `limit` or more is damaged.
+  EpochFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key, std::string name = "epoch",
+            SegmentNumber limit = kMaxEpoch);
 
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber load_epoch() const;
@@ -24,6 +28,8 @@ class EpochFile {
   void run_thread(const std::stop_token& stop);
   void write_epoch(SegmentNumber epoch) const;
 
+  std::string name_;
+  SegmentNumber limit_;
   std::filesystem::path path_;
   std::mutex mutex_;  // For the next two.
   std::condition_variable_any change_;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/records.h"
@@ -31,13 +30,6 @@ TEST(GroupPositionTest, NextStreamKeepsTheDiscontinuityCountDespiteAnEarlierCloc
   previous.descriptor.position = 100s;
   EXPECT_GT(make_first_commit(1000, 9500s, previous).group.discontinuity_count, 10'050);
   EXPECT_EQ(make_first_commit(1000, 10'200s, previous).group.discontinuity_count, 10'200);
-}
-
-// Expected failure: after a restart of all servers, only the clock bounds the earlier count.
-TEST(GroupPositionTest, KnownIssueDiscontinuityCountDecreasesAfterAFullRestartWithAnEarlierClock) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(make_first_commit(1000, 9500s).group.discontinuity_count,
-                                    make_first_commit(1, 10'000s).group.discontinuity_count),
-                          "9500");
 }
 
 }  // namespace
