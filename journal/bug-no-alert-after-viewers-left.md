@@ -12,6 +12,8 @@ the seeder's own probes see that loss.
 On real processes, the stream `abandoned` of tests/e2e/check_alerts.py. No viewer that had left returned within 225 s of
 the repair, so the alert kept firing: see bug-viewers-never-return-to-repaired-seeder.md.
 
-**Still open.** When viewers retry a link that is still lossy, one alert ends before the other fires again. In one of
-five runs at 8% loss, neither fired for about 20 s. Its expected failure is
-`test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder`, on synthetic series: a retry of 5 s silences both for 25 s.
+**The alerts lapsed during a retry.** A viewer that retried the link for 5 s ended the alert, and too soon to raise the
+other: in one of five runs at 8% loss, neither fired for about 20 s. While one fires, both now use the lowest connection
+count of the last 15 s or two samples, so they end that much later after a repair. Using that minimum always would let one
+low sample start an alert, and `keep_firing_for` makes a Prometheus before 2.42 refuse the file. Test:
+`test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder`, of whose 18 cases 9 failed before.

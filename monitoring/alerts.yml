@@ -51,6 +51,15 @@ groups:
           * on (stream) group_left ()
           (sum by (stream) (braidcast_seeder_viewer_connections)
            / sum by (stream) (braidcast_server_capacity_bytes_per_second and braidcast_seeder_viewer_connections))
+      # Viewers retry a seeder that they have left, which must not end its alert. While one fires, this is the lowest
+      # count of the last 15 s, or of the last two samples. Otherwise it is the current count.
+      - record: instance:braidcast_persistent_connections:count
+        expr: >-
+          (min_over_time(braidcast_seeder_viewer_connections[15s])
+           and count_over_time(braidcast_seeder_viewer_connections[15s]) > 1
+           or braidcast_seeder_viewer_connections - clamp_min(idelta(braidcast_seeder_viewer_connections[5m]), 0))
+          and on (instance) ALERTS{alertname=~"BraidcastSeeder(LinkLossy|Unreachable)", alertstate="firing"}
+          or braidcast_seeder_viewer_connections
 
       - alert: BraidcastInputLost
         expr: braidcast_publisher_input_present == 0
@@ -111,10 +120,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Under half of the audience of the last 5 minutes is playing
-      # A waiting viewer retries at least every 6 s. A single refusal leaves the range before the alert fires.
+      # A waiting viewer retries at least every 6 s. A single refusal leaves the range before the alert fires, except at
+      # long scrape intervals, so it also takes more refusals than those of a 15 s wait.
       - alert: BraidcastViewersRefused
         expr: >-
           sum by (stream) (instance:braidcast_seeder_refused_retries:rate15s) > 0
+          and sum by (stream) (braidcast_seeder_refused_retries_total
+                               - min_over_time(braidcast_seeder_refused_retries_total[5m])) > 3
           or sum by (stream) (instance:braidcast_seeder_shed_connections:rate30s) > 0
         for: 15s
         labels: {severity: critical}
@@ -139,7 +151,7 @@ groups:
            or braidcast_seeder_reported_excess_loss_ratio) > 0.02
           or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
           and braidcast_seeder_probe_loss == 1
-          and braidcast_seeder_viewer_connections < 0.1 * instance:braidcast_expected_connections:count
+          and instance:braidcast_persistent_connections:count < 0.1 * instance:braidcast_expected_connections:count
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -148,10 +160,10 @@ groups:
       # replies are lost, which all viewers leave. A loss that its own probes see is BraidcastSeederLinkLossy's.
       - alert: BraidcastSeederUnreachable
         expr: >-
-          braidcast_seeder_viewer_connections < 0.1 * (instance:braidcast_expected_connections:count >= 5)
+          instance:braidcast_persistent_connections:count < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
           and (30 * instance:braidcast_seeder_viewer_hellos:rate30s < 0.01 * instance:braidcast_expected_connections:count
-               or braidcast_seeder_viewer_connections == 0
+               or instance:braidcast_persistent_connections:count == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0

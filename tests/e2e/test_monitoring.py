@@ -8,6 +8,8 @@ import pytest
 from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
 ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
+SCRAPE_INTERVALS_S = [5, 10, 15, 30, 60, 120]
+REFUSAL_ALERT = 'alertname="BraidcastViewersRefused"'
 
 
 def test_example_rules_and_configuration_pass_promtool():
@@ -15,26 +17,64 @@ def test_example_rules_and_configuration_pass_promtool():
         assert subprocess.run(["promtool", *arguments], cwd=ALERTS_PATH.parent).returncode == 0
 
 
-@pytest.mark.parametrize("retrying_viewer_count", [0, pytest.param(2, marks=pytest.mark.xfail(
-    strict=True, reason="a retry ends SeederUnreachable, and is too short to raise SeederLinkLossy"))])
-def test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder(tmp_path, retrying_viewer_count):
-    """Samples are 5 s apart. The loss starts at 125 s, all viewers have left at 155 s, and some retry at 240 s."""
-    series = {
-        'seeder_reported_excess_loss_ratio{instance="lossy"}': "0x24 0.2x6 0x35",
-        'seeder_probe_loss{instance="lossy"}': "0x67",
-        'healthy{instance="lossy"}': "1x67",
-        'seeder_viewer_hellos_total{instance="lossy"}': "0+5x67",
-        'seeder_viewer_connections{instance="lossy"}': f"100x30 0x16 {retrying_viewer_count} 0x18",
-        'seeder_viewer_connections{instance="other"}': "100x30 200x36",
-        'server_capacity_bytes_per_second{instance="lossy"}': "1000x67",
-        'server_capacity_bytes_per_second{instance="other"}': "1000x67"}
-    test_path = tmp_path / "test.yml"
+def check_alert_states(directory, series, interval_s, alert_labels, is_firing_by_time_s):
+    """`series` maps each metric to a function of the time in seconds."""
+    times_s = range(0, max(is_firing_by_time_s) + interval_s, interval_s)
+    test_path = directory / "test.yml"
     test_path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "evaluation_interval": "5s", "tests": [{
-        "interval": "5s",
-        "input_series": [{"series": f"braidcast_{name}", "values": values} for name, values in series.items()],
-        "promql_expr_test": [{"expr": 'group(ALERTS{alertstate="firing", instance="lossy"})', "eval_time": f"{time_s}s",
-                              "exp_samples": [{"labels": "{}", "value": 1}]} for time_s in range(180, 300, 5)]}]}))
+        "interval": f"{interval_s}s",
+        "input_series": [{"series": f"braidcast_{name}", "values": " ".join(str(get_value(each)) for each in times_s)}
+                         for name, get_value in series.items()],
+        "promql_expr_test": [{"expr": f'group(ALERTS{{alertstate="firing", {alert_labels}}})',
+                              "eval_time": f"{time_s}s", "exp_samples": [{"labels": "{}", "value": 1}] * is_firing}
+                             for time_s, is_firing in is_firing_by_time_s.items()]}]}))
     assert subprocess.run(["promtool", "test", "rules", test_path]).returncode == 0
+
+
+def make_lossy_seeder_series(count_connections, has_probe_loss=False):
+    """The loss starts at 120 s, and all viewers have left at 155 s. `count_connections` applies from then on."""
+    return {
+        'seeder_reported_excess_loss_ratio{instance="lossy"}': lambda time_s: 0.2 * (120 <= time_s < 160),
+        'seeder_probe_loss{instance="lossy"}': lambda time_s: int(has_probe_loss and time_s >= 120),
+        'healthy{instance="lossy"}': lambda _: 1,
+        'seeder_viewer_hellos_total{instance="lossy"}': lambda time_s: time_s,
+        'seeder_viewer_connections{instance="lossy"}':
+            lambda time_s: 100 if time_s < 155 else count_connections(time_s),
+        'seeder_viewer_connections{instance="other"}':
+            lambda time_s: 100 if time_s < 155 else 200 - count_connections(time_s),
+        'server_capacity_bytes_per_second{instance="lossy"}': lambda _: 1000,
+        'server_capacity_bytes_per_second{instance="other"}': lambda _: 1000}
+
+
+@pytest.mark.parametrize("has_probe_loss", [False, True])
+@pytest.mark.parametrize("interval_s, first_time_s", [(5, 180), (15, 190), (60, 205)])
+@pytest.mark.parametrize("retrying_viewer_count", [0, 2, 20])
+def test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder(tmp_path, retrying_viewer_count, interval_s,
+                                                                  first_time_s, has_probe_loss):
+    series = make_lossy_seeder_series(lambda time_s: retrying_viewer_count * (time_s == 240), has_probe_loss)
+    states = dict.fromkeys(range(first_time_s, 400, 5), True)
+    check_alert_states(tmp_path, series, interval_s, 'instance="lossy"', states)
+
+
+@pytest.mark.parametrize("has_probe_loss", [False, True])
+@pytest.mark.parametrize("interval_s, end_time_s", [(5, 260), (15, 260), (60, 300)])
+def test_alerts_of_a_lossy_seeder_end_when_its_viewers_stay(tmp_path, interval_s, end_time_s, has_probe_loss):
+    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 240), has_probe_loss)
+    check_alert_states(tmp_path, series, interval_s, 'instance="lossy"', {235: True, end_time_s: False})
+
+
+@pytest.mark.parametrize("refusal_count", [1, 3])
+@pytest.mark.parametrize("interval_s", SCRAPE_INTERVALS_S)
+def test_a_momentary_refusal_raises_no_alert(tmp_path, interval_s, refusal_count):
+    series = {"seeder_refused_retries_total": lambda time_s: 50 + refusal_count * (time_s >= 300)}
+    check_alert_states(tmp_path, series, interval_s, REFUSAL_ALERT, dict.fromkeys(range(0, 600, 5), False))
+
+
+@pytest.mark.parametrize("interval_s", SCRAPE_INTERVALS_S)
+def test_one_viewer_that_retries_at_the_longest_delay_raises_the_refusal_alert(tmp_path, interval_s):
+    series = {"seeder_refused_retries_total": lambda time_s: max(time_s - 294, 0) // 6}
+    states = dict.fromkeys(range(335 + interval_s, 700, 5), True)
+    check_alert_states(tmp_path, series, interval_s, REFUSAL_ALERT, states)
 
 
 def start_prometheus(deployment, targets_by_stream):
