@@ -1,11 +1,13 @@
-# `watch` reports a lack of capacity after a restart of an idle pool
+# `watch` reported a lack of capacity after a restart of an idle pool
 
-Found by the check of the package upgrade under systemd. It is still open. A viewer that starts while all servers restart logs
-"the seeders have no capacity for this viewer", although the pool is idle. It then retries, and plays.
+Found by the check of the package upgrade under systemd. A viewer that started while all servers restarted logged
+"the seeders have no capacity for this viewer", although the pool was idle. Its page and `/health` use the same state.
 
-**Cause**, from reading the code. A seeder that drains or catches up offers no rate. `AdmissionController` logs that message
-whenever a new viewer has had too few grants for a second, even if no seeder has refused it.
+**Cause.** A seeder that drains or catches up offers no rate, and `AdmissionController` took any shortage of grants for a
+full pool.
 
-In simulation, it showed when the seeders were stopped gracefully and the publisher restarted too, and not when they were killed.
+**Fix.** If such a seeder has answered within 4 s, and none has refused the viewer or reported over 80% utilization, the
+warning names that cause, and the state is not "pool full". A later answer of a full seeder changes both. Requiring a
+refusal instead would miss a pool whose offers are all small. When and how the viewer retries is unchanged.
 
-**Expected failure.** `StreamStateTest.KnownIssueViewerOfARestartedIdlePoolLogsALackOfCapacity`.
+**Test.** `StreamStateTest.ViewerOfARestartedIdlePoolLogsNoLackOfCapacity` and `ViewerOfAFullPoolLogsALackOfCapacityWhileASeederRestarts`.

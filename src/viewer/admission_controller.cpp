@@ -13,6 +13,7 @@ constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
 // Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
 constexpr Duration kMaxReturnDelay = 700ms;
+constexpr double kMinFullUtilization = 0.8;  // Below the limits at which a seeder refuses new viewers.
 
 bool is_mostly_fetched(const Download& download) {
   int stored_count = 0;
@@ -26,6 +27,12 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
   if (survey_time_ == kNever) survey_rtt_ = ticket.rtt;
   const bool is_refusal = welcome.retry_delay > 0ms;
   refusal_margin_ += is_refusal ? 1 : -1;
+  if (is_refusal || (welcome.load.utilization > kMinFullUtilization && !welcome.load.is_draining)) {
+    full_seeder_time_ = now;
+    if (is_waiting()) report_cause(now);
+  } else if (welcome.available_rate == DataRate{}) {
+    restarting_seeder_time_ = now;
+  }
   if (is_refusal) {
     refusal_time_ = now;
     probes_.record_refusal(now);
@@ -98,7 +105,7 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
                           (senders_.lacks_grants() || fetcher_.get_paths().size() < kMinSenderCount);
   if (!is_refused || !is_pool_overloaded()) {
     yield_time_ = kNever;
-    if (session_age > kMaxRetryDelay && std::exchange(has_reported_waiting_, false))
+    if (session_age > kMaxRetryDelay && std::exchange(reported_cause_, WaitingCause::kNone) != WaitingCause::kNone)
       output_.emit_event(LogEvent{LogEvent::Level::kInfo, "the seeders have admitted this viewer"});
     return true;
   }
@@ -112,15 +119,27 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
 }
 
 void AdmissionController::start_waiting(TimePoint now) {
-  if (!std::exchange(has_reported_waiting_, true)) {
-    output_.emit_event(LogEvent{LogEvent::Level::kWarning, "the seeders have no capacity for this viewer; retrying"});
-  }
+  report_cause(now);
   while (!fetcher_.get_paths().empty()) senders_.remove_sender(now, *fetcher_.get_paths().back());
   discard_offers();
   fetcher_.start_waiting(now);
   waiting_start_time_ = now;
   survey_time_ = shortage_time_ = yield_time_ = kNever;
   schedule_retry(now);
+}
+
+void AdmissionController::report_cause(TimePoint now) {
+  const auto is_draining = [](const auto& path) { return path->get_status().load.is_draining; };
+  const bool is_restart =
+      now - std::max(full_seeder_time_, refusal_time_) > kMaxRetryDelay &&
+      (now - restarting_seeder_time_ <= kMaxRetryDelay || std::ranges::any_of(fetcher_.get_paths(), is_draining));
+  const WaitingCause cause = is_restart ? WaitingCause::kRestart : WaitingCause::kFullPool;
+  if (cause <= reported_cause_) return;
+  reported_cause_ = cause;
+  output_.emit_event(LogEvent{
+      LogEvent::Level::kWarning,
+      is_restart ? "seeders are starting, stopping or cut off from their pool, and take no new viewer; retrying"
+                 : "the seeders have no capacity for this viewer; retrying"});
 }
 
 void AdmissionController::schedule_retry(TimePoint now) {

@@ -20,12 +20,17 @@ class AdmissionController {
   void mark_senders_sufficient() { shortage_time_ = kNever; }
   // Whether the viewer has returned its grants. This class then sends all probes.
   [[nodiscard]] bool is_waiting() const { return retry_time_ != kNever; }
+  // Whether it waits because the pool is full, and not because its seeders start or stop.
+  [[nodiscard]] bool lacks_capacity() const { return is_waiting() && reported_cause_ == WaitingCause::kFullPool; }
 
  private:
+  enum class WaitingCause : std::uint8_t { kNone, kRestart, kFullPool };
+
   bool check_new_viewer(TimePoint now);
   bool check_playing_viewer(TimePoint now);
   void discard_offers();
   void start_waiting(TimePoint now);
+  void report_cause(TimePoint now);
   void schedule_retry(TimePoint now);
   [[nodiscard]] bool is_pool_overloaded() const;
   [[nodiscard]] DataRate compute_available_rate(TimePoint now) const;
@@ -39,13 +44,15 @@ class AdmissionController {
   TimePoint shortage_time_ = kNever;  // Since when the senders have not sufficed.
   TimePoint refusal_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
-  TimePoint yield_time_ = kNever;  // When a playing viewer starts to wait, unless it finds grants.
+  TimePoint full_seeder_time_ = kDistantPast;
+  TimePoint restarting_seeder_time_ = kDistantPast;  // When one last offered no rate although it was not full.
+  TimePoint yield_time_ = kNever;                    // When a playing viewer starts to wait, unless it finds grants.
   TimePoint retry_time_ = kNever;
   TimePoint waiting_start_time_ = kNever;
   Duration retry_delay_ = kMaxRetryDelay / 2;
   Duration survey_rtt_{};
   int refusal_margin_ = 0;  // Refusals minus other Welcomes, since the survey.
-  bool has_reported_waiting_ = false;
+  WaitingCause reported_cause_ = WaitingCause::kNone;
 };
 
 }  // namespace braidcast

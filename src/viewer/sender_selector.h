@@ -22,6 +22,7 @@ class SenderSelector {
   [[nodiscard]] int get_candidate_count() const { return senders_.get_pool().get_candidate_count(); }
   // When a seeder last answered, or kDistantPast.
   [[nodiscard]] bool is_waiting() const { return admission_.is_waiting(); }
+  [[nodiscard]] bool lacks_capacity() const { return admission_.lacks_capacity(); }
   [[nodiscard]] TimePoint get_contact_time() const { return senders_.get_contact().get_contact_time(); }
 
  private:

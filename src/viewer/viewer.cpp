@@ -150,7 +150,7 @@ ViewerStatistics Viewer::get_statistics() const {
                               .playout_delay = playout_.get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
                               .newest_commit = newest_commit_,
-                              .is_waiting = selector_.is_waiting(),
+                              .is_waiting = selector_.lacks_capacity(),
                               .has_stream_started = has_stream_started_};
   for (const auto& path : state.paths) {
     statistics.senders.push_back({.endpoint = path->get_endpoint(),

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "sim/pool_fixture.h"
 #include "viewer/stream_status.h"
 
@@ -38,8 +36,8 @@ TEST(StreamStateTest, ViewerThatJoinsAfterTheWindowHasExpiredKnowsThatTheSourceS
   EXPECT_STREQ(format_stream_state(state), "source_stopped");
 }
 
-// Expected failure: seeders that drain or catch up offer no rate, which a new viewer classifies as overload.
-TEST(StreamStateTest, KnownIssueViewerOfARestartedIdlePoolLogsALackOfCapacity) {
+// Seeders that drain or catch up offer no rate, like full ones.
+TEST(StreamStateTest, ViewerOfARestartedIdlePoolLogsNoLackOfCapacity) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 15
       seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000}]
       viewers = [{name = "home", count = 32, join_s = [4.5, 7], rtt_ms = 20}]
@@ -51,7 +49,19 @@ TEST(StreamStateTest, KnownIssueViewerOfARestartedIdlePoolLogsALackOfCapacity) {
     EXPECT_FALSE(result.find_events<PlayedEvent>(viewer).empty());
     log += collect_log(result, viewer);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(log, testing::Not(testing::HasSubstr("no capacity"))), "");
+  EXPECT_THAT(log, testing::Not(testing::HasSubstr("no capacity")));
+  EXPECT_THAT(log, testing::HasSubstr("starting, stopping"));
+}
+
+TEST(StreamStateTest, ViewerOfAFullPoolLogsALackOfCapacityWhileASeederRestarts) {
+  StreamState state{};
+  const SimulationResult result = simulate_scenario(R"(duration_s = 14
+      seeders = [{name = "edge", count = 5, upload_cap_mbps = 14}]
+      viewers = [{name = "crowd", count = 16, join_s = [0, 3]}, {name = "home", count = 1, join_s = 6}]
+      faults = [{at_s = 6, action = "stop", target = "edge", count = 1, duration_s = 20}])",
+                                                    {.wrap_node = wrap_group<StateObserver>("home", &state)});
+  EXPECT_THAT(collect_log(result, result.world.get_viewers().end - 1), testing::HasSubstr("no capacity"));
+  EXPECT_EQ(state, StreamState::kPoolFull);
 }
 
 }  // namespace
