@@ -11,8 +11,8 @@ Of 80 fresh seeds, the same four break it before and after, and skips fell from 
 **Cost.** Two more scenarios, 31, publish later media under a lower number.
 
 **Open.** In five of the seven, the sites have different encoders, so each change of sides loses part of a segment and may wait for a keyframe.
-In seeds 19 and 176, distant viewers have just moved to the side that fails, and return too late. Four scenarios still report late, all for
-viewers that were paused or cut off while the epochs changed; no fix for those was attempted.
+In seeds 19 and 176, distant viewers have just moved to the side that fails, and return too late. bug-reports-in-a-split-network.md has the
+scenarios that reported late.
 
 Two other limits have no fix. A viewer's false claim that the higher side has stopped is the same message as a true one, and a limit per
 token would strand the honest viewers that share it. A publisher whose clock is behind, that has lost its epoch file, and that reaches

@@ -151,7 +151,7 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_gap(entry);
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
-    if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(entry));
+    if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
     const TimePoint release_time = deadline - get_release_guard(now);
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {

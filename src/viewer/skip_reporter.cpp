@@ -122,9 +122,11 @@ bool SkipReporter::is_first_entry_redundant(Entries entries) const {
   return has_begun() ? measure_later_gap(entries).value_or(1s) <= 0s : entries.front().is_replaced;
 }
 
-TimePoint SkipReporter::compute_report_time(const TimelineEntry& entry) const {
-  return std::max(std::max(get_next_deadline() - unlocated_duration_, entry.learn_time) + kRecordTimeout,
-                  find_ingest_time(entry).value_or(kDistantPast) + live_delay_);
+TimePoint SkipReporter::compute_report_time(Entries entries) const {
+  // In a split network, a later entry may have announced the same media first.
+  const TimePoint learn_time = std::ranges::min_element(entries, {}, &TimelineEntry::learn_time)->learn_time;
+  return std::max(std::max(get_next_deadline() - unlocated_duration_, learn_time) + kRecordTimeout,
+                  find_ingest_time(entries.front()).value_or(kDistantPast) + live_delay_);
 }
 
 // An estimate that is too high costs the media that it covers, so it waits while a later number may still get a record.
@@ -137,7 +139,7 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
     if (later.descriptor || later.learn_time == kNever) break;
     deadline = later.local_ingest_time + live_delay_;
   }
-  return std::min(compute_report_time(entries.front()), deadline);
+  return std::min(compute_report_time(entries), deadline);
 }
 
 void SkipReporter::report_gap(const TimelineEntry& entry) {

@@ -38,7 +38,7 @@ class SkipReporter {
   // Whether a later entry begins where the first one would have to.
   [[nodiscard]] bool is_first_entry_redundant(Entries entries) const;
   // When the first entry must be reported if it is still not timed.
-  [[nodiscard]] TimePoint compute_report_time(const TimelineEntry& entry) const;
+  [[nodiscard]] TimePoint compute_report_time(Entries entries) const;
   // Until when the report of the first entry waits for a record that gives its exact duration.
   [[nodiscard]] TimePoint compute_estimate_time(Entries entries) const;
   // The deadline of the first byte that is neither played nor reported.

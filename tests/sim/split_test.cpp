@@ -102,6 +102,25 @@ TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "");
 }
 
+// Expected failure, but not a strict one, because only a few seeds show it: a viewer resumes with a number whose
+// position it lacks, and reports it just over 1 s later.
+TEST(SplitTest, KnownIssueViewerThatResumesBesideARestartedSiteReportsLate) {
+  for (int seed = 118; seed < 126; ++seed) {
+    const SimulationResult result = simulate_scenario("seed = " + std::to_string(seed) + R"(
+      duration_s = 20
+      publisher = {standby = true, standby_offset_ms = [-300, 300], site = "east", standby_site = "west"}
+      seeders = [{name = "near", count = 5, upload_cap_mbps = 100},
+                 {name = "far", site = "west", count = 5, upload_cap_mbps = 100}]
+      viewers = [{name = "home", count = 15, join_s = [0, 2], loss_percent = [5.64, 8.08], rtt_ms = [99.29, 262.76]}]
+      faults = [{action = "split", target = "west", at_s = 6.62},
+                {action = "pause", target = "home", count = 5, at_s = 8.35, duration_s = 5.83},
+                {action = "kill", target = "west", at_s = 7.87, duration_s = 0.94}])");
+    EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kLiveEdge)], 0) << "seed " << seed;
+    if (result.report.violations.counts[static_cast<int>(Promise::kDeadline)] > 0)
+      GTEST_SKIP() << "expected failure: deadline is violated with seed " << seed;
+  }
+}
+
 // A modified viewer: it probes every seeder, and sends a Reminder to those below the highest epoch, which is still
 // live.
 class FalseReminderSender : public WrappedNode {

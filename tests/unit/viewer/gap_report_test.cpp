@@ -97,6 +97,15 @@ TEST_F(GapReportTest, LaggingSideOfASplitPlaysIfItCatchesUpBeforeTheDeadline) {
   EXPECT_EQ(playout.get_played_count(), 3);
 }
 
+// A viewer that resumes in a split hears of overdue media from the higher epoch first, and then from the lower one.
+TEST_F(GapReportTest, LowerSideOfASplitDoesNotRestartTheWaitForRecords) {
+  deliver_segment(seal_at_position(0, 0, 0s));
+  announce_segment(7, kNewEpoch + 6, kOldEpoch);
+  advance_time(8500ms);
+  announce_segment(7, kOldEpoch + 7);
+  EXPECT_GE(sum_reports_until(9s), 3s);
+}
+
 TEST_F(GapReportTest, ReportsNothingBetweenConsecutiveBytesWhosePositionsHaveShifted) {
   const Segment first = seal_at_position(0, 0, 0s);
   deliver_segment(first);
