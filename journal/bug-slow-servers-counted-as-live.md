@@ -22,6 +22,7 @@ allows that only after a commit has waited 750 ms. If no publisher can commit, t
 
 **Open.** A seeder with no path to the publisher cannot be told from a failed one, so waiting for it would stop the stream
 whenever two of six fail. A quorum that is too small is still the first violation in seed 14 of 100 of `--ranges repeated`, and in
-seed 8200256 of 400 hostile ones. Those two were not traced.
+seed 8200256 of 400 hostile ones. In the one traced case, seed 50 of `repeated`, eight of nine seeders had no direct path to the
+publisher, and four restarted every 4 s. `SlowNodeTest.KnownIssueQuorumCountsSeedersThatAreCutOff` shows the simplest form.
 
 **Tests.** `SlowNodeTest`, `ProgressTest`, `SingleFeedTest`, `SeederTest.TakesNoViewersWithoutAPublisherAndWithoutSegments`.

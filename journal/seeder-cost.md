@@ -153,6 +153,10 @@ up to half of the measured cores, and runs of every commit skipped, by up to 44%
 whose host withheld half of the CPU time. My scripts kept only the totals, so I do not know which promise they concern. Pausing the
 viewers, the seeders or the publisher in five runs reproduced none.
 
+A later check imitated starvation: it stopped `load`, alone or with all servers, for 20 ms to 1.3 s at a time throughout 50 s with 200
+viewers. One run of 0.2.0 had 1 violation and one of 0.3.0 had 23. All were `deadline`: skips that a stopped process reported over 1 s late. None was
+`integrity`. That is the probable kind of the earlier ones, but it does not prove it.
+
 ## Lateness got worse
 
 At 90% of the cap, while a neighbor is killed, the 99.9th percentile was 14 ms and is now 99 ms, with no skip in 74,133
