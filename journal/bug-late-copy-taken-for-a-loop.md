@@ -1,4 +1,4 @@
-# A late copy was taken for the restart of a loop (partly open)
+# A late copy was taken for the restart of a loop
 
 Found by an independent test of the fixes (`late_copy_with_reordered_frames_repeats_media`): viewers got 3 to 4 s twice.
 
@@ -7,7 +7,12 @@ over 1 s. At one frame per second, B-frames do that all the time.
 
 **Fix.** `SpliceIndex` compares decoding timestamps (`FeedCopyTest.LateCopyWithReorderedFramesRepeatsNothing`).
 
-**Open.** A copy that begins within 1.25 s of an encoder restart, after the first sender has stopped, still repeats media
-(the script's `--encoder-restart`). The index covers 12 s, which need not include the previous iteration's start, so it
-cannot tell that reset from a loop's. No fix was tried: requiring proof of a loop would discard the restart of any longer clip.
-Expected failure: `FeedCopyTest.KnownIssueLateCopyThatStartsNearAnEncoderRestartRepeatsMedia`.
+**Second fix.** A copy that began within 1.25 s of an encoder restart still repeated media (the script's `--encoder-restart`:
+14 of 71 audio packets, now 0 of 57). That tolerance now needs evidence of a loop: the feed's first two PES packets have
+recurred. Otherwise the new sender must begin with the very PES packet of the reset. Requiring the evidence for that too would
+discard the restart of any clip that the publisher has not yet seen twice.
+
+**Cost.** A restart that lacks its first datagram, in a loop that has not yet recurred, continues at the next byte. A copy that
+begins exactly at the reset, or near that of a known loop, has the bytes and times of a restart, and is played again.
+
+**Tests.** `RestartedEncoderTest` and `LoopedFeedTest.RestartIsNoCopyAlthoughItLacksItsStart`.

@@ -16,6 +16,8 @@ constexpr Duration kMinRestartDuration = 300ms;
 constexpr Duration kMaxCopyLag = 1s;
 constexpr Duration kMaxCopyJitter = 250ms;
 constexpr Duration kMaxLateCopyLag = 12s;  // The same limit as between the feeds of two publishers.
+// Together with the publisher's own timeout, it covers the lag of any second path.
+constexpr Duration kMaxDuplicateDuration = RtpReceiver::kMergeTimeout / 2;
 
 }  // namespace
 
@@ -73,6 +75,13 @@ void Feed::process_timeouts(TimePoint now) {
 
 TimePoint Feed::get_next_timeout() const { return rtp_ ? rtp_->get_next_timeout() : kNever; }
 
+// After a failure of the faster path, the slower one has only duplicates until it has caught up.
+TimePoint Feed::get_held_media_time() const {
+  const bool has_only_duplicates = rtp_media_time_ > last_media_time_ + RtpReceiver::kReorderTimeout &&
+                                   rtp_media_time_ <= last_media_time_ + kMaxDuplicateDuration;
+  return get_horizon() != kNever || has_only_duplicates ? rtp_media_time_ : kDistantPast;
+}
+
 TimePoint Feed::get_alignment_time() const {
   return index_.can_align() ? kDistantPast : first_media_time_ + kMaxCopyLag;
 }
@@ -89,7 +98,7 @@ void Feed::continue_from(const Feed& previous) {
                          first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
   auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);
   // Each iteration of a looped clip is such a start too.
-  if (displacement && !has_overlap(previous) && previous.index_.is_near_clock_reset(-*displacement, tolerance))
+  if (displacement && !has_overlap(previous) && previous.index_.is_clip_restart(index_, -*displacement, tolerance))
     displacement = previous.index_.find_displacement(index_, tolerance);
   // Filler that went on after the media is not part of the shared stream.
   const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;

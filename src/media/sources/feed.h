@@ -51,9 +51,7 @@ class Feed {
   // The arrival time of the oldest message that is not yet in the queue, or kNever.
   [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
   // See SourceData::held_media_time.
-  [[nodiscard]] TimePoint get_held_media_time() const {
-    return get_horizon() == kNever ? kDistantPast : rtp_media_time_;
-  }
+  [[nodiscard]] TimePoint get_held_media_time() const;
   [[nodiscard]] Duration get_max_wait(TimePoint time) const { return rtp_ ? rtp_->get_max_wait(time) : Duration{}; }
   [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
   // Whether both had media at the same time, and so are not one sender that restarted or changed its address.

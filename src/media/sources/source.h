@@ -9,7 +9,7 @@ struct SourceData {
   std::vector<PacketRun> runs;
   // All input that arrived before this time has been returned. It lags while there is a backlog.
   TimePoint horizon = kDistantPast;
-  TimePoint held_media_time = kDistantPast;  // The latest arrival of media, if packets wait for a missing one.
+  TimePoint held_media_time = kDistantPast;  // The latest arrival of media, if the next packet may be on a slower path.
   std::size_t discarded_size = 0;            // Bytes that belong to no whole packet.
   bool is_end = false;
 };

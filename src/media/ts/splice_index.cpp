@@ -24,13 +24,17 @@ void SpliceIndex::append_packets(TimePoint arrival_time, ByteView packets) {
     const std::size_t digest = hash_bytes(packet.get_payload());
     if (markers_.empty()) first_digest_ = digest;
     const std::int64_t distance = markers_.empty() ? 0 : offset - markers_.back().offset;
-    bool resets_clock = false;
+    Marker marker{digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset, arrival_time};
     if (const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet)) {
       std::uint64_t& last_timestamp = last_timestamps_.try_emplace(packet.get_pid(), *timestamp).first->second;
-      resets_clock = subtract_timestamps(std::exchange(last_timestamp, *timestamp), *timestamp) > kMaxFrameReordering;
+      if (subtract_timestamps(std::exchange(last_timestamp, *timestamp), *timestamp) > kMaxFrameReordering) {
+        marker.reset_digest = digest;
+        last_timestamps_ = {{packet.get_pid(), *timestamp}};  // The other PIDs follow the same reset.
+      }
     }
-    markers_.push_back({digest + std::rotl(std::exchange(last_packet_digest_, digest), 1) + distance, offset,
-                        arrival_time, resets_clock});
+    has_looped_ |= marker.digest == loop_digest_;
+    if (markers_.size() == 1) loop_digest_ = marker.digest;
+    markers_.push_back(marker);
     while (markers_.size() > kMinMarkerCount && arrival_time - markers_.front().arrival_time > kMarkerLifetime) {
       markers_.pop_front();
     }
@@ -55,10 +59,11 @@ std::optional<std::int64_t> SpliceIndex::find_displacement(const SpliceIndex& ot
   return displacement;
 }
 
-bool SpliceIndex::is_near_clock_reset(std::int64_t offset, Duration tolerance) const {
+bool SpliceIndex::is_clip_restart(const SpliceIndex& other, std::int64_t offset, Duration tolerance) const {
   const auto marker = std::ranges::lower_bound(markers_, offset, {}, &Marker::offset);
   return marker != markers_.end() && std::ranges::any_of(markers_, [&](const Marker& each) {
-           return each.resets_clock && abs(each.arrival_time - marker->arrival_time) <= tolerance;
+           return each.reset_digest && (has_looped_ || each.reset_digest == other.first_digest_) &&
+                  abs(each.arrival_time - marker->arrival_time) <= tolerance;
          });
 }
 

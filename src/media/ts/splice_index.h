@@ -22,8 +22,9 @@ class SpliceIndex {
   // Returns what to add to an offset in this feed to get that of the same byte in `other`, if it is a copy that
   // arrives at most `max_lag` earlier or later.
   [[nodiscard]] std::optional<std::int64_t> find_displacement(const SpliceIndex& other, Duration max_lag) const;
-  // Whether the timestamps began again, as those of a looped clip do, within `tolerance` of the byte at `offset`.
-  [[nodiscard]] bool is_near_clock_reset(std::int64_t offset, Duration tolerance) const;
+  // Whether `other`, which begins at `offset` in this feed, begins a clip again: with the PES packet at which the
+  // timestamps were reset, or within `tolerance` of it if this feed is known to loop.
+  [[nodiscard]] bool is_clip_restart(const SpliceIndex& other, std::int64_t offset, Duration tolerance) const;
 
  private:
   static constexpr std::size_t kMinMarkerCount = 2;
@@ -33,12 +34,14 @@ class SpliceIndex {
     std::size_t digest;
     std::int64_t offset;
     TimePoint arrival_time;
-    bool resets_clock;
+    std::optional<std::size_t> reset_digest;  // Of the packet alone, if the timestamps begin again with it.
   };
 
   std::deque<Marker> markers_;
   std::map<std::uint16_t, std::uint64_t> last_timestamps_;  // By PID.
   std::size_t first_digest_ = 0;
+  std::size_t loop_digest_ = 0;  // Of the second marker, which is the first that covers two packets.
+  bool has_looped_ = false;      // That marker has recurred.
   std::size_t last_packet_digest_ = 0;
   std::int64_t size_ = 0;
 };

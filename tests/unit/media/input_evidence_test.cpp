@@ -481,16 +481,37 @@ TEST_F(FeedCopyTest, LateCopyWithReorderedFramesRepeatsNothing) {
   expect_exact_delivery(join_datagrams(originals));
 }
 
-// Expected failure: the copy passes for the restart of a looping sender whose first datagrams are lost.
-TEST_F(FeedCopyTest, KnownIssueLateCopyThatStartsNearAnEncoderRestartRepeatsMedia) {
-  encode_until(7s);
-  clock_offset -= 7s;
-  encode_until(14s);
-  const Datagrams originals = datagrams;
-  datagrams.erase(find_datagram(12s), datagrams.end());
-  add_copy(originals, 7480ms, 4600ms);
-  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(media_size, join_datagrams(originals).size()), "media_size");
+class RestartedEncoderTest : public InputEvidenceTest {
+ protected:
+  // The timestamps begin again at 7 s, with other media. The sender stops at 12 s, and another one then begins at
+  // `start_time` of the source, which is returned.
+  Datagrams send_from_two_senders(Duration start_time) {
+    if (source_.empty()) {
+      encode_until(7s);
+      clock_offset -= 7s;
+      encode_until(14s);
+      source_ = datagrams;
+    }
+    datagrams = source_;
+    datagrams.erase(find_datagram(12s), datagrams.end());
+    add_copy(source_, start_time, 12'080ms - start_time);
+    return source_;
+  }
+
+ private:
+  Datagrams source_;
+};
+
+TEST_F(RestartedEncoderTest, LateCopyThatStartsNearTheRestartRepeatsNothing) {
+  for (const Duration start_time : {6000ms, 6960ms, 7040ms, 7480ms, 8200ms}) {
+    SCOPED_TRACE(testing::Message() << "start_time_ms=" << start_time / 1ms);
+    expect_exact_delivery(join_datagrams(send_from_two_senders(start_time)));
+  }
+}
+
+TEST_F(RestartedEncoderTest, SenderThatRepeatsTheSecondClipIsNoCopy) {
+  send_from_two_senders(7s);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
 }
 
 class LoopedFeedTest : public InputEvidenceTest {
@@ -519,6 +540,13 @@ TEST_F(LoopedFeedTest, RestartIsNoCopyOfALaterIteration) {
     EXPECT_TRUE(std::ranges::equal(ByteView(media).last(expected.size()), expected))
         << "start_time_ms=" << start_time / 1ms;
   }
+}
+
+TEST_F(LoopedFeedTest, RestartIsNoCopyAlthoughItLacksItsStart) {
+  const Datagrams loop = encode_loop(19s);
+  datagrams.erase(find_datagram(14s), datagrams.end());
+  add_copy(loop, 1s, 13'100ms);
+  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
 }
 
 TEST_F(LoopedFeedTest, LateCopyThatStartsWithinAnIterationRepeatsNothing) {
@@ -590,11 +618,15 @@ TEST_F(RtpRecoveryTest, MediaThatWaitsForTheSlowerPathIsAnnounced) {
   }
   for (Duration frame_time = 2s; frame_time < 2450ms; frame_time += 40ms)
     ASSERT_TRUE(held_media_times.contains(TimePoint{frame_time})) << "frame_time_ms=" << frame_time / 1ms;
-  EXPECT_LE(*held_media_times.rbegin(), TimePoint{2450ms});
+  // The next ones follow the last frame of the faster path, and last for at most 300 ms.
+  const auto next_time = held_media_times.upper_bound(TimePoint{2450ms});
+  ASSERT_NE(next_time, held_media_times.end());
+  EXPECT_GT(*next_time, TimePoint{3960ms});
+  EXPECT_LE(*held_media_times.rbegin(), TimePoint{4260ms});
 }
 
-// Expected failure: duplicates are no input, so the pause exceeds the 400 ms after which a standby may take over.
-TEST_F(RtpRecoveryTest, KnownIssueFailureOfAMuchFasterPathMakesTheInputIdle) {
+// After a pause of 400 ms, a standby may take over.
+TEST_F(RtpRecoveryTest, FailureOfAMuchFasterPathDoesNotMakeTheInputIdle) {
   encode_until(4s);
   add_rtp_headers(datagrams);
   const Datagrams originals = datagrams;
@@ -610,8 +642,17 @@ TEST_F(RtpRecoveryTest, KnownIssueFailureOfAMuchFasterPathMakesTheInputIdle) {
         std::max({input_time, data.held_media_time, data.runs.empty() ? kDistantPast : data.runs.back().ingest_time});
     max_pause = std::max(max_pause, input_time - previous_time);
   }
-  ASSERT_LE(max_pause, 490ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_pause, 400ms), "max_pause");
+  EXPECT_LE(max_pause, 250ms);
+}
+
+TEST_F(RtpRecoveryTest, EndlessDuplicatesAreNoInput) {
+  encode_until(2s);
+  add_rtp_headers(datagrams);
+  ScriptedSource source;
+  for (const TimedDatagram& datagram : datagrams) source.add_message(datagram.time, datagram.sender, datagram.bytes);
+  for (; time < 4s; time += 40ms) source.add_message(time, datagrams.back().sender, datagrams.back().bytes);
+  for (SourceData data; data.horizon < TimePoint{4s}; data = source.read_data(10ms))
+    ASSERT_LE(data.held_media_time, TimePoint{2300ms});
 }
 
 TEST_F(RtpRecoveryTest, FirstPacketMayArriveLate) {
