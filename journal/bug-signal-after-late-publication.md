@@ -6,4 +6,5 @@ Found by the end-to-end tests. Its viewer had skipped nothing. The fix for late 
 
 **Fix.** After a signal, only discarded input is an error, as in version 0.2.0.
 
-**Test.** `test_roles_follow_a_renumbered_network_and_outlast_sighup`, whenever its outage reaches 2 s.
+**Tests.** `SuccessionTest.ShutdownAfterALateSegmentIsNoError`, and `test_roles_follow_a_renumbered_network_and_outlast_sighup`
+whenever its outage reaches 2 s.

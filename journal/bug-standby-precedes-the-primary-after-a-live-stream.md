@@ -1,4 +1,4 @@
-# A standby started before the primary after a live stream (partly open)
+# A standby started before the primary after a live stream
 
 Found by an independent test of the fixes (`standby_precedes_primary_after_live_stream`). Viewers got the fallback feed and
 only the program's last second.
@@ -6,11 +6,17 @@ only the program's last second.
 **Cause.** A network feed has no end marker, so a standby on a live feed took the pool's previous stream for an interrupted
 one, however old, and did not [wait for the primary](bug-standby-precedes-the-primary.md).
 
-**Fix.** It waits if most seeders report that the epoch has stopped and that its newest commit is over 12 s old
-(`SuccessionTest.LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker`).
+**What failed.** The first fix waited if most seeders dated the newest commit as over 12 s old. That left the first 12 s, an epoch
+without a commit, and restarted seeders (`standby_precedes_primary_without_commit_age`, from the next independent test).
 
-**Cost.** A standby that starts alone after such an outage publishes 1.7 s later.
+**Fix.** The pool's history no longer counts. A standby always waits, unless it has its own evidence of a running stream: it
+has seen a publisher at work, or its input contains the stream and the next byte can still meet its deadline. The second
+clause serves a standby that a supervisor restarts on its file. The tests for an end marker, a stopped epoch, the kind of
+input and the commit's age are gone.
 
-**Open.** Within the 12 s, or if the seeders cannot date the commit, the standby still starts at once. It cannot tell a new
-stream from a failure, whose takeover must not wait. Expected failure:
-`SuccessionTest.KnownIssueLiveStandbyPrecedesThePrimarySoonAfterAStreamWithoutAnEndMarker`.
+**Cost.** A standby that starts alone on a live feed just after a failure begins its epoch 1.7 s later. It
+[keeps that input](bug-standby-loses-input-while-waiting.md).
+
+**Tests.** `SuccessionTest.LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker`,
+`LiveStandbyLetsThePrimaryStartIfNoSeederCanDateACommit`, and `RestartedStandbyContinuesItsFileWithoutWaitingForAPrimary`
+for the other side.

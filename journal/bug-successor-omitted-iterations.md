@@ -15,7 +15,13 @@ epoch's length says nothing. Each commit now has the position of its input's fir
 search starts there, at any size of the file, and the count of segments is gone.
 
 **Cost.** A commit with a history has 8 bytes more, and one whose input did not begin the timeline now needs a history:
-193 bytes instead of 161. If only a live feed that began in a later iteration has been published, nothing tells which.
+193 bytes instead of 161.
+
+**No fix exists** if only a live feed has been published, and it began in a later iteration: the file then continues in the
+earliest one that fits (`SuccessionTest.KnownIssueLoopedFileRepeatsAnIterationAfterALiveFeedThatJoinedLate`). A feed that is one
+iteration later gives that publisher the same bytes at the same times, so no field that it could sign separates the two.
+`LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits` runs both. Viewers should get 14 s in one and 21 s in the other, and
+the choice of a later iteration would lose 7 s without a report.
 
 **Tests.** `SuccessionTest.LoopedFileOmitsNoIterationAfterAnEarlierStream`, `EarlierStreamOfExactlyOneIterationCostsNoIteration`
 and `SecondSuccessorContinuesALoopedFileAfterAnEarlierStream`.

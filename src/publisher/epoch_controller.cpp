@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kStandbyStartDelay = 2s;
 // A primary that has begun its epoch counts as idle until it has read input and the seeders have reported that.
 constexpr Duration kPrimaryInputDelay = 1s;
-// A live feed begins a new stream if the newest commit of a stopped epoch is older than this.
-constexpr Duration kMaxInterruptionDuration = 12s;
 // A waiting viewer has passed its newest commit to restarted seeders within this time.
 constexpr Duration kReminderDelay = 3s;
 // Reports that a publisher is active outlast its death by less than this.
@@ -105,19 +103,13 @@ bool EpochController::awaits_reminder(TimePoint now, const InputState& input) co
          now - contact_start_time_ < kReminderDelay;
 }
 
+// A standby begins no stream before the primary has had its chance, whatever the pool has served earlier. It does not
+// wait to continue a running one: it has seen a publisher at work, or it can still deliver the next byte in time.
 bool EpochController::awaits_primary(TimePoint now, const InputState& input) const {
-  if (!config_.is_standby || std::max(other_active_time_, step_down_time_) != kDistantPast) return false;
-  const Duration contact_duration = now - contact_start_time_;
-  if (registry_.count_standby_reports(kStartingPrimaryId) > 0)
-    return contact_duration < kStandbyStartDelay + kReminderDelay + kLearningDelay;
-  if (contact_duration >= kStandbyStartDelay) return false;
-  if (highest_epoch_ == 0 || (newest_commit_ && newest_commit_->flags.is_end_of_stream)) return true;
-  // The viewers of a stream that has just been interrupted would lose media by the wait.
-  const auto reports_old_commit = [](const Heartbeat& each) {
-    return each.is_epoch_stopped && each.newest_commit_age > kMaxInterruptionDuration;
-  };
-  return is_rival_stopped_ &&
-         (input.can_pause || 2 * registry_.count_live_seeders(reports_old_commit) > registry_.get_live_count());
+  if (!config_.is_standby || std::max(other_active_time_, step_down_time_) != kDistantPast || input.can_continue_stream)
+    return false;
+  const bool is_primary_starting = registry_.count_standby_reports(kStartingPrimaryId) > 0;
+  return now - contact_start_time_ < kStandbyStartDelay + (is_primary_starting ? kReminderDelay + kLearningDelay : 0s);
 }
 
 bool EpochController::has_awaited_primary(TimePoint now) const { return now - primary_wait_time_ < kPrimaryInputDelay; }

@@ -26,6 +26,7 @@ struct InputState {
   bool has_ended = false;
   bool has_same_feed = false;         // It contains published segments.
   bool has_further_media = false;     // It continues after the newest one.
+  bool can_continue_stream = false;   // It is the same feed, and the stream's next byte can still meet its deadline.
   SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.
 
   void record_arrival(TimePoint time) {

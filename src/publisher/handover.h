@@ -35,7 +35,8 @@ class Handover {
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
   [[nodiscard]] bool is_leaving() const { return has_input_ended() || is_shutting_down_; }
-  [[nodiscard]] bool may_open_segment() const { return !is_shutting_down_ && gap_time_ == kNever; }
+  // A shutdown leaves the next segment to a successor, unless the input has ended and there is none.
+  [[nodiscard]] bool may_open_segment() const { return (!is_shutting_down_ || may_end_stream_) && gap_time_ == kNever; }
   [[nodiscard]] bool holds_damaged_segment() const { return damage_time_ != kNever; }
   [[nodiscard]] bool may_end_stream() const { return may_end_stream_; }
   // Whether the end takes so long to decide that the last segment must not wait for it.

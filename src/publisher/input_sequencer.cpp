@@ -32,7 +32,8 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   epoch_ = record.epoch;
   epoch_start_time_ = now;
   ingest_time_ = kDistantPast;
-  wait_start_time_ = wait_start_time;
+  wait_start_time_ = kNever;
+  primary_wait_start_time_ = wait_start_time;
   locate_commits();
   if (const Commit* own = find_own_predecessor(now);
       own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {
@@ -189,20 +190,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   }
   const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
-  // A feed that turns out to be no copy must not lose the media that has waited for that comparison.
-  const TimePoint arrival_time = buffer_.find_segment(point->offset)->get_ingest_time();
-  wait_start_time_ = std::max(wait_start_time_, arrival_time);
-  const bool is_overdue = !config_.can_pause_input && arrival_time < get_min_ingest_time(now);
-  backlog_delay_ = is_overdue ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
-  // Nor may a successor lose the media that its predecessor had yet to catch up with.
-  if (is_overdue && point->position && predecessor_ && predecessor_->ingest_time) {
-    const Duration distance = *point->position - predecessor_->commit.descriptor.position;
-    const Duration delay = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
-    if (delay > std::max(backlog_delay_, kMaxInputLag)) {
-      backlog_delay_ = std::min(delay, kMaxCopyLag);
-      wait_start_time_ = arrival_time;
-    }
-  }
+  set_backlog_delay(now, *point);
   // Viewers play in order, so they would skip a segment that is due before its predecessor.
   if (predecessor_ && predecessor_->ingest_time && point->input_lag < -kMaxInputLag)
     ingest_time_ = std::max(ingest_time_, std::min(*predecessor_->ingest_time, now));
@@ -217,6 +205,32 @@ bool InputSequencer::resume_stream(TimePoint now) {
                                                                     commit->descriptor.segment, outcome)});
   }
   return true;
+}
+
+void InputSequencer::set_backlog_delay(TimePoint now, const ResumePoint& point) {
+  const InputSegment& segment = *buffer_.find_segment(point.offset);
+  // A feed that turns out to be no copy must not lose the media that has waited for that comparison.
+  const TimePoint arrival_time = segment.get_ingest_time();
+  wait_start_time_ = std::max(wait_start_time_, arrival_time);
+  const bool is_overdue = !config_.can_pause_input && arrival_time < get_min_ingest_time(now);
+  backlog_delay_ = is_overdue ? std::min(now - wait_start_time_, kMaxCopyLag) : 0s;
+  const auto raise_delay = [&](Duration delay) {
+    if (delay <= backlog_delay_) return;
+    backlog_delay_ = std::min(delay, kMaxCopyLag);
+    wait_start_time_ = arrival_time;
+  };
+  // The wait for a primary must not shorten the viewers' time to fetch a segment. Input whose start had expired before
+  // that wait is joined at the live edge instead.
+  if (const TimePoint start_time = std::exchange(primary_wait_start_time_, kNever);
+      start_time != kNever && segment.is_finished() && arrival_time >= get_min_ingest_time(start_time)) {
+    raise_delay(now - std::max(start_time, segment.finish_time));
+  }
+  // A successor must not lose the media that its predecessor had yet to catch up with.
+  if (is_overdue && point.position && predecessor_ && predecessor_->ingest_time) {
+    const Duration distance = *point.position - predecessor_->commit.descriptor.position;
+    const Duration delay = std::min(*predecessor_->ingest_time + distance, now) - arrival_time;
+    if (delay > kMaxInputLag) raise_delay(delay);
+  }
 }
 
 void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {

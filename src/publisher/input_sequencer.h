@@ -76,6 +76,7 @@ class InputSequencer {
   [[nodiscard]] Predecessor make_predecessor(TimePoint now, const Commit& commit,
                                              std::optional<Duration> clock_offset) const;
   bool resume_stream(TimePoint now);
+  void set_backlog_delay(TimePoint now, const ResumePoint& point);
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);
   void skip_segment(const InputSegment& segment);
@@ -98,6 +99,8 @@ class InputSequencer {
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
+  // Of a wait for the primary that preceded the epoch, until the resume point is found.
+  TimePoint primary_wait_start_time_ = kNever;
   std::vector<Commit> own_commits_;         // The latest of its last epoch, oldest first.
   std::optional<Predecessor> predecessor_;  // The own newest commit, once there is one.
   std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.

@@ -71,15 +71,15 @@ ReadRequest Publisher::get_read_request(TimePoint now) const {
 
 void Publisher::update_input_state(TimePoint now) {
   const CommitLocator& locator = sequencer_.get_locator();
+  input_.has_same_feed = locator.has_same_feed();
+  input_.can_continue_stream =
+      input_.has_same_feed && sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.
   const bool may_skip_to_end =
       input_.has_ended && now - handover_.get_input_end_time() > kMaxCopyLag + 2 * kMaxPublicationDelay;
-  const auto can_meet_deadline = [&] {
-    return sequencer_.has_publishable_input(now) ||
-           sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
-  };
-  const bool has_lead = locator.has_passed_stream() ? may_skip_to_end || can_meet_deadline()
-                                                    : input_.has_ended && locator.has_reached_stream();
+  const bool has_lead = locator.has_passed_stream()
+                            ? may_skip_to_end || input_.can_continue_stream || sequencer_.has_publishable_input(now)
+                            : input_.has_ended && locator.has_reached_stream();
   lead_start_time_ =
       has_lead && !locator.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
   // Input that waits to be published counts as arriving, so that it takes over from an idle publisher.
@@ -87,7 +87,6 @@ void Publisher::update_input_state(TimePoint now) {
     input_.record_arrival(now);
 
   input_.can_pause = input_config_.can_pause_input;
-  input_.has_same_feed = locator.has_same_feed();
   if (input_.has_same_feed) {
     const InputSegment& last = sequencer_.get_buffer().get_segments().back();
     const bool continues =

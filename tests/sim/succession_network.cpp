@@ -104,6 +104,7 @@ class SuccessionNetwork {
     hosts_.back().node =
         std::make_unique<Viewer>(ViewerConfig{.token = token_,
                                               .bootstrap_seeders = {make_endpoint(plan.publishers.size())},
+                                              .live_delay = plan.viewer_live_delay,
                                               .signature_cache = &signature_cache_},
                                  hosts_.back());
   }
@@ -212,7 +213,7 @@ class SuccessionNetwork {
       for (std::size_t offset = kHeaderSize; offset < media.size(); offset += kFrameSize) {
         SourceFrame frame;
         std::memcpy(&frame, &media[offset], sizeof(frame));
-        result_.played_frames.push_back({frame, std::exchange(skipped_duration_, {})});
+        result_.played_frames.push_back({frame, std::exchange(skipped_duration_, {}), time_});
       }
     } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
       skipped_duration_ += skipped->duration;

@@ -39,6 +39,7 @@ struct SuccessionPlan {
   Duration outage_start_time = kNoTime;  // All seeders are killed then, and restart at the next time.
   Duration outage_end_time = kNoTime;
   bool is_outage_pause = false;  // The seeders keep their state instead.
+  Duration viewer_live_delay = 4s;
 };
 
 struct SourceFrame {
@@ -50,6 +51,7 @@ struct SuccessionResult {
   struct PlayedFrame {
     SourceFrame frame;
     Duration skipped_duration{};  // Reported since the previous frame.
+    Duration time{};
   };
   struct Exit {
     Duration time{};

@@ -25,7 +25,7 @@ Duration get_stream_origin(const SuccessionResult& result) {
 Duration get_start_position(const SuccessionResult& result) {
   const auto commit =
       std::ranges::find_if(result.commits, [](const Commit& each) { return each.flags.starts_with_keyframe; });
-  const auto& [frame, skipped_duration] = result.played_frames.at(0);
+  const auto& [frame, skipped_duration, time] = result.played_frames.at(0);
   const Duration origin = get_stream_origin(result);
   return std::clamp(kFrameDuration * frame.index - skipped_duration, origin,
                     origin + commit->descriptor.position - result.commits[0].descriptor.position);
@@ -34,7 +34,7 @@ Duration get_start_position(const SuccessionResult& result) {
 // For one encoder: each frame is played at most once, and the reports before it match the missing frames.
 void expect_exact_reports(const SuccessionResult& result) {
   std::int64_t next_index = get_start_position(result) / kFrameDuration;
-  for (const auto& [frame, skipped_duration] : result.played_frames) {
+  for (const auto& [frame, skipped_duration, time] : result.played_frames) {
     const Duration missing_duration = kFrameDuration * (frame.index - std::exchange(next_index, frame.index + 1));
     ASSERT_GE(missing_duration, 0s) << "frame " << frame.index << '\n' << result.log;
     ASSERT_EQ(skipped_duration, missing_duration) << "frame " << frame.index << '\n' << result.log;
@@ -155,13 +155,25 @@ TEST(SuccessionTest, SecondSuccessorContinuesALoopedFileAfterAnEarlierStream) {
   EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
 }
 
-// Expected failure: the commits of a live feed that began in the second iteration do not tell which one that was.
+// A live feed of three iterations of 7 s is joined at 7 s minus `lag`, and a publisher on the file follows.
+SuccessionResult simulate_looped_file_after_live_feed(Duration lag) {
+  return simulate_succession(
+      {{{.start_time = 7s, .lag = lag, .kill_time = 11'500ms, .input_duration = 21s, .loop_duration = 7s},
+        {.kind = kFile, .start_time = 11'600ms, .input_duration = 21s, .loop_duration = 7s}},
+       36s});
+}
+
+// A successor that omitted an iteration in the first history would lose it in the second.
+TEST(SuccessionTest, LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits) {
+  const SuccessionResult second_iteration = simulate_looped_file_after_live_feed(0s);
+  const SuccessionResult first_iteration = simulate_looped_file_after_live_feed(7s);
+  EXPECT_EQ(second_iteration.commits, first_iteration.commits);
+  EXPECT_EQ(sum_played_duration(first_iteration, 0), 21s);
+}
+
+// Expected failure: the previous test shows that no publisher can tell which iteration the live feed has joined.
 TEST(SuccessionTest, KnownIssueLoopedFileRepeatsAnIterationAfterALiveFeedThatJoinedLate) {
-  const SuccessionResult result =
-      simulate_succession({{{.start_time = 7s, .kill_time = 11'500ms, .input_duration = 21s, .loop_duration = 7s},
-                            {.kind = kFile, .start_time = 11'600ms, .input_duration = 21s, .loop_duration = 7s}},
-                           36s});
-  const Duration played_duration = sum_played_duration(result, 0);
+  const Duration played_duration = sum_played_duration(simulate_looped_file_after_live_feed(0s), 0);
   ASSERT_GE(played_duration, 14s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 14s), "played_duration");
 }
@@ -359,27 +371,66 @@ TEST(SuccessionTest, StandbyLetsThePrimaryStartTheNextStreamOfAPool) {
   }
 }
 
-// A network feed stops at 4 s. A standby on encoder 1 starts at `start_time`, and a primary on a file 1 s later.
-SuccessionResult simulate_next_stream(InputKind standby_kind, Duration start_time) {
-  return simulate_succession(
-      {{{.shutdown_time = 4s, .encoder = 2},
-        {.kind = kFile, .start_time = start_time + 1s},
-        {.kind = standby_kind, .start_time = start_time, .lag = start_time, .encoder = 1, .is_standby = true}},
-       start_time + 19s});
-}
-
-TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker) {
+// `plan` has the earlier publisher. A standby on encoder 1 starts at `start_time`, and a primary on a file 1 s later.
+void expect_primary_starts_next_stream(SuccessionPlan plan, Duration start_time) {
+  plan.duration = start_time + 19s;
+  plan.publishers.push_back({.kind = kFile, .start_time = start_time + 1s});
+  plan.publishers.push_back({.start_time = start_time, .lag = start_time, .encoder = 1, .is_standby = true});
   for (const InputKind kind : {kPipe, kNetwork}) {
-    const SuccessionResult result = simulate_next_stream(kind, 19s);
+    SCOPED_TRACE(fmt::format("kind={} start_time={}", static_cast<int>(kind), start_time / 1ms));
+    plan.publishers.back().kind = kind;
+    const SuccessionResult result = simulate_succession(plan);
     EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
     EXPECT_EQ(sum_played_duration(result, 1), 0s) << result.log;
   }
 }
 
-// Expected failure: the standby cannot tell this from a failure of the active publisher, and takes over at once.
-TEST(SuccessionTest, KnownIssueLiveStandbyPrecedesThePrimarySoonAfterAStreamWithoutAnEndMarker) {
-  const Duration played_duration = sum_played_duration(simulate_next_stream(kNetwork, 13s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 12s), "played_duration");
+TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker) {
+  for (const Duration start_time : {6s, 13s, 19s})
+    expect_primary_starts_next_stream({{{.shutdown_time = 4s, .encoder = 2}}}, start_time);
+}
+
+TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartIfNoSeederCanDateACommit) {
+  expect_primary_starts_next_stream({{{.shutdown_time = 4s, .input_duration = 0s}}}, 19s);
+  expect_primary_starts_next_stream(
+      {.publishers = {{.shutdown_time = 4s, .encoder = 2}}, .outage_start_time = 10s, .outage_end_time = 11s}, 19s);
+}
+
+TEST(SuccessionTest, RestartedStandbyContinuesItsFileWithoutWaitingForAPrimary) {
+  const SuccessionResult result = simulate_succession({{{.kind = kFile, .start_time = -400ms, .kill_time = 6800ms},
+                                                        {.kind = kFile, .start_time = 7500ms, .is_standby = true}}});
+  expect_whole_source(result);
+  expect_clean_end(result, 1);
+}
+
+// The longest time from ingest to playback of a frame at or after `position`, for a feed without lag.
+Duration compute_max_playback_delay(const SuccessionResult& result, Duration position = 0s) {
+  Duration max_delay{};
+  for (const auto& [frame, skipped_duration, time] : result.played_frames) {
+    const Duration ingest_time = kFrameDuration * frame.index;
+    if (ingest_time >= position) max_delay = std::max(max_delay, time - ingest_time);
+  }
+  return max_delay;
+}
+
+TEST(SuccessionTest, WaitForAnAbsentPrimaryCostsNoSegmentAtAShortLiveDelay) {
+  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
+    SCOPED_TRACE(fmt::format("kind={}", static_cast<int>(kind)));
+    const SuccessionResult result = simulate_succession(
+        {.publishers = {{.kind = kind, .start_time = 0s, .is_standby = true}}, .viewer_live_delay = 2s});
+    expect_whole_source(result);
+    EXPECT_LE(compute_max_playback_delay(result), 3300ms);
+    if (kind != kFile) {
+      EXPECT_LE(compute_max_playback_delay(result, 4s), 2s);
+    }
+  }
+}
+
+TEST(SuccessionTest, WaitForAnAbsentPrimaryDoesNotDelayAFeedWhoseStartHasExpired) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.start_time = -1s, .is_standby = true}}, .outage_start_time = -4s, .outage_end_time = 6500ms});
+  EXPECT_GE(sum_played_duration(result, 0), 5s);
+  EXPECT_LE(compute_max_playback_delay(result), 4s);
 }
 
 TEST(SuccessionTest, StandbyPublishesAllInputThatWaitedForAFailedPrimary) {
@@ -539,6 +590,31 @@ TEST(SuccessionTest, PauseOfAllSeedersIsAnErrorIfItCostsMedia) {
         EXPECT_THAT(result.exits.at(0).error, HasSubstr("bytes of the input"));
       }
     }
+  }
+}
+
+TEST(SuccessionTest, ShutdownAfterALateSegmentIsNoError) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    SCOPED_TRACE(fmt::format("kind={}", static_cast<int>(kind)));
+    PublisherPlan publisher{.kind = kind, .start_time = -400ms};
+    ASSERT_THAT(simulate_pool_pause({publisher}, 4050ms, 6800ms).exits.at(0).error, HasSubstr("too late"));
+    publisher.shutdown_time = 9s;
+    EXPECT_EQ(simulate_pool_pause({publisher}, 4050ms, 6800ms).exits.at(0).error, "");
+  }
+}
+
+// An encoder that gets the same signal flushes its last frames, which may begin another segment.
+TEST(SuccessionTest, InputThatEndsDuringAShutdownIsPublishedWhole) {
+  const PublisherPlan publisher{.kind = kPipe, .shutdown_time = 4800ms, .input_duration = 5040ms};
+  const SuccessionResult result = simulate_succession({{publisher}});
+  expect_whole_source(result, 5040ms);
+  expect_clean_end(result, 1);
+  EXPECT_LT(result.exits.at(0).time, 5600ms);
+  for (const Duration lag : {0ms, 300ms}) {
+    const SuccessionResult continued = simulate_succession({{publisher, {.lag = lag, .is_standby = true}}});
+    expect_whole_source(continued);
+    EXPECT_FALSE(continued.has_viewer_finished);
+    EXPECT_EQ(continued.exits.at(0).error, "");
   }
 }
 
