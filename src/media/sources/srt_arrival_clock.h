@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "common/bytes.h"
 #include "common/time.h"
 
 namespace braidcast {
@@ -18,12 +20,20 @@ class SrtArrivalClock {
     Duration now;
   };
 
-  // Returns how long before `now` the message that has just been read was due.
-  Duration compute_age(TimePoint now, const Times& times);
+  // Returns how long before `now` `message`, which has just been read, was due.
+  Duration compute_age(TimePoint now, const Times& times, ByteView message);
   // Records that no message was due at `time`.
   void record_empty_read(TimePoint time) { min_due_time_ = time; }
 
  private:
+  struct DatedPcr {
+    std::uint64_t pcr = 0;
+    TimePoint due_time{};
+  };
+
+  Duration compute_timestamp_age(TimePoint now, const Times& times);
+
+  std::map<std::uint16_t, DatedPcr> last_pcrs_;  // By PID.
   std::optional<bool> has_timed_delivery_;
   Duration offset_{};  // From message times to libsrt's clock.
   TimePoint read_time_{};

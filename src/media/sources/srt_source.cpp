@@ -308,7 +308,7 @@ class SrtSource : public NetworkSource {
     connection.activity_time = get_context().read_clock();
     const Duration age = connection.arrival_clock.compute_age(
         connection.activity_time,
-        {Duration{control.srctime}, Duration{srt_connection_time(socket)}, Duration{srt_time_now()}});
+        {Duration{control.srctime}, Duration{srt_connection_time(socket)}, Duration{srt_time_now()}}, bytes);
     SenderMessage message{.sender = poller_.get_peers().at(socket),
                           .bytes = std::move(bytes),
                           .arrival_time = connection.activity_time - age,
