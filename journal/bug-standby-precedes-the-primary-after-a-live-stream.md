@@ -14,6 +14,10 @@ has seen a publisher at work, or its input contains the stream and the next byte
 clause serves a standby that a supervisor restarts on its file. The tests for an end marker, a stopped epoch, the kind of
 input and the commit's age are gone.
 
+A third test showed that seeders report a publisher for 0.5 s after its exit (`standby_precedes_primary_right_after_end`). Reports
+now count as evidence only after 1 s of contact, as they do for a primary, and not if that publisher has ended its stream
+(`SuccessionTest.StandbyLetsThePrimaryStartRightAfterTheExitOfAnotherPublisher`).
+
 **Cost.** A standby that starts alone on a live feed just after a failure begins its epoch 1.7 s later. It
 [keeps that input](bug-standby-loses-input-while-waiting.md).
 

@@ -18,8 +18,11 @@ it was rejected, because that would delay every large file after an unfinished s
 looped file needed [further fixes](bug-successor-omitted-iterations.md).
 
 **Still open.** If only a live feed has been published, and it joined the file's media behind a discontinuity beyond those
-limits, the file plays from its start (`FileFollowerTest.KnownIssue*`). Without the limits, every large unrelated file
-would [start late](bug-file-search-delayed-a-new-file.md).
+limits, the file plays from its start (`FileFollowerTest.KnownIssue*`).
+A search without the limits passed that test. But an unrelated file of 1.76 GB then [started](bug-file-search-delayed-a-new-file.md)
+after 9.3 s instead of 4.0 s (real processes, one run each, from the page cache), and that delay grows with the size. It would
+follow every live feed, since those have no end marker, so it was reverted. The match may lie anywhere, so no bounded search finds it
+in every file.
 
 **Tests.** `SuccessionTest.FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream`,
 `LoopedFileContinuesInTheSameIterationAfterAnEarlierStream`, `FileThatAnotherHasReplacedPlaysFromItsStart`, and

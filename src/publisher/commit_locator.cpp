@@ -28,6 +28,11 @@ void CommitLocator::add_commit(const Commit& commit, std::optional<Location> loc
   if (records_.size() > kMaxRecordCount) records_.erase(records_.begin());
 }
 
+void CommitLocator::confirm_newest_commit() {
+  if (const Commit* commit = get_newest_commit(); commit != nullptr && !commit->flags.is_end_of_stream)
+    joined_timeline_ = commit->descriptor.timeline;
+}
+
 void CommitLocator::clear_locations() {
   digests_.clear();
   for (auto& [segment, record] : records_)
@@ -184,7 +189,7 @@ std::optional<Commit> CommitLocator::select_predecessor(TimePoint min_ingest_tim
 
 bool CommitLocator::follows_ended_stream() const {
   const Record& record = records_.rbegin()->second;
-  return record.commit.flags.is_end_of_stream && record.input_size == 0;
+  return record.commit.flags.is_end_of_stream && record.input_size == 0 && !has_joined_stream();
 }
 
 std::optional<Duration> CommitLocator::compute_input_lead() const {

@@ -79,12 +79,18 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   contact_start_time_ = std::min(contact_start_time_, now);
   if (has_new_input) sole_input_start_time_ = std::min(sole_input_start_time_, now);
   if (is_reported(PublisherActivity::kIngesting)) sole_input_start_time_ = kNever;
-  is_on_standby_ |= config_.is_standby ||
-                    (is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay);
+  const bool is_other_confirmed =
+      is_reported(PublisherActivity::kIdle) && now - contact_start_time_ >= kStandbyConfirmationDelay;
+  const bool has_stream_ended =
+      newest_commit_ && newest_commit_->flags.is_end_of_stream && newest_commit_->descriptor.epoch == highest_epoch_;
+  is_on_standby_ |= config_.is_standby || is_other_confirmed;
+  has_seen_stream_ |= is_other_confirmed && !has_stream_ended;
   if (is_reported(PublisherActivity::kIdle)) other_active_time_ = now;
   if (awaits_primary(now, input)) {
     primary_wait_start_time_ = contact_start_time_;
     primary_wait_time_ = now;
+  } else if (input.can_continue_stream) {
+    primary_wait_time_ = kDistantPast;  // The stream's deadlines apply.
   }
   is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_reminder(now, input));
   // Without another publisher, a slow link is better than none, and it may have recovered.
@@ -106,8 +112,7 @@ bool EpochController::awaits_reminder(TimePoint now, const InputState& input) co
 // A standby begins no stream before the primary has had its chance, whatever the pool has served earlier. It does not
 // wait to continue a running one: it has seen a publisher at work, or it can still deliver the next byte in time.
 bool EpochController::awaits_primary(TimePoint now, const InputState& input) const {
-  if (!config_.is_standby || std::max(other_active_time_, step_down_time_) != kDistantPast || input.can_continue_stream)
-    return false;
+  if (!config_.is_standby || has_seen_stream_ || input.can_continue_stream) return false;
   const bool is_primary_starting = registry_.count_standby_reports(kStartingPrimaryId) > 0;
   return now - contact_start_time_ < kStandbyStartDelay + (is_primary_starting ? kReminderDelay + kLearningDelay : 0s);
 }
@@ -222,6 +227,7 @@ void EpochController::begin_epoch(StreamTime stream_time, SegmentNumber previous
   epoch_record_ = record;
   contact_start_time_ = sole_input_start_time_ = kNever;
   is_on_standby_ = is_start_delayed_ = false;
+  has_seen_stream_ = true;
 }
 
 }  // namespace braidcast

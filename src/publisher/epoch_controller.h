@@ -111,6 +111,7 @@ class EpochController {
   Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_rival_stopped_ = false;  // The epoch that has just ended its own does not publish.
+  bool has_seen_stream_ = false;   // It or another publisher has been at work on a stream since its start.
   bool is_start_delayed_ = false;
   bool is_on_standby_ = false;
 };

@@ -15,6 +15,7 @@ constexpr Duration kMaxUnpacedDuration = 8s;
 constexpr InputOffset kMinSearchSize = 128 << 20;
 // Between two readers of one file, only segments without a frame shift the positions, by a millisecond each.
 constexpr Duration kMaxPositionError = 20ms;
+constexpr Duration kMaxFileDuration = Duration::max() / 2;
 
 bool is_same_offset(std::optional<Duration> first, std::optional<Duration> second) {
   return first && second && abs(*first - *second) < CommitLocator::kMaxOffsetError;
@@ -26,12 +27,14 @@ void FileFollower::update_search() {
   const Commit* commit = locator_.get_newest_commit();
   if (commit == nullptr || needs_restart_ || has_input_ended_ || buffer_.get_segments().empty()) return;
   const SegmentNumber timeline = commit->descriptor.timeline;
-  if (std::exchange(timeline_, timeline) != timeline && locator_.find_anchor(timeline) == nullptr) {
+  if (timeline_ != timeline && locator_.find_anchor(timeline) == nullptr) {
+    record_missed_end(commit->history);
     state_ = State::kUnrelated;
     position_offset_.reset();
     // After the end of a stream, the same file is the next stream.
-    if (!commit->flags.is_end_of_stream) begin_search();
+    if (!commit->flags.is_end_of_stream || locator_.has_joined_stream()) begin_search();
   }
+  timeline_ = timeline;
   if (state_ == State::kSearchingByTimestamp) update_timestamp_offset();
   locator_.set_required_offset(position_offset_);
   if (needs_restart_ || !position_offset_) return;
@@ -48,7 +51,15 @@ void FileFollower::update_search() {
   }
 }
 
+void FileFollower::record_missed_end(const StreamHistory& history) {
+  if (state_ != State::kFollowing || history.ended_timeline < timeline_) return;
+  // The history has only the latest end. An earlier stream is taken to have had the whole file.
+  ended_position_ =
+      history.ended_timeline == timeline_ ? history.ended_position - position_offset_.value() : kMaxFileDuration;
+}
+
 void FileFollower::follow_match() {
+  ended_position_ = 0s;
   // Input that was requested beyond the match would evict it from the buffer, or be published in a burst.
   needs_restart_ = state_ == State::kSearchingByTimestamp &&
                    read_ahead_position_ > get_target_position() + CommitLocator::kMaxOffsetError;
@@ -117,13 +128,14 @@ void FileFollower::end_failed_search(const Commit& commit) {
 
 void FileFollower::record_own_timeline(SegmentNumber timeline, Duration position_offset) {
   state_ = State::kFollowing;
+  ended_position_ = 0s;
   timeline_ = timeline;
   position_offset_ = position_offset;
 }
 
 Duration FileFollower::get_target_position() const {
   return position_offset_ ? locator_.get_newest_commit()->get_end_position() - *position_offset_
-                          : search_start_position_;
+                          : std::max(search_start_position_, ended_position_);
 }
 
 bool FileFollower::is_before_target() const {

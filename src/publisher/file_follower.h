@@ -29,6 +29,8 @@ class FileFollower {
   // Whether the input has yet to reach the point from which it may be published.
   [[nodiscard]] bool is_seeking() const;
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
+  // The file up to this position belongs to a stream that has ended, and that another has followed.
+  [[nodiscard]] Duration get_ended_position() const { return ended_position_; }
 
  private:
   enum class State : std::uint8_t {
@@ -39,6 +41,7 @@ class FileFollower {
     kFollowing,
   };
 
+  void record_missed_end(const StreamHistory& history);
   void begin_search();
   void update_timestamp_offset();
   // Returns whether the search ends at the offset of `anchor`.
@@ -59,6 +62,7 @@ class FileFollower {
   std::optional<Duration> early_match_offset_;  // Of the last match that the search by timestamp has passed over.
   Duration search_start_position_{};            // An unrelated file returns there.
   Duration read_ahead_position_{};              // The search by timestamp has requested the file up to there.
+  Duration ended_position_{};
   bool needs_restart_ = false;
   bool has_input_ended_ = false;
 };

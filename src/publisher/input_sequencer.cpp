@@ -163,8 +163,8 @@ Predecessor InputSequencer::make_predecessor(TimePoint now, const Commit& commit
 bool InputSequencer::resume_stream(TimePoint now) {
   locate_commits();
   if (is_seeking()) return false;
-  const std::optional<ResumePoint> point =
-      find_resume_point({buffer_, locator_, config_.can_pause_input, now}, predecessor_);
+  const std::optional<ResumePoint> point = find_resume_point(
+      {buffer_, locator_, config_.can_pause_input, now, follower_.get_ended_position()}, predecessor_);
   if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   // The input has ended with nothing to add, and the viewers must still learn of the end.

@@ -131,10 +131,7 @@ std::optional<ResumePoint> find_cut_after_end(const ResumeContext& context, cons
   return std::nullopt;
 }
 
-}  // namespace
-
-std::optional<ResumePoint> find_resume_point(const ResumeContext& context,
-                                             const std::optional<Predecessor>& predecessor) {
+std::optional<ResumePoint> find_first_cut(const ResumeContext& context, const std::optional<Predecessor>& predecessor) {
   const InputBuffer& buffer = context.buffer;
   if (buffer.get_segments().empty()) return std::nullopt;
   if (!predecessor) return ResumePoint{buffer.get_begin_offset()};
@@ -150,6 +147,21 @@ std::optional<ResumePoint> find_resume_point(const ResumeContext& context,
   const std::optional<ResumePoint> point = find_next_cut(context, *predecessor, relation);
   if (point || !buffer.has_ended()) return point;
   return ResumePoint{buffer.get_end_offset(), predecessor->commit.get_end_position()};
+}
+
+}  // namespace
+
+std::optional<ResumePoint> find_resume_point(const ResumeContext& context,
+                                             const std::optional<Predecessor>& predecessor) {
+  const std::optional<ResumePoint> point = find_first_cut(context, predecessor);
+  if (!point || context.ended_position == 0s) return point;
+  for (const InputSegment& segment : context.buffer.get_segments()) {
+    if (segment.offset >= point->offset && segment.position > context.ended_position - kCutTolerance)
+      return ResumePoint{segment.offset, point->position};
+  }
+  // An unfinished stream still needs its end marker.
+  if (!point->position || !context.buffer.has_ended()) return std::nullopt;
+  return ResumePoint{context.buffer.get_end_offset(), predecessor.value().commit.get_end_position()};
 }
 
 }  // namespace braidcast

@@ -26,6 +26,7 @@ struct ResumeContext {
   const CommitLocator& locator;
   bool is_file = false;  // A FileFollower has searched it, and it is a copy at any lag.
   TimePoint now{};
+  Duration ended_position{};  // See FileFollower::get_ended_position.
 };
 
 // Returns std::nullopt until the input has passed the end of `predecessor`. If the input has ended without that and the

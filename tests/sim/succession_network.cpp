@@ -105,7 +105,8 @@ class SuccessionNetwork {
         std::make_unique<Viewer>(ViewerConfig{.token = token_,
                                               .bootstrap_seeders = {make_endpoint(plan.publishers.size())},
                                               .live_delay = plan.viewer_live_delay,
-                                              .signature_cache = &signature_cache_},
+                                              .signature_cache = &signature_cache_,
+                                              .outlives_stream = plan.viewer_outlives_stream},
                                  hosts_.back());
   }
 

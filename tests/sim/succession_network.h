@@ -40,6 +40,7 @@ struct SuccessionPlan {
   Duration outage_end_time = kNoTime;
   bool is_outage_pause = false;  // The seeders keep their state instead.
   Duration viewer_live_delay = 4s;
+  bool viewer_outlives_stream = false;
 };
 
 struct SourceFrame {

@@ -374,6 +374,7 @@ TEST(SuccessionTest, StandbyLetsThePrimaryStartTheNextStreamOfAPool) {
 // `plan` has the earlier publisher. A standby on encoder 1 starts at `start_time`, and a primary on a file 1 s later.
 void expect_primary_starts_next_stream(SuccessionPlan plan, Duration start_time) {
   plan.duration = start_time + 19s;
+  plan.viewer_outlives_stream = true;
   plan.publishers.push_back({.kind = kFile, .start_time = start_time + 1s});
   plan.publishers.push_back({.start_time = start_time, .lag = start_time, .encoder = 1, .is_standby = true});
   for (const InputKind kind : {kPipe, kNetwork}) {
@@ -394,6 +395,49 @@ TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartIfNoSeederCanDateACommit) {
   expect_primary_starts_next_stream({{{.shutdown_time = 4s, .input_duration = 0s}}}, 19s);
   expect_primary_starts_next_stream(
       {.publishers = {{.shutdown_time = 4s, .encoder = 2}}, .outage_start_time = 10s, .outage_end_time = 11s}, 19s);
+}
+
+// The seeders still report the earlier publisher as active.
+TEST(SuccessionTest, StandbyLetsThePrimaryStartRightAfterTheExitOfAnotherPublisher) {
+  for (const PublisherPlan& earlier : {PublisherPlan{.kind = kPipe, .input_duration = 4s, .encoder = 2},
+                                       PublisherPlan{.shutdown_time = 3500ms, .encoder = 2}}) {
+    const Duration exit_time = simulate_succession({{earlier}, 6s}).exits.at(0).time;
+    for (const Duration delay : {0ms, 100ms, 200ms}) expect_primary_starts_next_stream({{earlier}}, exit_time + delay);
+  }
+}
+
+TEST(SuccessionTest, PublisherThatStartsJustBeforeTheEndPublishesOnlyAnotherFile) {
+  for (const Duration start_time : {5400ms, 5600ms, 5900ms}) {
+    for (const std::uint32_t encoder : {0, 1}) {
+      SCOPED_TRACE(fmt::format("start_time={} encoder={}", start_time / 1ms, encoder));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 6s},
+                                {.kind = kFile, .start_time = start_time, .input_duration = 6s, .encoder = encoder}}});
+      EXPECT_EQ(result.commits.size(), 6 + 6 * encoder) << result.log;
+      expect_clean_end(result, 2);
+    }
+  }
+}
+
+// Two publishers have one file, and one is cut off until the second stream runs, has ended, or the third has.
+TEST(SuccessionTest, PublisherThatMissesTheEndOfItsFileRepeatsNothing) {
+  for (const Duration reconnect_time : {17s, 21s, 30s}) {
+    for (const std::size_t index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("reconnect_time={} index={}", reconnect_time / 1ms, index));
+      SuccessionPlan plan{{{.kind = kFile, .start_time = -400ms},
+                           {.kind = kFile, .start_time = 0s, .is_standby = true},
+                           {.kind = kFile, .start_time = 14s, .input_duration = 4s, .encoder = 1},
+                           {.kind = kFile, .start_time = 24s, .input_duration = 2s, .encoder = 2}},
+                          42s};
+      plan.publishers[index].disconnect_time = 3500ms;
+      plan.publishers[index].reconnect_time = reconnect_time;
+      const SuccessionResult result = simulate_succession(plan);
+      Duration published_duration{};
+      for (const Commit& commit : result.commits) published_duration += commit.duration;
+      EXPECT_EQ(published_duration, 12s + 4s + 2s) << result.log;
+      expect_clean_end(result, 4);
+    }
+  }
 }
 
 TEST(SuccessionTest, RestartedStandbyContinuesItsFileWithoutWaitingForAPrimary) {

@@ -1,0 +1,14 @@
+# A publisher that missed the end of its file's stream published the rest again
+
+Found by an independent test of the core (`stale_standby_repeats_ended_stream`). It was cut off or paused until the next
+stream had begun, and viewers got up to 10 s twice.
+
+**Cause.** It took the new timeline for another encoder's, and played its file on from where it had stopped.
+
+**Fix.** The next stream's commits name the timeline that has ended, and its length. The file is read unpaced up to there, and
+no resume point precedes it.
+
+**Cost.** Commits name only the latest end. After two further streams, the first is taken to have had the whole file. A pipe
+stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused.
+
+**Test.** `SuccessionTest.PublisherThatMissesTheEndOfItsFileRepeatsNothing`.
