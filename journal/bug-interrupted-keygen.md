@@ -8,9 +8,10 @@ refused the directory. `token --output` and `issuer-key` could leave an incomple
 **Fix.** `create_secret_files` defers SIGINT, SIGTERM, SIGHUP and SIGQUIT, removes the files that it has created, and
 then ends by that signal.
 
-**Still open.** SIGKILL or a power loss leaves a partial set, which has to be deleted. No key of it has been used. A
-retry cannot do that itself: a lone `publisher.key` is also what a publisher's machine holds. Renaming a temporary
-directory would be atomic, but only for a directory that has no other files; it was not tried.
+SIGKILL or a power loss still left such a set, and a retry could not delete it: a lone `publisher.key` is also what a
+publisher's machine holds. That key is now named `publisher.key.incomplete` until the other files are durable. A retry
+that finds it derives their texts from it, and removes the files that match. A lock on the directory protects a
+concurrent run. Renaming a temporary directory would be simpler, but only works for one without other files.
 
-**Test.** `test_interrupted_keygen_can_be_repeated`, whose SIGKILL case is an expected failure, and
+**Test.** `test_interrupted_keygen_can_be_repeated`, the tests of killed and concurrent runs beside it, and
 `test_interrupted_command_leaves_no_output_file`.

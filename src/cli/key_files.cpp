@@ -93,10 +93,13 @@ std::vector<std::string> read_cdn_secrets(const std::string& path) {
   return parse_secret_file("--cdn-secret-file", path, parse_cdn_secrets);
 }
 
-void create_secret_files(std::span<const SecretFile> files) {
+void create_secret_files(std::span<const SecretFile> files, const std::filesystem::path& final_path) {
   const SignalDeferral signals;
   std::size_t created_count = 0;
   try {
+    // NFS has no RENAME_NOREPLACE, and FAT no hard links.
+    if (std::error_code error; exists(symlink_status(final_path, error)))
+      throw_file_error(EEXIST, "cannot create " + final_path.string());
     for (const auto& [path, text] : files) {
       const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
       if (!file.is_open()) throw_file_error(errno, "cannot create " + path.string());
@@ -104,12 +107,21 @@ void create_secret_files(std::span<const SecretFile> files) {
       write_durable_line(file, path, text);
       if (deferred_signal != 0) throw std::runtime_error("interrupted by a signal");
     }
+    if (!final_path.empty()) rename(files.front().path, final_path);
   } catch (const std::runtime_error&) {
     // A partial set would not match the files that were there before, and would block the next attempt.
     for (std::size_t index = 0; index < created_count; ++index) unlink(files[index].path.c_str());
     log_info("no file was changed");
     throw;
   }
+  if (!final_path.empty()) sync_parent_directories(final_path);
+}
+
+void remove_secret_file(const SecretFile& file) {
+  if (std::error_code error; !is_regular_file(file.path, error)) return;
+  std::string text = read_secret_file("key file", file.path);
+  text.erase(text.find_last_not_of('\0') + 1);  // A power loss can leave zeros.
+  if ((file.text + '\n').starts_with(text)) remove(file.path);
 }
 
 std::uint64_t generate_identifier() {

@@ -21,11 +21,13 @@ struct SecretFile {
   std::string text;  // Without the final newline.
 };
 // Creates all `files` with mode 0600, or none if a signal ends the process. Throws, and leaves none, if one exists or
-// cannot be written.
-void create_secret_files(std::span<const SecretFile> files);
+// cannot be written. With a `final_path`, which must not exist either, it then renames the first file to that.
+void create_secret_files(std::span<const SecretFile> files, const std::filesystem::path& final_path = {});
 inline void create_secret_file(const std::filesystem::path& path, std::string text) {
   create_secret_files(std::array{SecretFile{path, std::move(text)}});
 }
+// Removes the file only if it has `file.text`, or what an interrupted write leaves of it.
+void remove_secret_file(const SecretFile& file);
 
 // A random token ID or nonce.
 std::uint64_t generate_identifier();

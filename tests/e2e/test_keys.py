@@ -45,11 +45,59 @@ def run_with_signal_at_first_file(directory, signal_number, *arguments, handler=
         return run_braidcast(*arguments, preexec_fn=subscribe_to_events).returncode
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, pytest.param(
-    signal.SIGKILL, marks=pytest.mark.xfail(strict=True, reason="SIGKILL leaves a partial key set"))])
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGKILL])
 def test_interrupted_keygen_can_be_repeated(tmp_path, signal_number):
     assert run_with_signal_at_first_file(tmp_path, signal_number, "keygen", tmp_path) == -signal_number
     assert run_braidcast("keygen", tmp_path).returncode == 0
+    assert sorted(os.listdir(tmp_path)) == KEY_NAMES
+
+
+def create_incomplete_keys(directory):
+    """Leaves the files of a `keygen` that is killed before its last step."""
+    assert run_braidcast("keygen", directory).returncode == 0
+    (directory / "publisher.key").rename(directory / "publisher.key.incomplete")
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+@pytest.mark.parametrize("kept_size, zero_count", [(0, 0), (0, 100), (30, 0), (1000, 0)])
+def test_keygen_replaces_the_files_of_a_killed_run(tmp_path, kept_size, zero_count):
+    create_incomplete_keys(tmp_path)
+    old_files = read_files(tmp_path)
+    (tmp_path / "viewer.token").write_bytes(old_files["viewer.token"][:kept_size] + bytes(zero_count))
+    assert run_braidcast("keygen", tmp_path).returncode == 0
+    assert sorted(os.listdir(tmp_path)) == KEY_NAMES
+    assert not set(old_files.values()) & set(read_files(tmp_path).values())
+
+
+@pytest.mark.parametrize("existing_name", KEY_NAMES)
+def test_keygen_keeps_other_keys_beside_those_of_a_killed_run(tmp_path, existing_name):
+    create_incomplete_keys(tmp_path / "keys")
+    run_braidcast("keygen", tmp_path / "other")
+    content = (tmp_path / "other" / existing_name).read_bytes()
+    (tmp_path / "keys" / existing_name).write_bytes(content)
+    assert run_braidcast("keygen", tmp_path / "keys").returncode == 2
+    assert read_files(tmp_path / "keys")[existing_name] == content
+
+
+def test_keygen_keeps_the_files_of_a_killed_run_whose_key_was_copied_into_use(tmp_path):
+    create_incomplete_keys(tmp_path)
+    (tmp_path / "publisher.key").write_bytes((tmp_path / "publisher.key.incomplete").read_bytes())
+    old_files = read_files(tmp_path)
+    assert run_braidcast("keygen", tmp_path).returncode == 2
+    assert read_files(tmp_path) == old_files
+
+
+def test_keygen_keeps_the_files_of_a_concurrent_run(tmp_path):
+    create_incomplete_keys(tmp_path)
+    old_files = read_files(tmp_path)
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    result = run_braidcast("keygen", tmp_path)
+    os.close(descriptor)
+    assert (result.returncode, read_files(tmp_path)) == (2, old_files)
 
 
 def test_keygen_under_nohup_ignores_a_hangup(tmp_path):
