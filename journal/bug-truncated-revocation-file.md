@@ -15,9 +15,19 @@ The first version judged by the file's size and by whether its last line was inc
 with an interrupted write (`valid_revocation_backup_is_refused`), and accepted a truncated file once a server had
 appended to it (`running_server_hides_truncated_backup`).
 
-**Still open.** The checkpoint counts revocations, and does not name them. A running server that completes a truncated
-backup, or has more revocations than its checkpoint, records the cut line as harmless
-(`checkpoint_records_truncation_as_harmless`). A start then accepts that backup, at most with a warning
-(`KnownIssueTruncatedBackupPassesAtItsSecondRestoration`). Keeping such lines in a second list has not been tried.
+The second version took every incomplete line that a running server had seen for harmless, so a truncated backup passed at
+its second restoration (`checkpoint_records_truncation_as_harmless`). The checkpoint now keeps with each line the count at
+which it was first seen, and a copy with that line needs as many revocations. A separate list of cut lines would have
+refused later backups of the completed file. An unknown incomplete line is harmless if the next line rewrites it.
 
-**Test.** `SavedRevocationFileTest`.
+A truncated file without its checkpoint passed too. A server now creates the checkpoint first, and starts a new file with two
+newlines, which version 0.2.0 also reads. Such a file is refused if it ends within a line and has no checkpoint. The cost: so
+is an intact backup of the file alone that ends with an interrupted write, and the error says how to accept it.
+
+**No fix exists** for a file that version 0.2.0 created and that has no checkpoint. Cut within a line, it has exactly the
+bytes that an interrupted write of that version leaves, and those files must open
+(`KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete`). The same holds beside a checkpoint that is older than the
+cut. Replacing the file atomically, with a count in it, would help only new files, and would let one of two processes that
+share it drop the other's confirmed line.
+
+**Test.** `SavedRevocationFileTest` and `RevocationFileTest.RefusesATruncatedFileWithoutItsCheckpoint`.

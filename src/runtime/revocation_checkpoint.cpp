@@ -10,6 +10,13 @@
 #include "runtime/log.h"
 
 namespace braidcast {
+namespace {
+
+FileDescriptor open_checkpoint(const std::filesystem::path& path) {
+  return FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
+}
+
+}  // namespace
 
 std::filesystem::path get_checkpoint_path(const std::filesystem::path& revocation_path) {
   return revocation_path.parent_path() / ('.' + revocation_path.stem().string() + ".checkpoint");
@@ -19,16 +26,22 @@ RevocationCheckpoint read_checkpoint(const std::filesystem::path& revocation_pat
   std::ifstream stream(get_checkpoint_path(revocation_path));
   RevocationCheckpoint checkpoint;
   if (!(stream >> checkpoint.revocation_count)) return {};
-  for (std::size_t size = 0; stream >> size;) checkpoint.incomplete_line_sizes.insert(size);
+  for (std::size_t size = 0, count = 0; stream >> size && stream.get() == ':' && stream >> count;)
+    checkpoint.required_counts.emplace(size, count);
   return checkpoint;
+}
+
+void create_checkpoint(const std::filesystem::path& revocation_path) {
+  open_checkpoint(get_checkpoint_path(revocation_path));
 }
 
 void write_checkpoint(const std::filesystem::path& revocation_path, const RevocationCheckpoint& checkpoint) {
   const std::filesystem::path path = get_checkpoint_path(revocation_path);
   // One write replaces the content up to "end", so neither a crash nor another process leaves a mixture.
-  const std::string text =
-      fmt::format("{} {} end\n", checkpoint.revocation_count, fmt::join(checkpoint.incomplete_line_sizes, " "));
-  const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0644));
+  std::string text = std::to_string(checkpoint.revocation_count);
+  for (const auto& [size, count] : checkpoint.required_counts) text += fmt::format(" {}:{}", size, count);
+  text += " end\n";
+  const FileDescriptor file = open_checkpoint(path);
   if (file.is_open() && pwrite(file.get(), text.data(), text.size(), 0) >= 0) return;
   const std::string cause = format_errno();
   log_warning("cannot write {}: {}; a truncation of {} would not be detected", path.string(), cause,

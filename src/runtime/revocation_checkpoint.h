@@ -1,7 +1,7 @@
 #pragma once
 
 #include <filesystem>
-#include <set>
+#include <map>
 
 namespace braidcast {
 
@@ -9,12 +9,16 @@ namespace braidcast {
 // alone cannot show whether an incomplete line was ever whole.
 struct RevocationCheckpoint {
   std::size_t revocation_count = 0;
-  std::set<std::size_t> incomplete_line_sizes;  // Such lines were harmless, since no revocation was missing.
+  // For the size of each incomplete line, `revocation_count` when it was first read. An interrupted write follows that
+  // many revocations, so a copy with the line and fewer of them is truncated.
+  std::map<std::size_t, std::size_t> required_counts;
 };
 
 std::filesystem::path get_checkpoint_path(const std::filesystem::path& revocation_path);
 // Returns zeros if there is none, as for the files of version 0.2.0.
 RevocationCheckpoint read_checkpoint(const std::filesystem::path& revocation_path);
+// Creates an empty one if there is none. write_checkpoint reports a failure.
+void create_checkpoint(const std::filesystem::path& revocation_path);
 // A failure is only logged, since the revocations themselves are saved.
 void write_checkpoint(const std::filesystem::path& revocation_path, const RevocationCheckpoint& checkpoint);
 

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <map>
 
 #include "common/error.h"
@@ -18,6 +19,13 @@ namespace {
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kRetryInterval = 1s;  // Each failed attempt can lengthen the file.
 constexpr std::size_t kSignatureDigitCount = 2 * sizeof(Signature);
+// Starts a file whose checkpoint was created before it. Version 0.2.0 wrote one newline there, and can read both.
+constexpr std::string_view kFileStart = "\n\n";
+
+struct IncompleteLine {
+  std::size_t size = 0;
+  bool is_rewritten = false;  // The next line has all of its revocation.
+};
 
 [[noreturn]] void throw_damage_error(const std::filesystem::path& path, const std::string& line) {
   constexpr std::size_t kQuotedSize = 16;
@@ -38,6 +46,33 @@ void require_whole_lines(const std::filesystem::path& path, std::multimap<std::s
   if (!line_ends.empty()) throw_damage_error(path, line_ends.begin()->second);
 }
 
+// For a file whose last line is incomplete, which only the checkpoint can show to be an interrupted write.
+void require_checkpoint(const std::filesystem::path& path) {
+  std::string start(kFileStart.size(), '\0');
+  std::ifstream(path).read(start.data(), std::ssize(start));
+  if (start != kFileStart || exists(get_checkpoint_path(path))) return;
+  throw UserError(
+      "--state-directory: {} ends within a line and has no checkpoint, so it may be cut off, and revoked tokens could "
+      "play; restore the file, remove it if another server has an intact one, or create an empty {} if it is an intact "
+      "backup",
+      path.string(), get_checkpoint_path(path).string());
+}
+
+// For a file with fewer revocations than `checkpoint`. Throws unless interrupted writes explain `incomplete_lines`.
+void require_earlier_copy(const std::filesystem::path& path, const RevocationCheckpoint& checkpoint,
+                          std::size_t revocation_count, std::span<const IncompleteLine> incomplete_lines) {
+  const auto is_interrupted_write = [&](const IncompleteLine& line) {
+    const auto entry = checkpoint.required_counts.find(line.size);
+    return entry == checkpoint.required_counts.end() ? line.is_rewritten : revocation_count >= entry->second;
+  };
+  if (std::ranges::all_of(incomplete_lines, is_interrupted_write)) return;
+  throw UserError(
+      "--state-directory: {} is cut off or damaged, so revoked tokens could play; it has {} of the {} revocations "
+      "that {} records; restore the file, remove it if another server has an intact one, or empty the checkpoint "
+      "if it is an intact backup",
+      path.string(), revocation_count, checkpoint.revocation_count, get_checkpoint_path(path).string());
+}
+
 }  // namespace
 
 RevocationFile::RevocationFile(const std::filesystem::path& directory, const PublicKey& publisher_public_key)
@@ -50,7 +85,9 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   std::vector<RevocationPointer> revocations;
   absl::flat_hash_set<std::uint64_t> hashes;
   int truncated_count = 0;
-  std::set<std::size_t> incomplete_line_sizes;
+  std::vector<IncompleteLine> incomplete_lines;
+  std::string previous_text;
+  bool has_incomplete_end = false;
   std::map<std::string, std::string> unrepaired_lines;  // By repair marker.
   // The same for zeros that no whole line follows, which are an interrupted write.
   std::map<std::string, std::string> last_zeroed_lines;
@@ -62,7 +99,10 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
     const auto revocation = parse_revocation_line(line);
     if (revocation) unrepaired_lines.merge(last_zeroed_lines);
     const bool has_zeros = line.size() < text.size();
-    if (has_zeros || !revocation) incomplete_line_sizes.insert(text.size());
+    if (has_incomplete_end && revocation) incomplete_lines.back().is_rewritten = is_start_of_line(previous_text, line);
+    has_incomplete_end = has_zeros || !revocation;
+    if (has_incomplete_end) incomplete_lines.push_back({text.size()});
+    previous_text = text;
     if (has_zeros) last_zeroed_lines.emplace(format_repair_marker(text), text);
     if (has_zeros && !text.ends_with('\0')) unrepaired_lines.merge(last_zeroed_lines);
     if (revocation && hashes.contains(revocation->compute_hash())) return;
@@ -74,6 +114,7 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
       line_ends.emplace(get_signature_digits(text), text);
     } else if (text.size() == kRepairMarkerSize) {
       repair_markers.insert(text);
+      has_incomplete_end = !unrepaired_lines.contains(text) && !last_zeroed_lines.contains(text);
     } else {
       ++truncated_count;
     }
@@ -89,18 +130,12 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   for (const auto& [marker, line] : unrepaired_lines) {
     if (!repair_markers.contains(marker)) throw_damage_error(path_, line);
   }
+  if (has_incomplete_end) require_checkpoint(path_);
   if (revocations.size() < checkpoint.revocation_count) {
-    // An earlier copy has only the incomplete lines of earlier crashes.
-    if (!std::ranges::includes(checkpoint.incomplete_line_sizes, incomplete_line_sizes)) {
-      throw UserError(
-          "--state-directory: {} is cut off or damaged, so revoked tokens could play; it has {} of the {} revocations "
-          "that {} records; restore the file, remove it if another server has an intact one, or remove the checkpoint "
-          "if it is an intact backup",
-          path_.string(), revocations.size(), checkpoint.revocation_count, get_checkpoint_path(path_).string());
-    }
+    require_earlier_copy(path_, checkpoint, revocations.size(), incomplete_lines);
     log_warning("{} has {} of the {} revocations that were saved in it; expected the others from the pool",
                 path_.string(), revocations.size(), checkpoint.revocation_count);
-    write_checkpoint(path_, {revocations.size(), checkpoint.incomplete_line_sizes});
+    write_checkpoint(path_, {revocations.size(), checkpoint.required_counts});
   }
   if (truncated_count > 0)
     log_warning("ignored {} incomplete lines of {}, as interrupted writes leave them", truncated_count, path_.string());
@@ -184,7 +219,8 @@ bool RevocationFile::complete_file() {
   for (Entry& entry : pending_entries) {
     entry.needs_write |= !line_hashes.contains(entry.line_hash);
     if (!entry.needs_write) continue;
-    if (text.empty()) text = "\n";  // Ends a line that a crash has left incomplete.
+    // The newline ends a line that a crash has left incomplete.
+    if (text.empty()) text = version.size == 0 ? kFileStart : "\n";
     text += format_revocation_line(*entry.revocation) + '\n';
   }
   if (std::exchange(unverified_version_, {}) == version && !text.empty())
@@ -195,6 +231,7 @@ bool RevocationFile::complete_file() {
   }
 
   create_directories(path_.parent_path());
+  create_checkpoint(path_);
   const int flags = text.empty() ? O_RDONLY : O_WRONLY | O_CREAT | O_APPEND;
   const FileDescriptor file(check_system_call(open(path_.c_str(), flags | O_CLOEXEC, 0644), "open"));
   // The rest of a short write must not follow, since another process may have appended. Another write gets the cause.
@@ -216,10 +253,11 @@ bool RevocationFile::complete_file() {
   if (written_version.size != version.size + std::ssize(text)) return false;
   durable_version_ = written_version;
   durable_count_ = entries_.size();
-  if (RevocationCheckpoint checkpoint = read_checkpoint(path_); durable_count_ >= checkpoint.revocation_count) {
-    incomplete_line_sizes_.merge(checkpoint.incomplete_line_sizes);
-    write_checkpoint(path_, {durable_count_, incomplete_line_sizes_});
-  }
+  RevocationCheckpoint checkpoint = read_checkpoint(path_);
+  for (const std::size_t size : incomplete_line_sizes_)
+    checkpoint.required_counts.try_emplace(size, checkpoint.revocation_count);
+  checkpoint.revocation_count = std::max(checkpoint.revocation_count, durable_count_);
+  write_checkpoint(path_, checkpoint);
   return true;
 }
 

@@ -80,6 +80,10 @@ bool is_interrupted_line(const std::string& line, const Verifier& verifier) {
                                line.substr(line.size() - body_size)));
 }
 
+bool is_start_of_line(const std::string& start, const std::string& line) {
+  return start.size() > kHeaderDigitCount && line.starts_with(start);
+}
+
 std::string format_repair_marker(const std::string& zeroed_line) {
   return format_hex(compute_sha256(view_bytes(zeroed_line)));
 }

@@ -16,6 +16,8 @@ std::optional<Revocation> parse_revocation_line(const std::string& line);
 // Whether `line` can be the start of a valid one. It cannot if its signature shows that it is a whole line with a wrong
 // token count, or with up to two digits deleted.
 [[nodiscard]] bool is_interrupted_line(const std::string& line, const Verifier& verifier);
+// Whether `line` begins with `start`, and that includes digits of a token ID. Those before are common to many lines.
+[[nodiscard]] bool is_start_of_line(const std::string& start, const std::string& line);
 
 // Nothing shows which lines a run of zeros has replaced. A server that has appended all lines that the file lacked adds
 // this marker, the SHA-256 of `zeroed_line` in hex digits.

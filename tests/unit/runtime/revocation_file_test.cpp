@@ -9,6 +9,7 @@
 
 #include "../serve/gossip_pool.h"
 #include "common/error.h"
+#include "runtime/revocation_checkpoint.h"
 
 namespace {
 std::atomic<bool> fails_next_fsync = false;
@@ -230,19 +231,47 @@ TEST_F(SavedRevocationFileTest, AppendsToARestoredCopyThatEndsWithZeros) {
   EXPECT_EQ(load_token_ids().size(), 4);
 }
 
-// Expected failure: once a server has completed it, the truncated file is an earlier copy of the present one.
-TEST_F(SavedRevocationFileTest, KnownIssueTruncatedBackupPassesAtItsSecondRestoration) {
+TEST_F(SavedRevocationFileTest, RefusesATruncatedBackupThatAServerOnceCompleted) {
   {
     RevocationFile file(directory_, key_);
     EXPECT_EQ(file.load_revocations().size(), 3);
     write_file(text_.substr(0, 500));
     wait_for_sync(file);
   }
+  copy_file(path_, directory_ / "completed");
+  write_file(format_line(4), std::ios::app);
+  EXPECT_EQ(load_token_ids().size(), 4);
   write_file(text_.substr(0, 500));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+  rename(directory_ / "completed", path_);
+  EXPECT_EQ(load_token_ids(), expected_ids_);
 }
 
-// Expected failure: without its checkpoint, the file has the bytes that an interrupted write leaves.
+TEST_F(SavedRevocationFileTest, RefusesATruncatedBackupThatAServerCompletedInPart) {
+  write_file(format_line(1).substr(0, 250));
+  RevocationFile file(directory_, key_);
+  save_token(file, 1);
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+}
+
+TEST_F(RevocationFileTest, RefusesATruncatedFileWithoutItsCheckpoint) {
+  {
+    RevocationFile file(directory_, key_);
+    for (const std::uint64_t token_id : expected_ids_) save_token(file, token_id);
+  }
+  remove(get_checkpoint_path(path_));
+  EXPECT_EQ(load_token_ids(), expected_ids_);
+  remove(get_checkpoint_path(path_));
+  const std::size_t line_offset = file_size(path_) - format_line(3).size() - 1;
+  for (const std::size_t digit_count : {300, 64, 1}) {
+    resize_file(path_, line_offset + digit_count);
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError) << digit_count << " digits";
+  }
+  create_checkpoint(path_);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
+}
+
+// Expected failure: version 0.2.0 leaves the same bytes after an interrupted write, and its files must open.
 TEST_F(RevocationFileTest, KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete) {
   write_file(format_line(1) + '\n' + format_line(2).substr(0, 200));
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
@@ -257,11 +286,9 @@ TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
 }
 
 TEST_F(SavedRevocationFileTest, AcceptsAnEarlierCopyAndThenAnInterruptedWrite) {
-  write_file(format_line(1).substr(0, 200) + '\n' + text_);
-  EXPECT_EQ(load_token_ids(), expected_ids_);
   write_file(format_line(1).substr(0, 200) + '\n' + format_line(1) + '\n');
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
-  write_file(format_line(2).substr(0, 210), std::ios::app);
+  write_file(format_line(2).substr(0, 200), std::ios::app);
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
 }
 
