@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gnutls/crypto.h>
+#include <malloc.h>
 #include <ngtcp2/ngtcp2_crypto.h>
 
 #include "common/endpoint.h"
@@ -41,6 +42,28 @@ inline ngtcp2_callbacks make_crypto_callbacks() {
     gnutls_rnd(GNUTLS_RND_RANDOM, output, size);
   };
   return callbacks;
+}
+
+// An allocator that keeps `total_size` at the size of its live blocks.
+inline ngtcp2_mem make_counting_allocator(std::size_t& total_size) {
+  static constexpr auto kCountBlock = [](void* block, void* total, std::size_t old_size) {
+    if (block != nullptr) *static_cast<std::size_t*>(total) += malloc_usable_size(block) - old_size;
+    return block;
+  };
+  return {.user_data = &total_size,
+          .malloc = [](std::size_t size, void* total) { return kCountBlock(malloc(size), total, 0); },
+          .free =
+              [](void* block, void* total) {
+                *static_cast<std::size_t*>(total) -= malloc_usable_size(block);
+                free(block);
+              },
+          .calloc = [](std::size_t count, std::size_t size,
+                       void* total) { return kCountBlock(calloc(count, size), total, 0); },
+          .realloc =
+              [](void* block, std::size_t size, void* total) {
+                const std::size_t old_size = malloc_usable_size(block);
+                return kCountBlock(realloc(block, size), total, old_size);
+              }};
 }
 
 class QuicPath {

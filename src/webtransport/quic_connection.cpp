@@ -86,11 +86,11 @@ class QuicConnection::Implementation {
       }
       const ngtcp2_cid peer_id = to_ngtcp2_id(initial->source_id);
       status = ngtcp2_conn_server_new(&connection_, &peer_id, &id, path.get_path(), initial->version, &callbacks,
-                                      &settings, &parameters, nullptr, this);
+                                      &settings, &parameters, &allocator_, this);
     } else {
       const ngtcp2_cid peer_id = to_ngtcp2_id(generate_connection_id(first_id_byte_));
       status = ngtcp2_conn_client_new(&connection_, &peer_id, &id, path.get_path(), NGTCP2_PROTO_VER_V1, &callbacks,
-                                      &settings, &parameters, nullptr, this);
+                                      &settings, &parameters, &allocator_, this);
     }
     if (status != 0) throw std::bad_alloc();
     install_fixed_window(connection_);
@@ -163,6 +163,8 @@ class QuicConnection::Implementation {
   std::shared_ptr<gnutls_session_int> session_;
   Secret reset_secret_;
   std::uint8_t first_id_byte_;
+  std::size_t memory_size_ = 0;
+  ngtcp2_mem allocator_ = make_counting_allocator(memory_size_);
   ngtcp2_conn* connection_ = nullptr;
   ngtcp2_crypto_conn_ref reference_{
       [](ngtcp2_crypto_conn_ref* reference) { return get_self(reference->user_data).connection_; }, this};
@@ -310,5 +312,7 @@ void QuicConnection::close_connection(TimePoint now, Http3Error reason) {
 }
 
 bool QuicConnection::is_closed() const { return implementation_->is_closed_; }
+
+std::size_t QuicConnection::get_memory_size() const { return implementation_->memory_size_; }
 
 }  // namespace braidcast

@@ -47,6 +47,8 @@ class QuicConnection {
 
   void close_connection(TimePoint now, Http3Error reason);
   [[nodiscard]] bool is_closed() const;
+  // The bytes that ngtcp2 has allocated for it. The peer's frames can raise that without a limit.
+  [[nodiscard]] std::size_t get_memory_size() const;
 
  private:
   class Implementation;

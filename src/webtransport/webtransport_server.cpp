@@ -17,6 +17,9 @@ constexpr std::size_t kMaxUnvalidatedCount = 128;
 constexpr Duration kHandshakeInterval = 2s;
 constexpr int kMaxHandshakeBurstCount = 8;
 constexpr DataSize kMaxHandshakeSize{8000};
+// A session takes about 27 kB after its handshake, and 80 kB while it carries a stream at 10% loss.
+constexpr std::size_t kMaxUnauthenticatedMemorySize = 128'000;
+constexpr std::size_t kMaxMemorySize = 2'000'000;
 constexpr std::size_t kAddressBucketCount = 16'384;
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
@@ -73,6 +76,8 @@ class WebTransportServer::Session : private QuicObserver {
     arrival_time_ = packet.arrival_time;
     connection_.receive_packet(now, packet.source, packet.payload);
     if (const auto reason = http3_.get_close_reason()) connection_.close_connection(now, *reason);
+    if (connection_.get_memory_size() > (is_authenticated() ? kMaxMemorySize : kMaxUnauthenticatedMemorySize))
+      connection_.close_connection(now, Http3Error::kExcessiveLoad);
     update_timeout(now);
   }
 
