@@ -7,8 +7,9 @@ A review of the specification found it, and a unit test confirmed it: during a r
 **Fix.** A seeder remembers the latest cookie time of each sender. A probe that is not later cannot use the lower half of the budget, which
 is twice as deep and has the same rate.
 
-**Open.** A peer whose machine has restarted can have an earlier clock. Its probes then compete with the replays, but it is still found by
-the probes that go to it. So does one in whose name a probe without a sender field is replayed.
-Only a record of every cookie ever seen would tell them apart (`HolderMonitorTest.KnownIssueReplayDisplacesTheChallengeOfARebootedPeer`).
+The first version kept that time for each address. A rebooted peer has an earlier clock, so its probes still competed with
+the replays, as did those of a peer in whose name a probe without a sender field was replayed. Each Inventory now has a
+random clock ID of its process, for 4 bytes, and the time is kept for that. A cache of seen cookies would need no field,
+but any recording longer than the cache defeats it.
 
-**Test.** `HolderMonitorTest.ReplayedProbesDoNotDisplaceChallengesOfNewOnes`.
+**Test.** `HolderMonitorTest.ReplayedProbesDoNotDisplace*` and `ProbesReplayedInAPeersNameDoNotDisplaceItsChallenge`.

@@ -207,6 +207,7 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   bool has_echo = false;
   inventory.kind = reader.read_bounded(Inventory::Kind::kReply);
   reader.read_flags(has_echo, inventory.needs_records);
+  inventory.clock_id = reader.read_u32();
   inventory.cookie = read_cookie(reader);
   if (has_echo) inventory.echo = read_cookie(reader);
   inventory.segments = reader.read_segment_set(0);
@@ -369,6 +370,7 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   writer.write_endpoint(inventory.recipient);
   writer.write_u8(static_cast<std::uint8_t>(inventory.kind));
   writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records));
+  writer.write_u32(inventory.clock_id);
   write_cookie(writer, inventory.cookie);
   if (inventory.echo) write_cookie(writer, *inventory.echo);
   writer.write_segment_set(inventory.segments, 0);

@@ -109,7 +109,8 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
                       .cookie = {TimePoint{1s}, 2},
                       .echo = Cookie{TimePoint{3s}, 4},
                       .group_size = 2,
-                      .members = std::vector(Inventory::kMaxMemberCount, kMember)};
+                      .members = std::vector(Inventory::kMaxMemberCount, kMember),
+                      .clock_id = 5};
   for (SegmentNumber segment = INT64_MAX; inventory.segments.append_segment(segment);) segment -= 2;
   inventory.under_replicated_segments = inventory.segments;
   expect_authenticated_round_trip(inventory);

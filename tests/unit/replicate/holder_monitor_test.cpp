@@ -1,7 +1,6 @@
 #include "replicate/holder_monitor.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/control_output.h"
 #include "support/sample_segment.h"
@@ -58,9 +57,11 @@ class HolderMonitorTest : public testing::Test {
     return monitor_.receive_inventory(now_, inventory, get_encoded_size(inventory));
   }
 
-  void receive_probe(int sender_index, TimePoint issue_time) {
-    const Inventory probe{
-        .sender = make_member(sender_index).endpoint, .recipient = make_member(0).endpoint, .cookie = {issue_time}};
+  void receive_probe(int sender_index, TimePoint issue_time, std::optional<std::uint32_t> clock_id = {}) {
+    const Inventory probe{.sender = make_member(sender_index).endpoint,
+                          .recipient = make_member(0).endpoint,
+                          .cookie = {issue_time},
+                          .clock_id = clock_id.value_or(sender_index)};
     monitor_.receive_inventory(now_, probe, 300);
   }
 
@@ -148,12 +149,25 @@ TEST_F(HolderMonitorTest, ReplayedProbesDoNotDisplaceChallengesOfNewOnes) {
   EXPECT_EQ(output_.take_messages<Inventory>().size(), 2);
 }
 
-// Expected failure: the clock of a rebooted machine is earlier than its recorded cookies, like that of a replay.
-TEST_F(HolderMonitorTest, KnownIssueReplayDisplacesTheChallengeOfARebootedPeer) {
+TEST_F(HolderMonitorTest, ReplayedProbesDoNotDisplaceTheChallengeOfARebootedPeer) {
   for (int index = 0; index < 10'000; ++index) receive_probe(1, TimePoint{1h});
   output_.take_messages<Inventory>();
+  receive_probe(1, TimePoint{20s}, /*clock_id=*/7);
+  EXPECT_EQ(output_.take_messages<Inventory>().size(), 1);
+}
+
+// A probe without a sender field takes the name of its source address.
+TEST_F(HolderMonitorTest, ProbesReplayedInAPeersNameDoNotDisplaceItsChallenge) {
+  for (int index = 0; index < 10'000; ++index) receive_probe(1, TimePoint{1h}, /*clock_id=*/2);
+  output_.take_messages<Inventory>();
   receive_probe(1, TimePoint{20s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(output_.take_messages<Inventory>().size(), 1), "take_messages");
+  EXPECT_EQ(output_.take_messages<Inventory>().size(), 1);
+}
+
+TEST_F(HolderMonitorTest, ProbesCarryTheClockIdOfTheirProcess) {
+  const std::uint32_t clock_id = answer_probes().at(make_member(1).endpoint).clock_id;
+  EXPECT_EQ(clock_id, InventoryValidator(Secret{}).get_clock_id());
+  EXPECT_NE(clock_id, InventoryValidator(Secret{1}).get_clock_id());
 }
 
 TEST(InventoryValidatorTest, RejectsTheFirstEchoOfAnExpiredCookie) {
