@@ -22,6 +22,7 @@ class ClientConnection {
   // Returns the Reset in `payload` if it is for this connection.
   [[nodiscard]] std::optional<Reset> decode_reset(ByteView payload) const;
 
+  [[nodiscard]] const Ticket& get_ticket() const { return ticket_; }
   [[nodiscard]] bool is_open() const { return status_sequence_ > 0; }
 
   [[nodiscard]] std::uint32_t get_next_sequence() const { return request_sequence_ + 1; }

@@ -147,6 +147,7 @@ void Fetcher::receive_status(TimePoint now, Path& path) {
     clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age,
                        path.get_process_id());
   }
+  report_retransmitter_.record_status(path);
   if (status.commit) receive_commit(now, *status.commit);
   apply_status(now, path);
 }
@@ -174,7 +175,9 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   if (!welcome || !handshaker_.is_authentic(datagram.payload)) return;
   std::optional<Ticket> ticket = handshaker_.accept_welcome(now, datagram, *welcome);
   if (ticket && ticket->hello_time + kHelloTimeResolution >= resume_time_) {
-    if (Path* path = find_path(datagram.source)) open_connection(now, *path, *ticket);
+    Path* path = find_path(datagram.source);
+    if (path != nullptr) open_connection(now, *path, *ticket);
+    report_retransmitter_.resend_reports(now, *ticket, path, output_);
     const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
     if (is_behind(now, held_segment, ticket->rtt) || is_other_side(ticket->clock.epoch)) ticket->available_rate = {};
     observer_.handle_welcome(now, *ticket, *welcome);

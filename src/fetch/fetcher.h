@@ -4,6 +4,7 @@
 #include "fetch/former_senders.h"
 #include "fetch/job_table.h"
 #include "fetch/packet_receiver.h"
+#include "fetch/report_retransmitter.h"
 
 namespace braidcast {
 
@@ -102,6 +103,7 @@ class Fetcher {
   void schedule_timeout(TimePoint time) { next_timeout_ = std::min(next_timeout_, time); }
   void send_message(TimePoint now, Path& path, const ClientState& state) {
     path.send_message(now, state, handshaker_, output_);
+    if (state.report.played_count + state.report.skipped_count > 0) report_retransmitter_.record_report(path);
   }
   // Whether a sender whose newest part is of `held_segment` is over a segment behind the others.
   [[nodiscard]] bool is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const;
@@ -130,6 +132,7 @@ class Fetcher {
   Credential credential_;
   Handshaker handshaker_;
   FormerSenders former_senders_;
+  ReportRetransmitter report_retransmitter_;
   ClockEstimator clock_;
   PacketReceiver packet_receiver_{state_.downloads, state_.paths, verifier_};
   JobTable jobs_;

@@ -5,6 +5,7 @@
 #include "serve/event_budget.h"
 #include "serve/grant_ledger.h"
 #include "serve/job_list.h"
+#include "serve/report_totals.h"
 #include "serve/shedding_order.h"
 #include "serve/sliding_window_counter.h"
 
@@ -22,8 +23,7 @@ struct alignas(kCacheLineSize) Connection {
   bool needs_exact_timing = false;                     // Its newest request had a RequestTiming.
   JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
-  std::uint8_t played_count = 0;  // This and the next are those of the newest ClientReport.
-  std::uint8_t skipped_count = 0;
+  ReportTotals report_totals;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;
   // From `open_time` to ViewerActivity::activity_start_time. A TimePoint would take another cache line.

@@ -30,11 +30,6 @@ constexpr Duration kMinClockStep = 100ms;
 constexpr int kMinBatchedViewerCount = 100;
 constexpr std::size_t kPrefetchBatchSize = 64;
 
-// Returns the increase of a counter that wraps.
-std::uint8_t advance_counter(std::uint8_t& counter, std::uint8_t value) {
-  return value - std::exchange(counter, value);
-}
-
 }  // namespace
 
 Server::Server(const ServerConfig& config, NodeOutput& output)
@@ -133,6 +128,7 @@ void Server::process_timeouts(TimePoint now) {
     if (const Connection& connection = connections_[*index]; connection.get_expiry_time() <= now) {
       statistics_.timed_out_viewer_count +=
           connection.role == Claims::Role::kViewer && connection.end_time > now ? 1 : 0;
+      if (connection.role == Claims::Role::kViewer) expired_connections_.add_connection(connection);
       close_connection(now, *index);
     } else {
       scheduler_.schedule_connection(now, *index);
@@ -187,6 +183,7 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
     if (connection.get_expiry_time() > now) index = entry->second;
   }
   if (!index) {
+    if (request->is_closing) expired_connections_.count_report(datagram.payload, *request, statistics_);
     if (request->is_closing || now - arrival_time > kMaxAnsweredAge) return;
     if (now - arrival_time > kMinBacklog && reset_filter_.has_welcome_after(arrival_time, datagram.source)) return;
     reset_filter_.record_welcome(now, datagram.source);
@@ -280,8 +277,7 @@ void Server::apply_newest_request(TimePoint now, const Request& request, std::ui
   scheduler_.set_announcements(index, request.needs_announcements);
   update_grant(now, request, connection);
 
-  statistics_.reported_played_count += advance_counter(connection.played_count, request.report.played_count);
-  statistics_.reported_skipped_count += advance_counter(connection.skipped_count, request.report.skipped_count);
+  connection.report_totals.apply_report(request.report, statistics_);
   if (request.is_closing && request.report.has_corrupt_packet && connection.has_sent_media &&
       connection.role == Claims::Role::kViewer) {
     ++statistics_.corruption_report_count;

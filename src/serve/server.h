@@ -10,6 +10,7 @@
 #include "serve/capacity_estimator.h"
 #include "serve/corruption_monitor.h"
 #include "serve/cpu_estimator.h"
+#include "serve/expired_connections.h"
 #include "serve/hello_filter.h"
 #include "serve/member_sampler.h"
 #include "serve/send_scheduler.h"
@@ -122,6 +123,7 @@ class Server {
   std::vector<Connection> connections_;
   std::vector<std::uint32_t> free_indexes_;
   absl::flat_hash_map<ConnectionId, std::uint32_t> connection_indexes_;
+  ExpiredConnections expired_connections_;
   SendScheduler scheduler_;
 };
 

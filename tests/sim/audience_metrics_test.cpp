@@ -1,6 +1,5 @@
 // What the seeders' counters say about the audience.
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 
 #include "seeder/seeder.h"
 #include "sim/simulation_fixture.h"
@@ -74,9 +73,7 @@ TEST_F(AudienceMetricsTest, CountsTheSegmentsOfViewersWhoseConnectionsHaveExpire
   }
 }
 
-// Expected failure: counts that are sent between a connection's failure and its detection are never retransmitted.
-TEST_F(AudienceMetricsTest, KnownIssueReportSentAsItsConnectionFailsIsNotCounted) {
-  std::int64_t missing_count = 0;
+TEST_F(AudienceMetricsTest, CountsAReportThatIsSentAsItsConnectionFailsOnce) {
   // The partitions start at each tenth of a segment's duration, so that one of them coincides with a report.
   for (int offset = 0; offset < 10; ++offset) {
     const SimulationResult result = simulate_pool(fmt::format(R"(
@@ -85,13 +82,10 @@ TEST_F(AudienceMetricsTest, KnownIssueReportSentAsItsConnectionFailsIsNotCounted
       viewers = [{{name = "home", count = 4, rtt_ms = [20, 200]}}]
       faults = [{{at_s = 4.{}, action = "partition", target = "home", count = "all", duration_s = 8}}])",
                                                               offset));
-    const auto event_count = count_events<PlayedEvent>(result) + count_events<SkippedEvent>(result);
-    const auto reported_count = static_cast<std::int64_t>(sum_counters(&ServerStatistics::reported_played_count) +
-                                                          sum_counters(&ServerStatistics::reported_skipped_count));
-    EXPECT_LE(reported_count, event_count) << "offset " << offset;
-    missing_count += event_count - reported_count;
+    SCOPED_TRACE(offset);
+    EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
+    EXPECT_EQ(sum_counters(&ServerStatistics::reported_skipped_count), count_events<SkippedEvent>(result));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
 TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {

@@ -1,0 +1,44 @@
+#include "fetch/report_retransmitter.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::size_t kMaxReportCount = 16;  // Those for dead processes are never sent.
+constexpr int kMaxResendCount = 3;           // A closing request gets no answer.
+
+bool uses_connection(const Path* path, const ClientConnection& connection) {
+  return path != nullptr && path->has_connection() &&
+         path->get_connection().value().get_ticket().connection_id == connection.get_ticket().connection_id;
+}
+
+}  // namespace
+
+void ReportRetransmitter::record_report(const Path& path) {
+  std::erase_if(reports_, [&](const PendingReport& report) { return uses_connection(&path, report.connection); });
+  if (reports_.size() == kMaxReportCount) reports_.erase(reports_.begin());
+  reports_.push_back({path.get_connection().value()});
+}
+
+void ReportRetransmitter::record_status(const Path& path) {
+  std::erase_if(reports_, [&](const PendingReport& report) {
+    return uses_connection(&path, report.connection) &&
+           path.get_status().request_sequence + 1 >= report.connection.get_next_sequence();
+  });
+}
+
+void ReportRetransmitter::resend_reports(TimePoint now, const Ticket& ticket, const Path* path, NodeOutput& output) {
+  if (ticket.load.is_cpu_limited) return;
+  for (auto& [connection, resend_count] : reports_) {
+    const Ticket& old_ticket = connection.get_ticket();
+    if (old_ticket.endpoint != ticket.endpoint || old_ticket.process_id != ticket.process_id ||
+        uses_connection(path, connection)) {
+      continue;
+    }
+    Request request{.is_closing = true};
+    connection.send_request(now, request, output);
+    ++resend_count;
+  }
+  std::erase_if(reports_, [](const PendingReport& report) { return report.resend_count == kMaxResendCount; });
+}
+
+}  // namespace braidcast
