@@ -9,7 +9,9 @@ is twice as deep and has the same rate.
 
 The first version kept that time for each address. A rebooted peer has an earlier clock, so its probes still competed with
 the replays, as did those of a peer in whose name a probe without a sender field was replayed. Each Inventory now has a
-random clock ID of its process, for 4 bytes, and the time is kept for that. A cache of seen cookies would need no field,
-but any recording longer than the cache defeats it.
+random clock ID of its process, and the time is kept for each address and ID. A cache of seen cookies would need no field,
+but any recording longer than the cache defeats it. An added field of 4 bytes failed
+`SlowNodeTest.StalledPublisherDetectsTheEndOfALongCongestion`, whose seeders have caps of 1 Mbit/s. The ID now has 2 bytes, taken
+from other fields, so one restart in 65,536 keeps it.
 
 **Test.** `HolderMonitorTest.ReplayedProbesDoNotDisplace*` and `ProbesReplayedInAPeersNameDoNotDisplaceItsChallenge`.

@@ -205,15 +205,22 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   inventory.sender = reader.read_endpoint();
   inventory.recipient = reader.read_endpoint();
   bool has_echo = false;
-  inventory.kind = reader.read_bounded(Inventory::Kind::kReply);
-  reader.read_flags(has_echo, inventory.needs_records);
-  inventory.clock_id = reader.read_u32();
+  bool is_challenge = false;
+  bool is_reply = false;
+  reader.read_flags(has_echo, inventory.needs_records, is_challenge, is_reply);
+  reader.require_condition(!is_challenge || !is_reply);
+  using enum Inventory::Kind;
+  inventory.kind = is_challenge ? kChallenge : is_reply ? kReply : kProbe;
+  inventory.clock_id = reader.read_u16();
   inventory.cookie = read_cookie(reader);
   if (has_echo) inventory.echo = read_cookie(reader);
   inventory.segments = reader.read_segment_set(0);
   inventory.under_replicated_segments = reader.read_segment_set(0);
-  inventory.members.resize(reader.read_bounded(Inventory::kMaxMemberCount));
-  inventory.group_size = reader.read_bounded(static_cast<std::uint8_t>(inventory.members.size()));
+  const std::uint8_t counts = reader.read_u8();
+  inventory.members.resize(counts & 0xF);
+  inventory.group_size = counts >> 4;
+  reader.require_condition(inventory.members.size() <= Inventory::kMaxMemberCount &&
+                           inventory.group_size <= inventory.members.size());
   for (MemberRecord& member : inventory.members) member = reader.read_member_record();
   reader.skip_mac();
 }
@@ -368,15 +375,14 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   WireWriter writer = begin_message(ControlType::kInventory, buffer);
   writer.write_endpoint(inventory.sender);
   writer.write_endpoint(inventory.recipient);
-  writer.write_u8(static_cast<std::uint8_t>(inventory.kind));
-  writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records));
-  writer.write_u32(inventory.clock_id);
+  writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records,
+                             inventory.kind == Inventory::Kind::kChallenge, inventory.kind == Inventory::Kind::kReply));
+  writer.write_u16(inventory.clock_id);
   write_cookie(writer, inventory.cookie);
   if (inventory.echo) write_cookie(writer, *inventory.echo);
   writer.write_segment_set(inventory.segments, 0);
   writer.write_segment_set(inventory.under_replicated_segments, 0);
-  writer.write_u8(static_cast<std::uint8_t>(inventory.members.size()));
-  writer.write_u8(inventory.group_size);
+  writer.write_u8(static_cast<std::uint8_t>(inventory.members.size() | inventory.group_size << 4));
   for (const MemberRecord& member : inventory.members) writer.write_member_record(member);
   return writer.append_mac(key);
 }

@@ -238,7 +238,7 @@ struct Inventory {
   SegmentSet under_replicated_segments;
   std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
   std::vector<MemberRecord> members;
-  std::uint32_t clock_id = 0;  // Random for each process of the sender. Only cookies with the same one are ordered.
+  std::uint16_t clock_id = 0;  // Random for each process of the sender. Only cookies with the same one are ordered.
 
   bool operator==(const Inventory&) const = default;
 };

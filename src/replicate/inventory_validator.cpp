@@ -29,7 +29,7 @@ bool InventoryValidator::accept_inventory(TimePoint now, const Inventory& invent
 
 bool InventoryValidator::record_cookie(const Inventory& inventory) {
   if (std::ssize(cookie_times_) > kMaxRecordedSenderCount) cookie_times_.clear();
-  TimePoint& time = cookie_times_.try_emplace(inventory.clock_id, kDistantPast).first->second;
+  TimePoint& time = cookie_times_.try_emplace({inventory.sender, inventory.clock_id}, kDistantPast).first->second;
   if (inventory.cookie.issue_time <= time) return false;
   time = inventory.cookie.issue_time;
   return true;

@@ -15,16 +15,16 @@ class InventoryValidator {
   // `entropy` is fresh for each process.
   explicit InventoryValidator(const Secret& entropy)
       : key_(derive_mac_key(entropy, "inventory cookie")),
-        clock_id_(static_cast<std::uint32_t>(derive_random_seed(entropy, "inventory clock"))) {}
+        clock_id_(static_cast<std::uint16_t>(derive_random_seed(entropy, "inventory clock"))) {}
 
-  [[nodiscard]] std::uint32_t get_clock_id() const { return clock_id_; }
+  [[nodiscard]] std::uint16_t get_clock_id() const { return clock_id_; }
 
   // Each has a later issue time than the one before.
   [[nodiscard]] Cookie issue_cookie(TimePoint now, const Endpoint& recipient);
   // Whether `inventory` echoes a cookie for its sender that is under `max_age` old, and is newer than all that were
   // accepted from that sender.
   [[nodiscard]] bool accept_inventory(TimePoint now, const Inventory& inventory, Duration max_age);
-  // Whether its cookie is later than all that this has recorded for its `clock_id`. That of a replay is not.
+  // Whether its cookie is later than all that this has recorded for its sender and `clock_id`. That of a replay is not.
   bool record_cookie(const Inventory& inventory);
 
  private:
@@ -35,10 +35,10 @@ class InventoryValidator {
   };
 
   MacKey key_;
-  std::uint32_t clock_id_;
+  std::uint16_t clock_id_;
   TimePoint last_issue_time_ = kDistantPast;
   absl::flat_hash_map<Endpoint, Sender> senders_;
-  absl::flat_hash_map<std::uint32_t, TimePoint> cookie_times_;
+  absl::flat_hash_map<std::pair<Endpoint, std::uint16_t>, TimePoint> cookie_times_;
 };
 
 }  // namespace braidcast

@@ -57,11 +57,11 @@ class HolderMonitorTest : public testing::Test {
     return monitor_.receive_inventory(now_, inventory, get_encoded_size(inventory));
   }
 
-  void receive_probe(int sender_index, TimePoint issue_time, std::optional<std::uint32_t> clock_id = {}) {
+  void receive_probe(int sender_index, TimePoint issue_time, std::uint16_t clock_id = 0) {
     const Inventory probe{.sender = make_member(sender_index).endpoint,
                           .recipient = make_member(0).endpoint,
                           .cookie = {issue_time},
-                          .clock_id = clock_id.value_or(sender_index)};
+                          .clock_id = clock_id};
     monitor_.receive_inventory(now_, probe, 300);
   }
 
@@ -165,7 +165,7 @@ TEST_F(HolderMonitorTest, ProbesReplayedInAPeersNameDoNotDisplaceItsChallenge) {
 }
 
 TEST_F(HolderMonitorTest, ProbesCarryTheClockIdOfTheirProcess) {
-  const std::uint32_t clock_id = answer_probes().at(make_member(1).endpoint).clock_id;
+  const std::uint16_t clock_id = answer_probes().at(make_member(1).endpoint).clock_id;
   EXPECT_EQ(clock_id, InventoryValidator(Secret{}).get_clock_id());
   EXPECT_NE(clock_id, InventoryValidator(Secret{1}).get_clock_id());
 }
