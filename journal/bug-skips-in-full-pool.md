@@ -1,10 +1,26 @@
 # Steady skips after a crowd joined a full pool
 
-Open, and not traced. In one of two runs of check_alerts.py, `BraidcastViewersSkipping` fired for the stream `full`, which failed the
-check. There, 60 viewers join 30 at once on six seeders of 40 Mbit/s. The 27 that started skipped 68 segments and played 1,895, at a
-steady 0.9 skips a second until they were stopped. The first 30 skipped none.
+Found by check_alerts.py, in one of two runs: after 60 viewers joined 30 on six seeders of 40 Mbit/s, those that had started skipped 0.9
+segments a second. Twelve more real runs and 120 simulated ones on good links had no such viewer. With links of up to 300 ms and
+10% loss, the simulator shows it, and four such viewers were traced there.
 
-That rate suggests one viewer that was admitted with too little rate and kept skipping instead of waiting. No report by viewer was
-read. Only check_alerts.py shows it, and it has no exemption there.
+**Cause.** A new viewer with grants for a quarter or half of the stream kept them while it held most of a segment. It then played that
+segment, which entitled it to the failover reserve. Those that came after the reserve was full had begun a stream that they could not
+continue.
 
-The same pool and audience did not show it in 40 seeds of the simulator: viewers that never started accounted for all skips of the crowd.
+**Fix.** A viewer does not play its first segment while partial grants give it under 95% of the stream's rate, and returns them like
+any refused viewer. It reports no skips while it waits.
+
+| 140 simulated crowds | before | now |
+| --- | --- | --- |
+| viewers that kept skipping | 27 | 0 |
+| skips of viewers that started | 910 | 19 |
+| viewers that started, per run | 51.7 | 50.8 |
+| mean time to the first segment | 2.5 s | 3.1 s |
+
+**Cost.** The last two rows. The difference in viewers stays in the failover reserve.
+
+**What failed.** Applying the rule to viewers that awaited the stream's start, whose missed segments count anyway, raised their skips
+from 24 to 58 in eight full pools. They keep their grants as before.
+
+**Test.** `OverloadTest.ViewerWithPartialGrantsWaitsInsteadOfStarting`.

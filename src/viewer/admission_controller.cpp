@@ -65,8 +65,9 @@ void AdmissionController::discard_offers() {
   for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.ticket.available_rate = {};
 }
 
-bool AdmissionController::check_admission(TimePoint now) {
-  if (!is_waiting()) return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now);
+bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun) {
+  if (!is_waiting())
+    return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now, has_playout_begun);
   if (now >= retry_time_) {
     senders_.get_pool().send_probes(now, fetcher_, 1);
     // These apply only if no Welcome arrives.
@@ -76,7 +77,7 @@ bool AdmissionController::check_admission(TimePoint now) {
   return false;
 }
 
-bool AdmissionController::check_new_viewer(TimePoint now) {
+bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun) {
   if (survey_time_ == kNever) fetcher_.start_session(now);
   if (senders_.get_contact().get_contact_time() == kDistantPast) return false;
   if (survey_time_ == kNever) {
@@ -91,7 +92,9 @@ bool AdmissionController::check_new_viewer(TimePoint now) {
   }
   shortage_time_ = std::min(shortage_time_, now);
   // A viewer that holds most of a segment is about to play it, and would skip the next ones without its grants.
-  if (!is_pool_overloaded() || std::ranges::any_of(state.downloads, is_mostly_fetched)) return true;
+  // Before its playout has begun, it omits that segment instead.
+  if (!is_pool_overloaded() || (has_playout_begun && std::ranges::any_of(state.downloads, is_mostly_fetched)))
+    return true;
   const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
   start_waiting(now);
@@ -154,7 +157,7 @@ bool AdmissionController::is_pool_overloaded() const {
            path->get_usable_rate() >= path->get_grant().get_committed_rate() * 0.8;
   };
   return state.policy.grants && state.profile.has_samples() &&
-         senders_.compute_capacity().granted_rate < state.profile.get_rate() * 0.95 &&
+         senders_.compute_capacity().granted_rate < state.profile.get_rate() * kMinAdmissionGrantRatio &&
          std::ranges::all_of(state.paths, is_limited_by_grant);
 }
 

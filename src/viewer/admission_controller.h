@@ -16,7 +16,7 @@ class AdmissionController {
   // Must precede the removal of senders without a grant.
   void detect_shedding(TimePoint now);
   // Returns whether the viewer may take senders now.
-  bool check_admission(TimePoint now);
+  bool check_admission(TimePoint now, bool has_playout_begun);
   void mark_senders_sufficient() { shortage_time_ = kNever; }
   // Whether the viewer has returned its grants. This class then sends all probes.
   [[nodiscard]] bool is_waiting() const { return retry_time_ != kNever; }
@@ -26,7 +26,7 @@ class AdmissionController {
  private:
   enum class WaitingCause : std::uint8_t { kNone, kRestart, kFullPool };
 
-  bool check_new_viewer(TimePoint now);
+  bool check_new_viewer(TimePoint now, bool has_playout_begun);
   bool check_playing_viewer(TimePoint now);
   void discard_offers();
   void start_waiting(TimePoint now);

@@ -38,6 +38,7 @@ class Playout {
   // The first published segment that starts with a keyframe, is complete and waits for its deadline.
   [[nodiscard]] std::optional<Segment> find_preview_segment();
 
+  [[nodiscard]] bool has_begun() const { return reporter_.has_begun(); }
   [[nodiscard]] bool is_finished() const { return !outlives_stream_ && timeline_.has_reached_end(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }

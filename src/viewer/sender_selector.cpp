@@ -67,7 +67,7 @@ void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welc
   next_timeout_ = now;
 }
 
-void SenderSelector::update_senders(TimePoint now, bool is_playing) {
+void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_playout_begun) {
   senders_.get_contact().record_receipts(now);
   // Replacing senders or moving their shares would add to the backlog of all. A viewer that has already evicted
   // some cannot catch up without their replacements.
@@ -80,7 +80,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing) {
   admission_.detect_shedding(now);
   evictor_.evict_senders(now, ranking);
   if (is_playing) add_emergency_sender(now, ranking);
-  const bool has_enough_senders = admission_.check_admission(now) && add_senders(now, ranking);
+  const bool has_enough_senders = admission_.check_admission(now, has_playout_begun) && add_senders(now, ranking);
   if (admission_.is_waiting()) {
     next_timeout_ = now + kUpdateInterval;
     return;

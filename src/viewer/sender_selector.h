@@ -15,7 +15,8 @@ class SenderSelector {
 
   void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
-  void update_senders(TimePoint now, bool is_playing);
+  // `has_playout_begun` is whether a segment that it misses counts as skipped.
+  void update_senders(TimePoint now, bool is_playing, bool has_playout_begun);
 
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
   [[nodiscard]] CandidatePool& get_pool() { return senders_.get_pool(); }

@@ -14,6 +14,17 @@ constexpr Duration kMaxStartupAge = 25s;           // Within the seeders' window
 constexpr Duration kMinBufferWithoutSurplus = 3s;  // What the default live delay leaves after a commit.
 constexpr Duration kMaxStartDelay = 2s;            // A viewer that is still behind by then would not gain by waiting.
 
+// Whether no open sender has granted the requested rate, and their grants together do not carry the stream.
+bool has_insufficient_grants(const FetchState& state) {
+  DataRate total_rate;
+  for (const auto& path : state.paths) {
+    if (!path->is_open()) continue;
+    if (!path->get_grant().is_partial()) return false;
+    total_rate += path->get_grant().get_committed_rate();
+  }
+  return state.policy.grants && total_rate < state.profile.get_rate() * kMinAdmissionGrantRatio;
+}
+
 }  // namespace
 
 void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newest_commit) {
@@ -82,6 +93,7 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
 }
 
 bool StartSelector::is_premature(TimePoint now) const {
+  if (!fetcher_.is_playing() && has_insufficient_grants(fetcher_.get_state())) return true;
   return now < selection_time_ + kMaxStartDelay && !can_start_playing(now, fetcher_.get_state());
 }
 

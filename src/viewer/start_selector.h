@@ -25,7 +25,7 @@ class StartSelector {
   // Returns std::nullopt if a later moment is better.
   std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
   // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next
-  // ones.
+  // ones, or a full pool has not admitted it.
   [[nodiscard]] bool is_premature(TimePoint now) const;
 
  private:

@@ -45,7 +45,7 @@ void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
   last_call_time_ = now;
   if (now >= selector_.get_next_timeout()) {
-    selector_.update_senders(now, fetcher_.is_playing());
+    selector_.update_senders(now, fetcher_.is_playing(), playout_.has_begun());
     check_contact(now);
     if (is_finished_) return;
   }

@@ -103,6 +103,23 @@ TEST(OverloadTest, KeepsUsingDrainingSeedersWhileTheOthersAreFull) {
   }
 }
 
+// The pool admits about 20 of the crowd. Others get partial grants first, which suffice to fetch one segment.
+TEST(OverloadTest, ViewerWithPartialGrantsWaitsInsteadOfStarting) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const SimulationResult result = simulate_scenario(fmt::format("seed = {}\n{}", seed, R"(duration_s = 14
+        seeders = [{name = "edge", count = 6, upload_cap_mbps = 40}]
+        viewers = [{name = "home", count = 30, join_s = [0, 1], loss_percent = [0, 10], rtt_ms = [20, 300]},
+                   {name = "crowd", count = 60, join_s = 5.2, loss_percent = [0, 10], rtt_ms = [20, 300]}])"));
+    const NodeRange crowd = result.world.find_group("crowd");
+    std::size_t skip_count = 0;
+    for (NodeIndex viewer = crowd.begin; viewer < crowd.end; ++viewer)
+      skip_count += result.find_events<SkippedEvent>(viewer).size();
+    EXPECT_EQ(skip_count, 0) << "seed " << seed;
+    EXPECT_EQ(result.report.groups.at("home").skipped_segments, 0) << "seed " << seed;
+    EXPECT_LE(result.report.total.unstarted_viewers, 60 - 18) << "seed " << seed;
+  }
+}
+
 class MassFailureTest : public testing::TestWithParam<const char*> {};
 
 // Utilization is 72%, then 145% for 4 s, and 87% after the second fault.

@@ -7,6 +7,8 @@ namespace braidcast {
 
 // Of the required rate. Smaller changes of a desired rate are not sent.
 inline constexpr double kSufficientGrantRatio = 0.97;
+// Of the stream's rate. A viewer to which a full pool grants less waits.
+inline constexpr double kMinAdmissionGrantRatio = 0.95;
 
 using SenderRates = absl::InlinedVector<DataRate, 12>;
 
