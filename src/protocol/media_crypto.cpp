@@ -1,5 +1,7 @@
 // The primitives that process every media byte. browser/media_crypto.cpp replaces this file in WebAssembly.
+#define OPENSSL_SUPPRESS_DEPRECATED
 #include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <memory>
 #include <stdexcept>
@@ -16,14 +18,12 @@ void check_openssl_status(int status, const char* operation) {
 }  // namespace
 
 Sha256Digest compute_sha256(ByteView bytes) {
-  // Fetching the algorithm and creating a context cost about as much as hashing a packet.
-  thread_local const std::unique_ptr<EVP_MD, decltype(&EVP_MD_free)> algorithm(EVP_MD_fetch(nullptr, "SHA256", nullptr),
-                                                                               EVP_MD_free);
-  thread_local const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  // Unlike EVP, these functions use no global state, which exit() frees while other threads may still be hashing.
+  SHA256_CTX context;
   Sha256Digest digest;
-  check_openssl_status(EVP_DigestInit_ex2(context.get(), algorithm.get(), nullptr), "SHA-256");
-  check_openssl_status(EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()), "SHA-256");
-  check_openssl_status(EVP_DigestFinal_ex(context.get(), digest.data(), nullptr), "SHA-256");
+  check_openssl_status(SHA256_Init(&context), "SHA-256");
+  check_openssl_status(SHA256_Update(&context, bytes.data(), bytes.size()), "SHA-256");
+  check_openssl_status(SHA256_Final(digest.data(), &context), "SHA-256");
   return digest;
 }
 

@@ -40,8 +40,10 @@ class BackgroundSink : public spdlog::sinks::base_sink<std::mutex> {
 };
 
 // Not spdlog's default logger, which writes to standard output and belongs to an embedding application.
+// Like the patterns below it is never destroyed, because that application may exit while a viewer logs.
 std::shared_ptr<spdlog::logger>& get_logger() {
-  static auto logger = std::make_shared<spdlog::logger>("braidcast", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  static auto& logger =
+      *new auto(std::make_shared<spdlog::logger>("braidcast", std::make_shared<spdlog::sinks::stderr_sink_mt>()));
   return logger;
 }
 
@@ -49,9 +51,9 @@ std::shared_ptr<spdlog::logger>& get_logger() {
 
 std::string sanitize_log_message(std::string_view message) {
   // Bounded repetition, because std::regex recurses once per character. The longest key has 156.
-  static const std::regex kSecretPattern(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,512})");
+  static const auto& kSecretPattern = *new std::regex(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,512})");
   // What a space or a line break has split off a key: a long word outside a path, with many letters of both cases.
-  static const std::regex kFragmentPattern(
+  static const auto& kFragmentPattern = *new std::regex(
       R"((^|[ "]|\\[nrt])(?=(?:[-_a-z0-9]{0,64}[A-Z]){5})(?=(?:[-_A-Z0-9]{0,64}[a-z]){5})[-\w]{20,512}(?![-\w./]))");
   std::string text;
   for (const char character : message) {
