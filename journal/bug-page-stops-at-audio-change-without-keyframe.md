@@ -11,7 +11,8 @@ the publisher flags every segment as one.
 **Not kept.** Waiting for the flag alone only moved the stop by 3 s. Keeping 32 segments passed the script, with 1.0 s of
 "Buffering" in Firefox, but doubles the memory, and those flags empty the list anyway.
 
-**Still open.** A change to 5.1 at that time needs a new decoder. Chromium says "Cannot decode" until the next keyframe (12.8 s),
-and Firefox "Buffering" for 3 s.
+**A change to 5.1** still stopped Chromium for 12.8 s, and Firefox for 3 s. mpegts.js holds back the last audio frame, and passes it on
+under the new configuration. The page now discards that frame and has the configuration read again, through private fields of the pinned
+version. With the change at 17.5 s or 23.5 s, both browsers then stayed "Live", but for 0.2 s in one of four runs.
 
-**Test.** `test_page_plays_through_an_audio_format_change_between_keyframes` at 17.5 s. Its 5.1 case is an expected failure.
+**Test.** `test_page_plays_through_an_audio_format_change_between_keyframes` at 17.5 s.

@@ -104,6 +104,7 @@ export class LivePlayer {
       this.#handleError(`playback did not advance for ${MAX_UNPLAYED_SEGMENT_COUNT} segments`);
       this.hasFailed = !document.hidden; // Browsers suspend silent video in a hidden tab.
     } else {
+      if (segment.changes_audio_format) this.#transmuxer.resetAudioFormat(segment.audio_pid);
       this.#transmuxer.appendMedia(segment.media);
     }
   }

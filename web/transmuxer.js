@@ -42,6 +42,17 @@ export class Transmuxer {
     }
   }
 
+  // Call before media whose audio, in the packets of `pid`, has another format. mpegts.js would label the last frame of
+  // the old format with the new one. It has no interface for this, so check these fields when its version changes.
+  resetAudioFormat(pid) {
+    const controller = this.#player._player_engine._transmuxer?._controller;
+    if (!controller?._demuxer) return; // It has not yet parsed any media.
+    delete controller._demuxer.pes_slice_queues_[pid];
+    controller._demuxer.aac_last_incomplete_data_ = null;
+    controller._demuxer.audio_init_segment_dispatched_ = false;
+    controller._remuxer._audioStashedLastSample = null;
+  }
+
   destroy() {
     this.#pendingChunks = [];
     this.#player.destroy();

@@ -59,10 +59,26 @@ FrameHeader parse_ac3_header(const std::uint8_t* header) {
           pack_format(header, a52_get_fscod(header), header[5], acmod << 1 | (header[6] >> kLfeShifts[acmod] & 1))};
 }
 
+// ATSC A/52, Annex E. Other substreams, which add channels or programs, alternate with the first independent one.
+FrameHeader parse_eac3_header(const std::uint8_t* header) {
+  constexpr unsigned kMaxAc3Bsid = 10;
+  constexpr unsigned kDependentStreamType = 1;
+  if (a52_get_sync(header) != 0x0B77) return {};
+  if (a52_get_bsid(header) <= kMaxAc3Bsid) return parse_ac3_header(header);  // It may be the first substream.
+  // The a52e_get_strmtyp of biTStream shifts by one bit too few.
+  const bool is_first_substream = header[2] >> 6 != kDependentStreamType && a52e_get_substreamid(header) == 0;
+  // The fifth byte has fscod, fscod2 or the number of blocks, acmod and lfeon. The bitrate can change the number of
+  // blocks.
+  const unsigned format = header[4] & (a52e_get_fscod(header) == 3 ? 0xFF : 0xCF);
+  return {a52e_get_frame_size(a52e_get_frmsiz(header)),
+          is_first_substream ? pack_format(header, format, a52_get_bsid(header)) : 0};
+}
+
 FrameHeader parse_frame_header(const std::uint8_t* header, std::string_view codec_name) {
   if (codec_name == "AAC") return parse_adts_header(header);
   if (codec_name == "AAC LATM") return parse_latm_header(header);
   if (codec_name == "MP3") return parse_mp3_header(header);
+  if (codec_name == "E-AC-3") return parse_eac3_header(header);
   return codec_name == "AC-3" ? parse_ac3_header(header) : FrameHeader{};
 }
 

@@ -1,7 +1,6 @@
 #include "media/outputs/browser_feed.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <nlohmann/json.hpp>
 #include <random>
@@ -93,20 +92,21 @@ TEST_F(BrowserFeedTest, ReportsAnotherAudioFormatButNotAFalseHeader) {
   }
 }
 
-// Expected failure: AudioFormatFilter has no parser for E-AC-3 frame headers.
-TEST_F(BrowserFeedTest, KnownIssueFormatChangeInEac3IsNotReported) {
+TEST_F(BrowserFeedTest, ReportsAFormatChangeInEac3ButNotAnotherSubstream) {
   builder.audio_stream_type = PMT_STREAMTYPE_ATSC_A52E;
   feed = BrowserFeed({"H.264", "E-AC-3"});
   // ATSC A/52, Annex E: frames of 768 bytes at 48 kHz. The fifth byte has acmod and lfeon.
   const Bytes stereo{0x0B, 0x77, 0x01, 0x7F, 0x34, 0x87, 0xC0};
   const Bytes surround{0x0B, 0x77, 0x01, 0x7F, 0x3F, 0x87, 0xC0};
-  for (Bytes frame : {stereo, surround}) {
+  const Bytes dependent_substream{0x0B, 0x77, 0x41, 0x7F, 0x34, 0x87, 0xC0};
+  const Bytes second_program{0x0B, 0x77, 0x09, 0x7F, 0x34, 0x87, 0xC0};
+  for (const Bytes& header : {stereo, surround, dependent_substream, second_program}) {
+    Bytes frame = header;
     frame.resize(768);
     convert_media(join_bytes({builder.build_second(0s, true), builder.build_pes(builder.audio_pid, 0s, frame)}));
     ASSERT_EQ(description["audio_codec"], "E-AC-3");
+    EXPECT_EQ(description["changes_audio_format"], header == surround);
   }
-  EXPECT_EQ(description["is_break"], false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(description["changes_audio_format"], true), "changes_audio_format");
 }
 
 TEST_F(BrowserFeedTest, NamesACodecThatTheBrowserLacks) {

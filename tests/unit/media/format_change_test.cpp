@@ -24,8 +24,11 @@ Bytes encode_packets(const std::string& options) {
 }
 
 TEST(AudioFormatFilterTest, GivesEachDecoderOneFormat) {
-  for (const auto& [codec_name, encoder] :
-       {std::pair{"AAC", "aac"}, {"AAC LATM", "aac -mpegts_flags latm"}, {"MP3", "libmp3lame"}, {"AC-3", "ac3"}}) {
+  for (const auto& [codec_name, encoder] : {std::pair{"AAC", "aac"},
+                                            {"AAC LATM", "aac -mpegts_flags latm"},
+                                            {"MP3", "libmp3lame"},
+                                            {"AC-3", "ac3"},
+                                            {"E-AC-3", "eac3"}}) {
     SCOPED_TRACE(codec_name);
     const std::string options = fmt::format("-i sine=sample_rate=48000:duration=0.3 -c:a {} ", encoder);
     const Bytes mono = encode_packets(options + "-b:a 64k");
