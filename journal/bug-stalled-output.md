@@ -15,6 +15,10 @@ pipe or socket, and `watch` must exit before the reader continues, the reader ha
 cannot be recalled, and no kernel buffer holds the whole segment. The exit status is then 1, and
 `FileOutputTest.KnownIssueStalledSocketGetsPartOfASegmentAtExit` shows it.
 
+Two ways around that were measured on a Unix socket. With 212,992 bytes, the default `net.core.wmem_max` of many kernels, it took 438,528 bytes
+of a 500,000-byte segment, so beginning only segments that fit would play nothing at 4 Mbit/s. After a close with a zero `SO_LINGER`, the reader
+still got those bytes and an ordinary end of file.
+
 **Cost.** A disk that stalls for over 2.5 s now loses the three queued segments too, as reported skips.
 
 **Test.** `FileOutputTest.CancellationLeavesTheReaderExactlyTheSegmentsThatItReturns`, which replaces a test that

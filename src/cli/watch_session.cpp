@@ -66,7 +66,7 @@ void WatchSession::open_file_output(const std::string& path) {
       viewer_->begin_shutdown();
     });
   };
-  file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion});
+  file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion}, kMaxEventDelay);
 }
 
 ViewerStatistics WatchSession::get_statistics() {
@@ -138,7 +138,8 @@ void WatchSession::play_segment(const PlayedEvent& event) {
                               commit.duration,
                               commit.descriptor.timeline,
                               commit.descriptor.position,
-                              commit.group};
+                              commit.group,
+                              commit.descriptor.ingest_time};
   status_tracker_.record_play(read_clock());
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
   const bool is_served = !http_output_ || http_output_->write_segment(segment);

@@ -19,8 +19,8 @@ std::string format_name(const std::string& path) { return path == "-" ? "standar
 
 class FileOutput::Writer {
  public:
-  Writer(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers)
-      : name_(std::move(name)), handlers_(std::move(handlers)), target_(std::move(target)) {}
+  Writer(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers, std::optional<Duration> max_lag)
+      : name_(std::move(name)), handlers_(std::move(handlers)), max_lag_(max_lag), target_(std::move(target)) {}
 
   PlayerQueue& get_queue() { return queue_; }
   [[nodiscard]] RecordingEnd get_initial_end() const { return target_->get_initial_end(); }
@@ -87,6 +87,13 @@ class FileOutput::Writer {
     const bool is_written = !is_first_segment_dropped_;
     if (is_written) {
       if (!is_writable) return 0;
+      // After a suspension of the process, this thread can run before the one that drops the segment.
+      if (const SteadyTime now = std::chrono::steady_clock::now();
+          max_lag_ && now - queue_.get_oldest_push_time().value_or(now) > *max_lag_) {
+        lock.unlock();
+        std::this_thread::sleep_for(kPollTimeout);
+        return 0;
+      }
       if (!target_->can_remove_segment()) irrevocable_segment_ = segment.number;
       lock.unlock();
       if (const int error = target_->write_segment(segment)) return error;
@@ -105,6 +112,7 @@ class FileOutput::Writer {
 
   std::string name_;
   Handlers handlers_;
+  std::optional<Duration> max_lag_;
   std::unique_ptr<OutputTarget> target_;
   PlayerQueue queue_;
 
@@ -118,11 +126,12 @@ class FileOutput::Writer {
   bool has_finished_ = false;
 };
 
-FileOutput::FileOutput(const std::string& path, Handlers handlers)
-    : FileOutput(open_output_target(path, format_name(path)), format_name(path), std::move(handlers)) {}
+FileOutput::FileOutput(const std::string& path, Handlers handlers, std::optional<Duration> max_lag)
+    : FileOutput(open_output_target(path, format_name(path)), format_name(path), std::move(handlers), max_lag) {}
 
-FileOutput::FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers)
-    : writer_(std::make_shared<Writer>(std::move(target), std::move(name), std::move(handlers))),
+FileOutput::FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers,
+                       std::optional<Duration> max_lag)
+    : writer_(std::make_shared<Writer>(std::move(target), std::move(name), std::move(handlers), max_lag)),
       initial_end_(writer_->get_initial_end()),
       thread_(&Writer::run_thread, writer_) {}
 

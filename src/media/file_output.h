@@ -24,9 +24,11 @@ class FileOutput {
   };
 
   // `path` is "-" for standard output. It appends to an existing recording. Throws as open_output_target does.
-  FileOutput(const std::string& path, Handlers handlers);
+  // A segment that has waited for over `max_lag` is not begun, and stays queued until drop_stalled_segments.
+  FileOutput(const std::string& path, Handlers handlers, std::optional<Duration> max_lag = {});
   // Errors call `target` by `name`.
-  FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers);
+  FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers,
+             std::optional<Duration> max_lag = {});
   // Cancels the remaining writes.
   ~FileOutput();
 

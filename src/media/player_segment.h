@@ -16,8 +16,9 @@ struct PlayerSegment {
   bool follows_gap = false;  // As in PlayedEvent.
   Duration duration{};       // In media time.
   SegmentNumber timeline = 0;
-  Duration position{};  // On `timeline`.
-  GroupPosition group;  // As the publisher signed it.
+  Duration position{};                    // On `timeline`.
+  GroupPosition group;                    // As the publisher signed it.
+  std::optional<StreamTime> ingest_time;  // By the clock of its epoch.
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

@@ -45,18 +45,26 @@ def test_suspended_viewer_reports_what_it_missed_and_returns_to_the_live_edge(de
     assert_played_by_deadline(viewer, publisher)
 
 
-@pytest.mark.xfail(reason="a write that SIGSTOP interrupts completes after the deadline", strict=False)
-def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline(deployment, publisher):
-    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)
-    # A segment exceeds the pipe's capacity, so the first write blocks until the pipe is read.
-    assert select.select([viewer.stdout], [], [], 30)[0]
-    viewer.send_signal(signal.SIGSTOP)
-    time.sleep(LIVE_DELAY_MS / 1000 + 1)
-    timely_size = len(viewer.stdout.read1(1 << 24))
-    resumption_time_ms = time.time() * 1000
-    viewer.send_signal(signal.SIGCONT)
-    with ThreadPoolExecutor() as executor:
-        executor.submit(viewer.stdout.read)
+def open_socket_pair():
+    return [end.detach() for end in socket.socketpair()]
+
+
+@pytest.mark.parametrize("open_descriptors", [os.pipe, pytest.param(open_socket_pair, marks=pytest.mark.xfail(
+    reason="a socket takes a segment in several writes, and SIGSTOP can come between them", strict=False))])
+def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline(
+        deployment, publisher, open_descriptors):
+    read_descriptor, write_descriptor = open_descriptors()
+    viewer = deployment.start_viewer("--output", "-", stdout=write_descriptor)
+    os.close(write_descriptor)
+    with open(read_descriptor, "rb") as output, ThreadPoolExecutor() as executor:
+        # A segment exceeds the default buffer, so the first write cannot end until the output is read.
+        assert select.select([output], [], [], 30)[0]
+        viewer.send_signal(signal.SIGSTOP)
+        time.sleep(LIVE_DELAY_MS / 1000 + 1)
+        timely_size = len(output.read1(1 << 24))
+        resumption_time_ms = time.time() * 1000
+        viewer.send_signal(signal.SIGCONT)
+        executor.submit(output.read)
         try:
             wait_until(lambda: viewer.read_events("played"), "a played event")
         finally:

@@ -35,7 +35,11 @@ bool ReaderTarget::wait_until_writable(Duration timeout) {
 }
 
 int ReaderTarget::write_segment(const PlayerSegment& segment) {
-  for (ByteView rest = *segment.media; !rest.empty();) {
+  ByteView rest = *segment.media;
+  // No signal interrupts a write that fits the pipe, so a suspended or killed viewer leaves a whole segment.
+  if (enlarge_pipe(rest.size()))
+    rest = rest.subspan(std::max<ssize_t>(write(file_.get(), rest.data(), rest.size()), 0));
+  while (!rest.empty()) {
     const bool is_canceled = is_canceled_;
     if ((is_expedited_ || is_canceled) && !is_buffer_enlarged_) {
       is_buffer_enlarged_ = resize_buffer(buffer_size_ + static_cast<int>(rest.size())) == 0;
@@ -47,6 +51,24 @@ int ReaderTarget::write_segment(const PlayerSegment& segment) {
     } else if (!wait_for_descriptor(file_.get(), POLLOUT, kPollInterval) && is_canceled) {
       return ECANCELED;
     }
+  }
+  return wait_for_reader();
+}
+
+bool ReaderTarget::enlarge_pipe(std::size_t additional_size) {
+  const int size = fcntl(file_.get(), F_GETPIPE_SZ);  // The reader may have changed it.
+  if (size < 0) return false;
+  buffer_size_ = size;
+  is_buffer_enlarged_ = resize_buffer(size + static_cast<int>(additional_size)) == 0;
+  return is_buffer_enlarged_;
+}
+
+int ReaderTarget::wait_for_reader() {
+  for (bool has_reader = true; is_buffer_enlarged_ && !is_expedited_ && !is_canceled_;) {
+    is_buffer_enlarged_ = resize_buffer(buffer_size_) == EBUSY;
+    if (!is_buffer_enlarged_) break;
+    if (!has_reader) return EPIPE;
+    has_reader = !wait_for_descriptor(file_.get(), POLLERR, kPollInterval);
   }
   return 0;
 }

@@ -20,6 +20,10 @@ class ReaderTarget : public OutputTarget {
   void cancel_waits() override { is_canceled_ = true; }
 
  private:
+  // Returns false if the target is no pipe, or the kernel refuses.
+  bool enlarge_pipe(std::size_t additional_size);
+  // Waits until the unread bytes fit the original buffer, so that the queue sees the reader's lag. Returns 0 or EPIPE.
+  int wait_for_reader();
   // Returns as write(2) does.
   [[nodiscard]] ssize_t write_without_blocking(ByteView bytes) const;
   // Sets the capacity of the pipe or the socket. Returns 0 or an errno value.

@@ -160,6 +160,16 @@ TEST_F(FileOutputTest, KnownIssueStalledSocketGetsPartOfASegmentAtExit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_bytes(SIZE_MAX).size() % segment.media->size(), 0), "");
 }
 
+TEST_F(FileOutputTest, BeginsNoSegmentThatIsOlderThanTheMaxLag) {
+  const TemporaryPath file;
+  output.emplace(file.path, FileOutput::Handlers{[](SegmentNumber) {}, [](const std::string&) {}}, -1s);
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(1)));
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(output->drop_stalled_segments(0s), 0);
+  output.reset();
+  EXPECT_EQ(read_file_bytes(file.path), Bytes{});
+}
+
 // A recording whose first write blocks until `resumption` is ready.
 struct StalledRecording : RecordingFile {
   StalledRecording(const std::string& path, std::future<void> future)
@@ -168,14 +178,14 @@ struct StalledRecording : RecordingFile {
 
   int write_segment(const PlayerSegment& segment) override {
     if (resumption.valid()) {
-      stall.set_value(gettid());
+      stall.set_value();
       resumption.get();
     }
     return RecordingFile::write_segment(segment);
   }
 
   std::future<void> resumption;
-  std::promise<pid_t> stall;
+  std::promise<void> stall;
   std::promise<void> destruction;  // Its future is ready when it is destroyed.
 };
 
@@ -183,17 +193,15 @@ TEST_F(FileOutputTest, NeitherEventsNorTheExitWaitForAStalledDisk) {
   const TemporaryPath file;
   std::promise<void> resumption;
   auto target = std::make_unique<StalledRecording>(file.path, resumption.get_future());
-  std::future<pid_t> stall = target->stall.get_future();
+  const std::future<void> stall = target->stall.get_future();
   const std::future<void> destruction = target->destruction.get_future();
   output.emplace(std::move(target), "", FileOutput::Handlers{});
   EXPECT_TRUE(output->write_segment(make_numbered_segment(1)));
-  const std::string thread_path = fmt::format("/proc/self/task/{}", stall.get());
+  stall.wait();
   EXPECT_EQ(output->drop_stalled_segments(0s), 0);
   output.reset();
   resumption.set_value();
   destruction.wait();
-  // The exit of the detached thread would race with OpenSSL's cleanup at the exit of the process.
-  while (std::filesystem::exists(thread_path)) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(read_file_bytes(file.path), Bytes{});
 }
 
