@@ -32,7 +32,11 @@ void EventQueue::push_event(const Event& event) {
 
 void EventQueue::push_segment(PlayedEvent event) {
   last_segment_ = event.segment.commit.descriptor.segment;
-  if (std::cmp_equal(std::ranges::count_if(events_, is_played), kMaxUnreadSegmentCount)) skip_unread_events();
+  if (const auto oldest = std::ranges::find_if(events_, is_played); oldest != events_.end()) {
+    const bool is_burst = event.deadline - std::get<PlayedEvent>(*oldest).deadline <= kMaxBurstDuration;
+    const std::size_t max_count = is_burst ? kMaxBurstSegmentCount : kMaxUnreadSegmentCount;
+    if (std::cmp_greater_equal(std::ranges::count_if(events_, is_played), max_count)) skip_unread_events();
+  }
   if (needs_keyframe_ && !event.segment.commit.flags.starts_with_keyframe) return push_skips(make_stalled_range(event));
   event.follows_gap |= std::exchange(needs_keyframe_, false);
   events_.emplace_back(std::move(event));

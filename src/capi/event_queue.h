@@ -23,8 +23,10 @@ using ApplicationEvent = std::variant<PlayedEvent, SkippedRange, LogEvent, Finis
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.
 class EventQueue {
  public:
-  // Segments that an encoder delivers at once share a deadline. Otherwise an unread one is soon late in any case.
   static constexpr std::size_t kMaxUnreadSegmentCount = 4;
+  // The limit for a burst: segments that an encoder delivers at once, whose deadlines lie within kMaxBurstDuration.
+  static constexpr std::size_t kMaxBurstSegmentCount = 64;
+  static constexpr Duration kMaxBurstDuration = 1s;
   static constexpr std::size_t kMaxUnreadEventCount = 256;
   static constexpr std::string_view kStalledReason = "player_stalled";
 

@@ -11,6 +11,8 @@ namespace {
 
 // Section 6.2.2 requires three target durations, where players start. The rest keeps their first segment listed.
 constexpr Duration kMinListedDuration = 3 * HlsPlaylist::kTargetDuration + 500ms;
+// An encoder that catches up delivers more than that at once. Players must still find each media segment at a reload.
+constexpr Duration kMinListedTime = 2 * HlsPlaylist::kTargetDuration;
 constexpr std::size_t kMaxGroupCount = 256;
 // Section 4.3.3.1: each duration rounds to at most the target. Only a picture that stands for seconds is longer.
 constexpr Duration kMaxGroupDuration = HlsPlaylist::kTargetDuration + 499ms;
@@ -37,13 +39,15 @@ void HlsPlaylist::append_segment(const PlayerSegment& segment, const GroupPositi
   has_ended_ = false;
   has_end_marker_ = segment.flags.is_end_of_stream;
   last_position_ = position;
+  advance_ingest_time(segment);
   // A still picture extends its group of pictures, for a player that can get that group's start. Origins that began at
   // different times would disagree about that.
   has_references_ = !segment.flags.is_video_paused || (has_references_ && !position.follows_break);
   const bool needs_references = scope_ == Scope::kPrivate && segment.flags.is_video_paused && has_references_;
   if (position.starts_group) {
     close_group();
-    open_group_ = {position, segment.flags.starts_with_keyframe, needs_references, segment.position == 0s};
+    open_group_ = {position, segment.flags.starts_with_keyframe, needs_references, segment.position == 0s,
+                   ingest_time_};
     if (tables) open_group_->pieces.push_back(tables);  // Section 3.2.
   }
   if (!open_group_) return;
@@ -101,6 +105,16 @@ void HlsPlaylist::restart_list() {
   consecutive_count_ = 0;
 }
 
+void HlsPlaylist::advance_ingest_time(const PlayerSegment& segment) {
+  const PlayerSegment previous = std::exchange(last_segment_, segment);
+  // Consecutive numbers are of one epoch.
+  if (segment.number == previous.number + 1 && segment.ingest_time && previous.ingest_time) {
+    ingest_time_ += std::max<Duration>(*segment.ingest_time - *previous.ingest_time, 0s);
+  } else {
+    ingest_time_ += previous.duration;
+  }
+}
+
 void HlsPlaylist::close_group() {
   if (!open_group_) return;
   open_group_->uri = fmt::format("hls/{}{}.ts", open_group_->position.number,
@@ -131,10 +145,9 @@ std::size_t HlsPlaylist::count_listed_groups(bool must_be_complete, bool require
     const Group& group = groups_[groups_.size() - count];
     duration += group.duration;
     size += group.size;
-    if (duration >= (group.is_entry_point(requires_references) ? kMinListedDuration : kMaxListedDuration) ||
-        size >= kMaxSize) {
-      return count;
-    }
+    const Duration min_duration = group.is_entry_point(requires_references) ? kMinListedDuration : kMaxListedDuration;
+    const bool is_recent = ingest_time_ - group.ingest_time < kMinListedTime;
+    if (duration >= (is_recent ? kRetainedDuration : min_duration) || size >= kMaxSize) return count;
   }
   if (!has_ended_ || consecutive_count_ == 0) return 0;
   return !must_be_complete || groups_[groups_.size() - consecutive_count_].starts_stream ? consecutive_count_ : 0;

@@ -52,6 +52,7 @@ class HlsPlaylist {
     bool starts_with_keyframe = false;
     bool needs_references = false;  // It lies in a still picture, and the video may return without a keyframe.
     bool starts_stream = false;
+    Duration ingest_time{};  // Of its first segment, as in `ingest_time_`.
     Duration duration{};
     std::size_t size = 0;
     std::vector<SharedBytes> pieces;
@@ -62,6 +63,7 @@ class HlsPlaylist {
     }
   };
 
+  void advance_ingest_time(const PlayerSegment& segment);
   void close_group();
   void remove_expired_groups();
   // Returns 0 if there are too few groups.
@@ -72,6 +74,8 @@ class HlsPlaylist {
   std::size_t consecutive_count_ = 0;  // Of the last groups, which may be listed.
   std::optional<Group> open_group_;
   GroupPosition last_position_;
+  PlayerSegment last_segment_;
+  Duration ingest_time_{};  // Of that segment, on a clock that continues across epochs. Only differences are shared.
   bool has_end_marker_ = false;  // In the last segment, which continued the list.
   bool has_ended_ = false;
   bool has_references_ = false;  // No break follows the last segment with video.

@@ -54,9 +54,25 @@ TEST(EventQueueTest, CountsALongGapAsSeveralSegmentsWithoutAPlayedNumber) {
 
 TEST(EventQueueTest, StalledReaderResumesAtAKeyframeAndLearnsOfEverySkip) {
   EventQueue queue;
-  for (SegmentNumber segment = 0; segment < 1002; ++segment)
-    queue.push_event(make_played_event(segment, segment % 10 == 0));
+  for (SegmentNumber segment = 0; segment < 1002; ++segment) {
+    PlayedEvent event = make_played_event(segment, segment % 10 == 0);
+    event.deadline = TimePoint{segment * 1s};
+    queue.push_event(event);
+  }
   EXPECT_THAT(drain_queue(queue), ElementsAre("player_stalled 0+1000", "played 1000 after a gap", "played 1001"));
+}
+
+TEST(EventQueueTest, KeepsABurstWithOneDeadlineUpToItsOwnLimit) {
+  for (const std::size_t count : {EventQueue::kMaxBurstSegmentCount, EventQueue::kMaxBurstSegmentCount + 1}) {
+    EventQueue queue;
+    for (SegmentNumber segment = 0; segment < count; ++segment) {
+      PlayedEvent event = make_played_event(segment, true);
+      event.deadline = TimePoint{};
+      queue.push_event(event);
+    }
+    EXPECT_EQ(drain_queue(queue).front(),
+              count == EventQueue::kMaxBurstSegmentCount ? "played 0" : "player_stalled 0+64");
+  }
 }
 
 TEST(EventQueueTest, UnreadSkipsAndMessagesStayBounded) {

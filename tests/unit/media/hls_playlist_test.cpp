@@ -62,6 +62,31 @@ TEST_F(HlsPlaylistTest, KeepsTheTargetDurationThroughAStallAndALongKeyframeInter
                                  "#EXT-X-START:TIME-OFFSET=0\n#EXTINF:2.000,\nhls/2.ts\n")));
 }
 
+TEST_F(HlsPlaylistTest, ListsEachSegmentOfAnEncoderBurstForTwoTargetDurations) {
+  HlsPlaylist late_playlist;
+  segment = make_segment({1});
+  StreamTime ingest_time;
+  const auto publish_segments = [&](int count, Duration interval) {
+    for (; count > 0; --count) {
+      ++segment.number;
+      segment.ingest_time = ingest_time += interval;
+      position = advance_group(position, true, false);
+      playlist.append_segment(segment, position, nullptr);
+      if (segment.number > 12) late_playlist.append_segment(segment, position, nullptr);
+    }
+  };
+  publish_segments(10, 1s);
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:3\n")));
+  publish_segments(1, 25s);
+  publish_segments(24, 0s);
+  publish_segments(3, 1s);
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:10\n")));
+  EXPECT_EQ(late_playlist.format_playlist(), std::nullopt);
+  publish_segments(1, 1s);
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("MEDIA-SEQUENCE:32\n")));
+  EXPECT_EQ(late_playlist.format_playlist(), playlist.format_playlist());
+}
+
 TEST_F(HlsPlaylistTest, StartsANewListAfterTheEndOfAStream) {
   publish_seconds("K");
   playlist.end_stream();
