@@ -1,5 +1,6 @@
 // Plays the broadcaster's HLS address where WebTransport is missing or blocked.
 
+import { makeSegmentLoader } from './hls_track_filter.js';
 import { describeStreamState } from './playback_state.js';
 
 const CONTROL_INTERVAL_MS = 2000;
@@ -20,6 +21,9 @@ export class HlsFallback {
   #hls = null;
   #listeners = new AbortController();
   #isActive = false; // The element has a source that has neither failed nor ended.
+  #trackNames = null; // Those for which hls.js has made buffers.
+  #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
+  #hiddenCodec = '';
   #startTime = 0;
   #pauseTime = Infinity;
   #progress = { time: -Infinity, position: 0 };
@@ -41,7 +45,9 @@ export class HlsFallback {
 
   // Returns a state as describePlayback does.
   describePlayback() {
-    const notice = 'Playing over HLS, with a longer delay.';
+    const lacksSound = this.#hiddenCodec && !this.#trackNames?.includes('audio');
+    const soundNotice = lacksSound ? `No sound. This browser cannot play ${this.#hiddenCodec}. ` : '';
+    const notice = `${soundNotice}Playing over HLS, with a longer delay.`;
     if (this.#isPlaying) return { label: 'Live', message: '', notice };
     if (this.#playlistState !== 'playing') return { ...describeStreamState(this.#playlistState), notice: '' };
     return { label: this.#isPaused ? 'Paused' : 'Buffering', message: '', notice };
@@ -106,7 +112,8 @@ export class HlsFallback {
       if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
       if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
       const stallMs = performance.now() - Math.max(this.#startTime, this.#progress.time);
-      if (!this.#isActive || previousState !== 'playing' || stallMs > RESTART_TIMEOUT_MS) this.#startPlayback();
+      const needsRestart = this.#haveTracksChanged || stallMs > RESTART_TIMEOUT_MS;
+      if (!this.#isActive || previousState !== 'playing' || needsRestart) this.#startPlayback();
     }
   }
 
@@ -134,8 +141,15 @@ export class HlsFallback {
     this.#isActive = true;
     this.#startTime = performance.now();
     this.#pauseTime = Infinity;
+    this.#trackNames = null;
+    this.#haveTracksChanged = false;
     if (Hls.isSupported()) {
-      this.#hls = new Hls(HLS_CONFIG);
+      this.#hls = new Hls({ ...HLS_CONFIG, fLoader: makeSegmentLoader((name) => (this.#hiddenCodec = name)) });
+      this.#hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
+        const names = ['audio', 'video'].filter((name) => tracks[name]);
+        this.#trackNames ??= names;
+        this.#haveTracksChanged ||= names.join() !== this.#trackNames.join();
+      });
       this.#hls.on(Hls.Events.ERROR, (_, error) => (this.#isActive &&= !error.fatal));
       this.#hls.loadSource(this.#url);
       this.#hls.attachMedia(this.#video);

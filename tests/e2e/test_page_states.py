@@ -37,10 +37,10 @@ def hide_tab(browser):
     wait_until(lambda: browser.read_video_property("paused && document.hidden"), "a paused video in a hidden tab")
 
 
-def start_hls_stream(site, media_path, first_number):
+def start_hls_stream(site, media_path, first_number, *options):
     return site.deployment.start_process("encoder", [
         *FFMPEG, "-re", "-i", media_path, "-c", "copy", "-hls_time", 1, "-hls_flags", "temp_file",
-        "-start_number", first_number, site.directory / "stream.m3u8"])
+        "-start_number", first_number, *options, site.directory / "stream.m3u8"])
 
 
 def open_hls_fallback(site, browser):
@@ -137,6 +137,27 @@ def test_hls_fallback_replays_nothing_when_resumed_just_after_a_stall(site, long
     browser.wait_for_state("Live")
 
 
+@pytest.mark.parametrize("audio_options, has_sound", [
+    (["-c:a", "mp2"], False), (["-map", "0", "-map", "0:a", "-c:a:1", "eac3"], True)])
+def test_hls_fallback_plays_the_picture_beside_unplayable_audio(
+        site, long_sample_path, browser, audio_options, has_sound):
+    start_hls_stream(site, long_sample_path, 0, *audio_options)
+    open_hls_fallback(site, browser)
+    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 200, "200 frames")
+    assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == has_sound
+    assert ("No sound" in browser.read_texts("#notice")[0]) != has_sound
+
+
+def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
+    encoder = start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
+    encoder.kill()
+    encoder.wait()
+    start_hls_stream(site, long_sample_path, 0, "-an", "-hls_flags", "temp_file+append_list")
+    wait_until(lambda: browser.read_texts("#state") != ["Live"], "the end of the audio")
+    wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
+
+
 def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):
     deployment.start_seeders(3)
     site.write_config(deployment.get_seeder_addresses())
@@ -150,8 +171,7 @@ def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_p
     assert list_labels_after(browser, PLAY_SCRIPT) == ["Ended"]
 
 
-@pytest.mark.parametrize("change_time_s, new_channel_count", [(4.5, 6), (17.5, 1), pytest.param(
-    17.5, 6, marks=pytest.mark.xfail(reason="5.1 needs a new decoder, and the page keeps no keyframe for over 16 s"))])
+@pytest.mark.parametrize("change_time_s, new_channel_count", [(4.5, 6), (17.5, 1), (17.5, 6)])
 def test_page_plays_through_an_audio_format_change_between_keyframes(
         deployment, tmp_path, browser, change_time_s, new_channel_count):
     audio = b"".join(subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}",

@@ -1,0 +1,73 @@
+// Hides from hls.js the audio tracks that would stop the picture too.
+
+const PACKET_SIZE = 188;
+const MPEG_AUDIO_TYPES = [0x03, 0x04];
+const EAC3_TYPE = 0x87;
+const UNKNOWN_TYPE = 0xFF;
+// It accepts the MIME type that all layers of MPEG audio share, and then fails to decode them.
+const DECODES_ONLY_LAYER_3 = navigator.userAgent.includes('Chrome/');
+
+const readPid = (bytes, offset) => ((bytes[offset] & 0x1F) << 8) | bytes[offset + 1];
+const readLength = (bytes, offset) => ((bytes[offset] & 0x0F) << 8) | bytes[offset + 1];
+
+// Returns, by PID, the payloads of the packets that start a section or a PES packet.
+function collectUnitStarts(media) {
+  const starts = new Map();
+  for (let offset = 0; offset + PACKET_SIZE <= media.length; offset += PACKET_SIZE) {
+    const packet = media.subarray(offset, offset + PACKET_SIZE);
+    if (!(packet[1] & 0x40)) continue;
+    const pid = readPid(packet, 1);
+    if (!starts.has(pid)) starts.set(pid, []);
+    starts.get(pid).push(packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4));
+  }
+  return starts;
+}
+
+// A PES packet need not start with a frame, and other bytes can look like a header, so the majority decides.
+function isLayer2(pesStarts) {
+  const frames = pesStarts.map((pes) => pes.subarray(9 + pes[8]));
+  return 2 * frames.filter((frame) => frame[0] === 0xFF && (frame[1] & 0xE6) === 0xE4).length > frames.length;
+}
+
+// ITU-T H.222.0, Section 2.4.4. Like hls.js, it reads only the first packet of a section.
+function* listPmtEntries(starts) {
+  const listSections = (pid) => (starts.get(pid) ?? []).map((payload) => payload.subarray(1 + payload[0]));
+  const getEndOffset = (section) => Math.min(readLength(section, 1) - 1, section.length);
+  const pmtPids = new Set();
+  for (const pat of listSections(0)) {
+    for (let offset = 8; offset + 4 <= getEndOffset(pat); offset += 4) pmtPids.add(readPid(pat, offset + 2));
+  }
+  for (const pmt of [...pmtPids].flatMap(listSections).filter(([tableId]) => tableId === 2)) {
+    for (let offset = 12 + readLength(pmt, 10); offset + 5 <= getEndOffset(pmt); offset += 5 + readLength(pmt, offset + 3)) {
+      yield pmt.subarray(offset);
+    }
+  }
+}
+
+// Changes the stream types in the PMTs of `media`, whose CRC hls.js ignores. Returns the name of a hidden codec, or ''.
+function hideUnplayableAudio(media) {
+  const starts = collectUnitStarts(media);
+  let codecName = '';
+  for (const entry of listPmtEntries(starts)) {
+    const isEac3 = entry[0] === EAC3_TYPE;
+    if (isEac3 || (DECODES_ONLY_LAYER_3 && MPEG_AUDIO_TYPES.includes(entry[0]) && isLayer2(starts.get(readPid(entry, 1)) ?? []))) {
+      codecName = isEac3 ? 'E-AC-3' : 'MPEG audio';
+      entry[0] = UNKNOWN_TYPE;
+    }
+  }
+  return codecName;
+}
+
+// Returns a class for the `fLoader` of hls.js. It calls `handleHiddenCodec` for each media segment, with a name or ''.
+export function makeSegmentLoader(handleHiddenCodec) {
+  return class extends Hls.DefaultConfig.loader {
+    load(context, config, callbacks) {
+      // hls.js transmuxes what this callback gets, which is the whole media segment.
+      const onProgress = (statistics, request, data, ...rest) => {
+        handleHiddenCodec(hideUnplayableAudio(new Uint8Array(data)));
+        callbacks.onProgress?.(statistics, request, data, ...rest);
+      };
+      super.load(context, config, { ...callbacks, onProgress });
+    }
+  };
+}
