@@ -38,4 +38,5 @@ expected failure stays.
 
 [bug-late-publisher.md](bug-late-publisher.md) covers what all viewers lose there.
 
-**Test.** `test_link_answer_starts_handshakes_without_a_further_datagram`.
+**Test.** `test_link_answer_starts_handshakes_without_a_further_datagram`. The expected failure is
+`test_chromium_resumes_as_soon_as_watch_after_a_long_outage_of_the_worst_link`, which took 3.3 to 4.2 s in three runs.

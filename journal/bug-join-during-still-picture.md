@@ -16,6 +16,15 @@ HLS players share a playlist with those that need these pictures, so it cannot o
 keyframe before the pause instead, as for a long group of pictures, and a player that starts then is up to 20 s behind.
 The fault remains after 20 s, and on a CDN, where origins that started at different times must list the same segments.
 
+**Not kept.** A shared media segment can only omit those pictures, or repeat their references. Both were prototyped on a clip of 450 frames with a
+still picture of 32 s, and decoded with ffmpeg. Each harms the players that were watching, and today's late player shows no wrong picture.
+
+| where the video returns | player from the start | player from the still picture |
+| --- | --- | --- |
+| the source's bytes | all frames once | discards 50 pictures, and starts at the keyframe |
+| omit the pictures before the keyframe | loses 50 frames | the same frames |
+| repeat the last group of pictures | gets 75 frames twice | all frames |
+
 **Tests.** `StreamHubTest.PlayerThatConnectsDuringAStillPictureGetsVideoFromAKeyframe`,
 `HlsPlayerStartsAtTheKeyframeBeforeAStillPicture`, `KnownIssueHlsPlayerThatStartsLateInAStillPictureGetsPicturesWithoutReferences`,
 `KeyframeGateTest`, `InputFaultTest.CutsByAudioOnlyWhileTheVideoHasStopped`.

@@ -32,6 +32,7 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
 
     def do_HEAD(self):
         if self.server.is_reachable:
+            time.sleep(self.server.response_delay_s)
             super().do_HEAD()
 
     def do_POST(self):

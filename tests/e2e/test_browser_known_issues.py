@@ -3,7 +3,10 @@ import time
 
 import pytest
 
+from browser_site import start_seeders_behind_link
 from processes import allocate_address
+
+WATCH_RESUMPTION_TIME_S = 2.3  # The longest in journal/bug-browser-returns-late-after-link-outage.md.
 
 
 def has_played_within(browser, timeout_s):
@@ -31,3 +34,18 @@ def test_chromium_returns_soon_after_a_long_outage_of_all_seeders(deployment, si
         deployment.start_seeder(address=address)
     deployment.start_publisher(long_sample_path).wait_for_events("published")
     assert has_played_within(browser, 6)
+
+
+@pytest.mark.xfail(reason="a new session takes three more round trips", raises=pytest.fail.Exception, strict=False)
+def test_chromium_resumes_as_soon_as_watch_after_a_long_outage_of_the_worst_link(deployment, site, long_sample_path):
+    seeders = start_seeders_behind_link(deployment, 5, loss=0.1, rtt_ms=300)
+    deployment.start_publisher(long_sample_path)
+    site.write_config(",".join(seeder.public_address for seeder in seeders))
+    browser = site.start_browser("chromium")
+    browser.wait_for_events("played", 3, timeout_s=60)
+    site.response_delay_s = 0.3
+    site.interrupt_link(24)
+    return_time = time.monotonic()
+    browser.wait_for_events("played")
+    if (delay_s := time.monotonic() - return_time) > WATCH_RESUMPTION_TIME_S:
+        pytest.fail(f"played after {delay_s:.1f} s; expected at most {WATCH_RESUMPTION_TIME_S} s")
