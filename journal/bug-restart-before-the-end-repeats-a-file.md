@@ -6,9 +6,10 @@ Found by an independent test of the core (`restart_just_before_end_repeats_file`
 which therefore counted as the next stream.
 
 **Fix.** A file is searched for a stream that was still running when the publisher had three seeders. One seeder's commit
-does not suffice, because one that lags would suppress an intended replay.
+does not suffice, because one that lags would suppress an intended replay. A search of random stream ends in the simulator showed the
+same fault for the last second of a pipe, which is now compared with such a stream like any other live feed.
 
 **Cost.** Another file that starts in that second is searched first, which takes up to a few seconds if it is large. The restarted
 publisher may begin an epoch in which it publishes nothing.
 
-**Test.** `SuccessionTest.PublisherThatStartsJustBeforeTheEndPublishesOnlyAnotherFile`.
+**Tests.** `SuccessionTest.PublisherThatStartsJustBeforeTheEndPublishesOnlyAnotherFile` and `PipeThatStartsJustBeforeTheEndRepeatsNothing`.

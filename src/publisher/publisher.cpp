@@ -267,8 +267,8 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
 
 void Publisher::update_epoch(TimePoint now) {
   if (get_epoch() != 0 || !awaits_publication(now)) return;
-  // A file is there from the start of the process, although it is read only later.
-  if (input_config_.can_pause_input && registry_.get_live_count() >= kMinHolderCount)
+  // A file or pipe is there from the start of the process, although it is read only later.
+  if (input_config_.is_input_finite && !is_ready() && registry_.get_live_count() >= kMinHolderCount)
     sequencer_.get_locator().confirm_newest_commit();
   sequencer_.locate_commits();
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.

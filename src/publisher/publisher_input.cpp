@@ -177,7 +177,8 @@ bool Publisher::awaits_publication(TimePoint now) const {
   if (!input_.has_ended) return true;
   const Duration copy_timeout =
       sequencer_.get_locator().may_be_earlier_copy() ? kMaxCopyLag + kMaxPublicationDelay : 0s;
-  return !has_stream_ended &&
+  // The next stream must not revoke an end that it has seen.
+  return !has_stream_ended && !exit_condition_.is_confirmed() &&
          now - handover_.get_input_end_time() < std::max(input_config_.max_segment_age, copy_timeout);
 }
 

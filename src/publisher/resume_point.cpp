@@ -73,7 +73,12 @@ FeedRelation relate_by_timestamps(const ResumeContext& context, const Predecesso
 FeedRelation relate_feeds(const ResumeContext& context, const Predecessor& predecessor) {
   const Commit& commit = predecessor.commit;
   const CommitLocator::Record* anchor = context.locator.find_anchor(commit.descriptor.timeline);
-  if (commit.flags.is_end_of_stream && (anchor == nullptr || context.locator.follows_ended_stream())) return {};
+  // A pipe that was opened before the end, and first read after it, has had no time for a comparison.
+  const bool needs_comparison =
+      !context.is_file && context.locator.has_joined_stream() && get_concurrent_size(context) == 0;
+  if (commit.flags.is_end_of_stream && !needs_comparison &&
+      (anchor == nullptr || context.locator.follows_ended_stream()))
+    return {};
   if (anchor == nullptr) return relate_by_timestamps(context, predecessor);
   const CommitLocator::Location& location = anchor->location.value();
   const TimePoint ingest_time = predecessor.ingest_time.value_or(predecessor.max_end_time - commit.duration);
@@ -118,7 +123,7 @@ std::optional<ResumePoint> find_cut_after_end(const ResumeContext& context, cons
                                               FeedRelation relation) {
   const Commit& commit = predecessor.commit;
   const TimePoint end_time = predecessor.ingest_time ? *predecessor.ingest_time + commit.duration : kDistantPast;
-  if (relation.kind == Kind::kCopy) {
+  if (relation.kind != Kind::kDifferent) {
     std::optional<ResumePoint> point = find_next_cut(context, predecessor, relation);
     // The feed itself continues, so it withdraws an end that few viewers have reached.
     if (point && !(point->is_contiguous && context.now < end_time + kMaxEndWithdrawalDelay)) point = {point->offset};

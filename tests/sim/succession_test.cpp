@@ -58,6 +58,12 @@ Duration sum_played_duration(const SuccessionResult& result, std::uint32_t encod
          std::ranges::count(result.played_frames, encoder, [](const auto& each) { return each.frame.encoder; });
 }
 
+Duration sum_published_duration(const SuccessionResult& result) {
+  Duration duration{};
+  for (const Commit& commit : result.commits) duration += commit.duration;
+  return duration;
+}
+
 TEST(SuccessionTest, LateStandbyOnTheSameFileRepeatsNothing) {
   const SuccessionResult result =
       simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 50s},
@@ -419,6 +425,32 @@ TEST(SuccessionTest, PublisherThatStartsJustBeforeTheEndPublishesOnlyAnotherFile
   }
 }
 
+TEST(SuccessionTest, PipeThatStartsJustBeforeTheEndRepeatsNothing) {
+  for (const Duration start_time : {5020ms, 5400ms}) {
+    for (const Duration duration : {6s, 9s}) {
+      SCOPED_TRACE(fmt::format("start_time={} duration={}", start_time / 1ms, duration / 1ms));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kPipe, .input_duration = 6s},
+                                {.kind = kPipe, .start_time = start_time, .input_duration = duration}}});
+      EXPECT_EQ(sum_published_duration(result), duration) << result.log;
+      expect_clean_end(result, 2);
+    }
+  }
+}
+
+TEST(SuccessionTest, NextStreamIsNoErrorOfAStandbyThatHasSeenTheEnd) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kFile, .start_time = -400ms, .input_duration = 8s},
+                            {.kind = kFile,
+                             .start_time = 20ms,
+                             .disconnect_time = 4770ms,
+                             .reconnect_time = 12'220ms,
+                             .input_duration = 8s,
+                             .is_standby = true},
+                            {.kind = kFile, .start_time = 11'670ms, .input_duration = 4s, .encoder = 1}}});
+  expect_clean_end(result, 3);
+}
+
 // Two publishers have one file, and one is cut off until the second stream runs, has ended, or the third has.
 TEST(SuccessionTest, PublisherThatMissesTheEndOfItsFileRepeatsNothing) {
   for (const Duration reconnect_time : {17s, 21s, 30s}) {
@@ -432,9 +464,7 @@ TEST(SuccessionTest, PublisherThatMissesTheEndOfItsFileRepeatsNothing) {
       plan.publishers[index].disconnect_time = 3500ms;
       plan.publishers[index].reconnect_time = reconnect_time;
       const SuccessionResult result = simulate_succession(plan);
-      Duration published_duration{};
-      for (const Commit& commit : result.commits) published_duration += commit.duration;
-      EXPECT_EQ(published_duration, 12s + 4s + 2s) << result.log;
+      EXPECT_EQ(sum_published_duration(result), 12s + 4s + 2s) << result.log;
       expect_clean_end(result, 4);
     }
   }
