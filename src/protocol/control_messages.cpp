@@ -104,6 +104,16 @@ std::optional<MemberRecord> read_optional_member(WireReader& reader) {
   return has_member ? std::optional{reader.read_member_record()} : std::nullopt;
 }
 
+void read_standby(WireReader& reader, auto& message) {
+  message.standby_id = reader.read_u32();
+  if ((message.standby_id & kEndOfInputFlag) != 0) message.standby_end_timestamp = reader.read_u32();
+}
+
+void write_standby(WireWriter& writer, const auto& message) {
+  writer.write_u32(message.standby_id);
+  if ((message.standby_id & kEndOfInputFlag) != 0) writer.write_u32(message.standby_end_timestamp);
+}
+
 void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   require_type(reader, ControlType::kHeartbeat);
   read_session(reader, heartbeat);
@@ -129,7 +139,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   if (has_version) heartbeat.directory_version = read_version(reader);
   read_evidence(reader, heartbeat.epoch_record, heartbeat.newest_commit);
   if (has_age) heartbeat.newest_commit_age = reader.read_duration();
-  heartbeat.standby_id = reader.read_u32();
+  read_standby(reader, heartbeat);
   if (has_origin) heartbeat.origin = reader.read_endpoint();
   heartbeat.ingest_record = read_optional_record(reader);
   heartbeat.process_token = reader.read_u64();
@@ -147,7 +157,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reply.member_endpoint = reader.read_endpoint();
   reply.clock = {reader.read_u64(), reader.read_time()};
   reply.activity = reader.read_bounded(PublisherActivity::kIngesting);
-  reply.standby_id = reader.read_u32();
+  read_standby(reader, reply);
   reply.first_pending_segment = reader.read_u64();
   reply.next_segment = reader.read_u64();
   reply.process_id = reader.read_u64();
@@ -303,7 +313,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   if (heartbeat.directory_version) write_version(writer, *heartbeat.directory_version);
   write_evidence(writer, heartbeat.epoch_record, heartbeat.newest_commit);
   if (heartbeat.newest_commit_age) writer.write_duration(*heartbeat.newest_commit_age);
-  writer.write_u32(heartbeat.standby_id);
+  write_standby(writer, heartbeat);
   if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
   write_optional_record(writer, heartbeat.ingest_record);
   writer.write_u64(heartbeat.process_token);
@@ -322,7 +332,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
   writer.write_u64(reply.clock.epoch);
   writer.write_time(reply.clock.time);
   writer.write_u8(static_cast<std::uint8_t>(reply.activity));
-  writer.write_u32(reply.standby_id);
+  write_standby(writer, reply);
   writer.write_u64(reply.first_pending_segment);
   writer.write_u64(reply.next_segment);
   writer.write_u64(reply.process_id);

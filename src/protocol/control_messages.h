@@ -75,6 +75,9 @@ enum class PublisherActivity : std::uint8_t {
 using StandbyId = std::uint32_t;
 // No process has this ID. A primary that delays its first epoch sends it, and seeders pass it to inactive publishers.
 inline constexpr StandbyId kStartingPrimaryId = 8;
+// The sender's input has ended. A successor with this flag takes over only if it has more of the stream. A standby sets
+// it in its own ID if just its last segment lacks a commit, and gives that segment's `standby_end_timestamp`.
+inline constexpr StandbyId kEndOfInputFlag = 4;
 
 // Recent segments of the highest known epoch of which a seeder holds a verified copy.
 struct Acknowledgements {
@@ -128,7 +131,8 @@ struct Heartbeat {
   // The same in all sessions of a seeder process. A relayed heartbeat has compute_process_id of it instead, so that a
   // relay cannot pass for the seeder on a direct route.
   std::uint64_t process_token = 0;
-  bool is_epoch_stopped = false;  // A viewer or the seeder itself has waited in vain for commits of `epoch`.
+  bool is_epoch_stopped = false;             // A viewer or the seeder itself has waited in vain for commits of `epoch`.
+  MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -179,7 +183,8 @@ struct HeartbeatReply {
   bool needs_relays = false;      // Too few seeders reach it directly to begin an epoch.
   Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
-  bool is_uplink_limited = false;  // Its link carries no more feeds than `fed_count`.
+  bool is_uplink_limited = false;            // Its link carries no more feeds than `fed_count`.
+  MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

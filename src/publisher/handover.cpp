@@ -17,13 +17,17 @@ void expire_hold(TimePoint now, TimePoint& start_time, bool has_standby) {
   if (!has_standby || now - start_time > kGapHandoverTimeout) start_time = kNever;
 }
 
-// If most live seeders report a standby, the one that is reported most. Each seeder names only one of several.
-std::optional<StandbyId> select_standby(const SeederRegistry& registry, StandbyId own_id) {
+}  // namespace
+
+std::optional<StandbyId> Handover::select_standby(const SeederRegistry& registry) const {
   std::map<StandbyId, int> report_counts;
   int total_count = 0;
   for (const auto& [endpoint, registration] : registry.get_registrations()) {
-    const StandbyId id = registration.heartbeat.standby_id & ~(kInexactFeedFlag | kEndOfInputFlag);
-    if (!registration.is_live || id == 0 || id == own_id) continue;
+    const Heartbeat& heartbeat = registration.heartbeat;
+    const StandbyId id = heartbeat.standby_id & ~(kInexactFeedFlag | kEndOfInputFlag);
+    const bool may_have_more = (heartbeat.standby_id & kEndOfInputFlag) == 0 ||
+                               (has_input_ended() && heartbeat.standby_end_timestamp != end_timestamp_);
+    if (!registration.is_live || id == 0 || id == own_id_ || !may_have_more) continue;
     ++report_counts[id];
     ++total_count;
   }
@@ -31,7 +35,10 @@ std::optional<StandbyId> select_standby(const SeederRegistry& registry, StandbyI
   return std::ranges::max_element(report_counts, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
-}  // namespace
+void Handover::record_input_end(TimePoint now, MediaTimestamp end_timestamp) {
+  input_end_time_ = now;
+  end_timestamp_ = end_timestamp;
+}
 
 void Handover::end_epoch() {
   offer_start_time_ = gap_time_ = damage_time_ = kNever;
@@ -41,7 +48,7 @@ void Handover::end_epoch() {
 
 void Handover::update_state(TimePoint now, const SeederRegistry& registry, PendingWork work) {
   if ((!is_leaving() && may_open_segment() && !holds_damaged_segment()) || may_end_stream_) return;
-  const std::optional<StandbyId> standby_id = select_standby(registry, own_id_);
+  const std::optional<StandbyId> standby_id = select_standby(registry);
   // One report of a loss suffices, because the others may be older.
   const auto reports_inexact_feed = [](const Heartbeat& each) { return (each.standby_id & kInexactFeedFlag) != 0; };
   expire_hold(now, gap_time_, standby_id.has_value());

@@ -16,7 +16,7 @@ class Handover {
 
   explicit Handover(StandbyId random_id) : own_id_((random_id | 1) & ~(kInexactFeedFlag | kEndOfInputFlag)) {}
 
-  void record_input_end(TimePoint now) { input_end_time_ = now; }
+  void record_input_end(TimePoint now, MediaTimestamp end_timestamp);
   void record_input_gap(TimePoint now) { gap_time_ = std::min(gap_time_, now); }
   void record_input_loss(TimePoint now) { damage_time_ = std::min(damage_time_, now); }
   void record_standby() { has_seen_standby_ = true; }
@@ -32,6 +32,7 @@ class Handover {
     return successor_id_ != 0 && (successor_id_ & (kInexactFeedFlag | kEndOfInputFlag)) == 0;
   }
   [[nodiscard]] TimePoint get_input_end_time() const { return input_end_time_; }
+  [[nodiscard]] MediaTimestamp get_end_timestamp() const { return end_timestamp_; }
   [[nodiscard]] bool has_input_ended() const { return input_end_time_ != kNever; }
   [[nodiscard]] bool is_shutting_down() const { return is_shutting_down_; }
   [[nodiscard]] bool is_leaving() const { return has_input_ended() || is_shutting_down_; }
@@ -43,9 +44,13 @@ class Handover {
   [[nodiscard]] bool delays_end() const { return delays_end_; }
 
  private:
+  // If most live seeders report a standby, the one that is reported most. Each seeder names only one of several.
+  [[nodiscard]] std::optional<StandbyId> select_standby(const SeederRegistry& registry) const;
+
   StandbyId own_id_;
   StandbyId successor_id_ = 0;
   TimePoint input_end_time_ = kNever;
+  MediaTimestamp end_timestamp_ = 0;
   TimePoint offer_start_time_ = kNever;  // Since then, the input has ended and the seeders could report a standby.
   TimePoint gap_time_ = kNever;     // Set while the media after a gap is held back, because a standby may have none.
   TimePoint damage_time_ = kNever;  // The same, for a segment that lacks packets.

@@ -193,6 +193,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
     reply.standby_id = epoch_controller_.is_start_delayed() ? kStartingPrimaryId : get_offered_standby_id(now);
+    reply.standby_end_timestamp = handover_.get_end_timestamp();
     if (reply.is_registered && heartbeat.is_relay) registry_.await_relayed_seeders(now);
     return reply;
   }

@@ -45,7 +45,7 @@ void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration durat
   input_.has_ended = flags.is_end_of_stream && !sequencer_.is_seeking();
   if (input_.has_ended) {
     sequencer_.record_input_end();
-    handover_.record_input_end(now);
+    handover_.record_input_end(now, end_timestamp);
     exit_condition_.record_input_end(now);
   }
   feed_pipeline(now);
@@ -99,13 +99,15 @@ void Publisher::update_input_state(TimePoint now) {
 }
 
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
-  // The active publisher holds its last segment back while a standby is on offer.
-  const Duration held_duration = input_.has_ended ? sequencer_.get_buffer().get_segments().back().duration : 0s;
-  const bool has_input = sequencer_.get_locator().compute_input_lead() >= held_duration + kMinFrameDuration ||
-                         (input_.is_flowing(now) && !input_.has_ended);
+  const CommitLocator& locator = sequencer_.get_locator();
+  const bool has_input = locator.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
   if (!has_input || handover_.is_shutting_down()) return 0;
-  const bool is_exact = sequencer_.get_locator().has_same_feed() && !input_.has_recent_loss(now);
-  return handover_.get_own_id() | (is_exact ? 0 : kInexactFeedFlag);
+  const bool is_exact = locator.has_same_feed() && !input_.has_recent_loss(now);
+  // The active publisher holds its last segment back while a standby is on offer, so only it can compare the two ends.
+  const bool is_at_last_segment =
+      input_.has_ended &&
+      locator.compute_input_lead() < sequencer_.get_buffer().get_segments().back().duration + kMinFrameDuration;
+  return handover_.get_own_id() | (is_exact ? 0 : kInexactFeedFlag) | (is_at_last_segment ? kEndOfInputFlag : 0);
 }
 
 void Publisher::feed_pipeline(TimePoint now) {

@@ -12,8 +12,6 @@ inline constexpr Duration kMaxFeedOffset = 300ms;
 // Set in the ID that a standby offers if its feed is another encoder's, or has lost packets lately. In the ID of a
 // successor, it asks that standby to take over only if it has lost none.
 inline constexpr StandbyId kInexactFeedFlag = 2;
-// In the ID of a successor: the input has ended, so that standby takes over only if it has more of the stream.
-inline constexpr StandbyId kEndOfInputFlag = 4;
 
 // A segment that three seeders have acknowledged.
 struct ReplicatedSegment {

@@ -284,7 +284,10 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   heartbeat.epoch = position_.epoch;
   heartbeat.newest_commit_segment = position_.get_newest_commit_segment();
   if (&route == find_directory_source(now)) heartbeat.directory_version = members_.get_version();
-  heartbeat.standby_id = find_standby_id(now, route);
+  if (const HeartbeatReply* reply = find_standby_reply(now, route)) {
+    heartbeat.standby_id = reply->standby_id;
+    heartbeat.standby_end_timestamp = reply->standby_end_timestamp;
+  }
   date_newest_commit(now);
   const SegmentNumber number = std::max(position_.epoch, heartbeat.newest_commit_segment);
   if (std::exchange(progress_number_, number) != number) progress_time_ = now;
@@ -337,14 +340,14 @@ void PublisherClient::date_newest_commit(TimePoint now) {
   }
 }
 
-StandbyId PublisherClient::find_standby_id(TimePoint now, const Route& route) const {
+const HeartbeatReply* PublisherClient::find_standby_reply(TimePoint now, const Route& route) const {
   for (const Route& other : routes_) {
     const StandbyId id = other.session.get_reply().standby_id;
     const bool is_recipient =
         id == kStartingPrimaryId ? &other != &route && !is_owner(route) : is_owner(other) != is_owner(route);
-    if (id != 0 && is_recipient && other.session.is_responsive(now)) return id;
+    if (id != 0 && is_recipient && other.session.is_responsive(now)) return &other.session.get_reply();
   }
-  return 0;
+  return nullptr;
 }
 
 void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) {

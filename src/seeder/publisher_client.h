@@ -84,7 +84,8 @@ class PublisherClient {
   void start_activity_timeout(TimePoint now, const Route& route);
   void update_acknowledgements(TimePoint now);
   void date_newest_commit(TimePoint now);
-  [[nodiscard]] StandbyId find_standby_id(TimePoint now, const Route& route) const;
+  // The reply whose standby ID it passes to `route`, or null.
+  [[nodiscard]] const HeartbeatReply* find_standby_reply(TimePoint now, const Route& route) const;
   void send_heartbeat(TimePoint now, Route& route);
   void send_through_peers(ByteView message, bool needs_new_peer);
   void send_relay(const Endpoint& peer, ByteView message);

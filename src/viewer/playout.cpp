@@ -23,6 +23,18 @@ bool is_unused_number(std::span<const TimelineEntry> entries, const SegmentDescr
   return next_commit ? next_commit->previous_digest == 0 : entries[1].segment == newest.segment;
 }
 
+// How much earlier than the complete first of `entries` its continuation is due. A successor's feed may lead by more
+// than the duration of a segment that was cut short.
+Duration compute_continuation_lead(std::span<const TimelineEntry> entries) {
+  const TimelineEntry& first = entries.front();
+  const auto continuation = std::ranges::find_if(entries, [&](const TimelineEntry& entry) {
+    return first.is_timed && entry.is_timed && entry.local_ingest_time < first.local_ingest_time &&
+           first.is_complete() && entry.descriptor.value().timeline == first.descriptor.value().timeline &&
+           entry.descriptor.value().position == first.commit.value().get_end_position();
+  });
+  return continuation == entries.end() ? 0s : first.local_ingest_time - continuation->local_ingest_time;
+}
+
 }  // namespace
 
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
@@ -152,7 +164,8 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
-    const TimePoint release_time = deadline - get_release_guard(now);
+    const TimePoint release_time =
+        deadline - get_release_guard(now) - compute_continuation_lead(timeline_.get_stream_entries());
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;

@@ -130,6 +130,15 @@ TEST(ControlMessageTest, LargestReplyFitsARelay) {
   expect_authenticated_round_trip(Relay{.message = encode_bytes(make_largest_reply())});
 }
 
+TEST(ControlMessageTest, EndOfInputFlagAddsATimestamp) {
+  expect_authenticated_round_trip(Heartbeat{.standby_id = 1 | kEndOfInputFlag, .standby_end_timestamp = 90'000});
+  HeartbeatReply reply = make_largest_reply();
+  reply.standby_id |= kEndOfInputFlag;
+  reply.standby_end_timestamp = 90'000;
+  expect_authenticated_round_trip(reply);
+  expect_authenticated_round_trip(Relay{.message = encode_bytes(reply)});
+}
+
 TEST(ControlMessageTest, VerdictsFitInPlaceOfTheEpochRecord) {
   HeartbeatReply reply = make_largest_reply();
   reply.epoch_record.reset();
