@@ -27,7 +27,10 @@ void SkipReporter::begin_at_origin(const StreamOrigin& origin) {
 }
 
 bool SkipReporter::end_stream(const StreamEnd& end) {
-  if (has_begun() && (end.timeline == timeline_ || (end.timeline > timeline_ && end.timeline != duplicate_timeline_))) {
+  // A stream that is longer than the time since the last end is the other side's copy of that one, in a split network.
+  const bool is_copy = end.timeline == duplicate_timeline_ ||
+                       (is_between_streams() && end_time_ + end.position > run_time_ + kMaxOriginError);
+  if (has_begun() && (end.timeline == timeline_ || (end.timeline > timeline_ && !is_copy))) {
     const Duration rest = end.position - (end.timeline == timeline_ ? position_ : 0s);
     if (end.last_segment > event_segment_ || rest > kMaxEstimateError)
       report_skip(end.last_segment, SkipReason::kLate, rest);
@@ -47,7 +50,8 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
   }
   // The other side of a split network may have the ended stream on a timeline of its own.
   const bool follows_end =
-      origin.ingest_time > end_time_ - kMaxOriginError || newest_commit_.history.ended_timeline >= ended_timeline_;
+      origin.ingest_time > end_time_ - kMaxOriginError || (newest_commit_.descriptor.timeline == origin.timeline &&
+                                                           newest_commit_.history.ended_timeline >= ended_timeline_);
   if (origin.timeline > ended_timeline_ && follows_end) begin_at_origin(origin);
 }
 

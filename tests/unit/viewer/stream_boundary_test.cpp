@@ -16,8 +16,8 @@ class TwoStreamTest : public PlayoutTest {
     segment.commit.flags.is_end_of_stream = index == 2;
     return segment;
   }
-  static Segment seal_second_stream(int index) {
-    SegmentDescriptor descriptor = describe_segment(5 + index, kNewEpoch + index, kOldEpoch + 2);
+  static Segment seal_second_stream(int index, int start_time_s = 5) {
+    SegmentDescriptor descriptor = describe_segment(start_time_s + index, kNewEpoch + index, kOldEpoch + 2);
     descriptor.timeline = kNewEpoch;
     descriptor.position = 1s * index;
     Segment segment = seal_segment(descriptor, 1);
@@ -70,6 +70,32 @@ TEST_F(TwoStreamTest, OtherSideOfASplitIsNoNextStream) {
   EXPECT_THAT(list_reports_until(20s), IsEmpty());
   EXPECT_EQ(playout.get_played_count(), 3);
   EXPECT_EQ(count_ends(), 1);
+}
+
+// The first stream began in a split, so the other side has it on a timeline of its own.
+TEST_F(TwoStreamTest, OtherSideOfASplitIsNotRepeatedWhenTheNextStreamFollowsAtOnce) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  SegmentDescriptor descriptor = describe_segment(2, kOldEpoch + 3);
+  descriptor.timeline = kOldEpoch + 3;
+  Segment copy = seal_segment(descriptor);
+  copy.commit.flags.is_end_of_stream = true;
+  deliver_segment(copy);
+  for (const int index : {0, 1}) deliver_segment(seal_second_stream(index, 4));
+  EXPECT_THAT(list_reports_until(20s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 5);
+  EXPECT_EQ(count_ends(), 2);
+}
+
+TEST_F(TwoStreamTest, EndedTimelineThatIsLongerThanTheTimeBetweenTheStreamsIsACopy) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  for (const int index : {0, 1}) {
+    Segment segment = seal_second_stream(index);
+    segment.commit.history = {kOldEpoch + 3, 90min};
+    deliver_segment(segment);
+  }
+  EXPECT_THAT(list_reports_until(20s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 5);
+  EXPECT_EQ(count_ends(), 2);
 }
 
 class RecorderTest : public TwoStreamTest {
