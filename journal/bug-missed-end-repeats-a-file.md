@@ -6,9 +6,11 @@ stream had begun, and viewers got up to 10 s twice.
 **Cause.** It took the new timeline for another encoder's, and played its file on from where it had stopped.
 
 **Fix.** The next stream's commits name the timeline that has ended, and its length. The file is read unpaced up to there, and
-no resume point precedes it.
+no resume point precedes it. A publisher that was cut off before the first commit knows only the epoch, so it searches its file for
+any ended stream that began with or after that.
 
 **Cost.** Commits name only the latest end. After two further streams, the first is taken to have had the whole file. A pipe
-stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused.
+stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused. A publisher whose
+first contact follows the end counts as started after it.
 
-**Test.** `SuccessionTest.PublisherThatMissesTheEndOfItsFileRepeatsNothing`.
+**Tests.** `SuccessionTest.PublisherThatMissesTheEndOfItsFileRepeatsNothing` and `PublisherThatMissesAllCommitsOfItsFileRepeatsNothing`.

@@ -28,9 +28,13 @@ void CommitLocator::add_commit(const Commit& commit, std::optional<Location> loc
   if (records_.size() > kMaxRecordCount) records_.erase(records_.begin());
 }
 
-void CommitLocator::confirm_newest_commit() {
-  if (const Commit* commit = get_newest_commit(); commit != nullptr && !commit->flags.is_end_of_stream)
-    joined_timeline_ = commit->descriptor.timeline;
+void CommitLocator::confirm_newest_commit(SegmentNumber highest_epoch) {
+  const Commit* commit = get_newest_commit();
+  if (commit != nullptr && !commit->flags.is_end_of_stream) {
+    joined_timeline_ = std::min(joined_timeline_, commit->descriptor.timeline);
+  } else if (highest_epoch > (commit != nullptr ? commit->descriptor.epoch : 0)) {
+    joined_timeline_ = std::min(joined_timeline_, highest_epoch);  // Its first commit is yet to come.
+  }
 }
 
 void CommitLocator::clear_locations() {

@@ -38,8 +38,8 @@ class CommitLocator {
   void set_required_offset(std::optional<Duration> position_offset) { required_offset_ = position_offset; }
   // Earlier commits are no longer searched for.
   void ignore_commits_before(SegmentNumber segment) { first_searched_segment_ = segment; }
-  // The newest commit is that of the pool, and not just of one seeder that may lag.
-  void confirm_newest_commit();
+  // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
+  void confirm_newest_commit(SegmentNumber highest_epoch);
   // Forgets all comparisons. Call it when the buffer has been cleared.
   void clear_locations();
 
@@ -65,8 +65,8 @@ class CommitLocator {
   [[nodiscard]] std::optional<Duration> compute_input_lead() const;
   // Whether no segment has been compared yet, and the timestamps put the input ahead of the stream like a copy.
   [[nodiscard]] bool may_be_earlier_copy() const;
-  // Whether the newest commit's stream was confirmed before its end. Requires a commit.
-  [[nodiscard]] bool has_joined_stream() const { return get_newest_commit()->descriptor.timeline == joined_timeline_; }
+  // Whether the newest commit's stream, or an earlier one, was confirmed before its end. Requires a commit.
+  [[nodiscard]] bool has_joined_stream() const { return get_newest_commit()->descriptor.timeline >= joined_timeline_; }
   // An input that begins after the end of a stream is the next stream, whatever its bytes. Requires a commit.
   [[nodiscard]] bool follows_ended_stream() const;
 
@@ -86,7 +86,7 @@ class CommitLocator {
   MacKey digest_key_;
   std::optional<Duration> required_offset_;
   SegmentNumber first_searched_segment_ = 0;
-  std::optional<SegmentNumber> joined_timeline_;
+  SegmentNumber joined_timeline_ = UINT64_MAX;
   std::map<SegmentNumber, Record> records_;
   std::map<std::pair<InputOffset, std::size_t>, MediaDigest> digests_;  // Of whole segments, by offset and size.
 };

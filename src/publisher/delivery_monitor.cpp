@@ -21,4 +21,12 @@ void DeliveryMonitor::check_confirmations(TimePoint now, const SeederRegistry& r
   }
 }
 
+// The successor may have published the unconfirmed segments in time, unless they had already missed a deadline.
+void DeliveryMonitor::end_epoch() {
+  for (const UnconfirmedCommit& commit : unconfirmed_commits_) {
+    if (commit.deadline == kDistantPast) late_size_ += commit.media_size;
+  }
+  unconfirmed_commits_.clear();
+}
+
 }  // namespace braidcast

@@ -16,8 +16,7 @@ class DeliveryMonitor {
   void record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late);
   // Call it periodically.
   void check_confirmations(TimePoint now, const SeederRegistry& registry);
-  // The successor may have published the unconfirmed segments in time.
-  void end_epoch() { unconfirmed_commits_.clear(); }
+  void end_epoch();
 
   [[nodiscard]] std::uint64_t get_late_size() const { return late_size_; }
 

@@ -68,6 +68,7 @@ class EpochController {
   [[nodiscard]] std::optional<Duration> estimate_commit_clock_offset() const;
   // Whether the seeders that still send heartbeats have enough copies of a segment, as far as they tell.
   [[nodiscard]] bool is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const;
+  [[nodiscard]] SegmentNumber get_highest_epoch() const { return highest_epoch_; }
   // Present while active.
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.

@@ -269,8 +269,11 @@ void Publisher::send_notice(TimePoint now, const Notice& notice) {
 void Publisher::update_epoch(TimePoint now) {
   if (get_epoch() != 0 || !awaits_publication(now)) return;
   // A file or pipe is there from the start of the process, although it is read only later.
-  if (input_config_.is_input_finite && !is_ready() && registry_.get_live_count() >= kMinHolderCount)
-    sequencer_.get_locator().confirm_newest_commit();
+  const auto confirm_commit = [&] {
+    if (input_config_.can_pause_input || (input_config_.is_input_finite && !is_ready()))
+      sequencer_.get_locator().confirm_newest_commit(epoch_controller_.get_highest_epoch());
+  };
+  if (registry_.get_live_count() >= kMinHolderCount) confirm_commit();
   sequencer_.locate_commits();
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
@@ -283,6 +286,7 @@ void Publisher::update_epoch(TimePoint now) {
     const auto is_held = [&](const Commit& commit) {
       return epoch_controller_.is_segment_held(now, commit.descriptor);
     };
+    confirm_commit();
     progress_.set_epoch(now, record->epoch);
     uplink_.set_active(now, true);
     sequencer_.begin_epoch(now, *record, is_held, epoch_controller_.estimate_commit_clock_offset(),

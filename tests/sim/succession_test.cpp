@@ -451,6 +451,20 @@ TEST(SuccessionTest, NextStreamIsNoErrorOfAStandbyThatHasSeenTheEnd) {
   expect_clean_end(result, 3);
 }
 
+// At its return, the seeders no longer have the segments that it has read.
+TEST(SuccessionTest, PublisherThatMissesAllCommitsOfItsFileRepeatsNothing) {
+  for (const std::size_t index : {0, 1}) {
+    SuccessionPlan plan{{{.kind = kFile, .start_time = -400ms, .input_duration = 40s},
+                         {.kind = kFile, .start_time = -400ms, .input_duration = 40s, .is_standby = true}},
+                        52s};
+    plan.publishers[index].disconnect_time = 600ms;
+    plan.publishers[index].reconnect_time = 45s;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_published_duration(result), 40s) << result.log;
+    expect_clean_end(result, 2);
+  }
+}
+
 // Two publishers have one file, and one is cut off until the second stream runs, has ended, or the third has.
 TEST(SuccessionTest, PublisherThatMissesTheEndOfItsFileRepeatsNothing) {
   for (const Duration reconnect_time : {17s, 21s, 30s}) {
