@@ -90,7 +90,8 @@ bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun
       senders_.get_pool().has_unanswered_probe(survey_time_)) {
     return false;
   }
-  shortage_time_ = std::min(shortage_time_, now);
+  // Seeders offer nothing until they have a publisher, which says nothing about their capacity for its stream.
+  shortage_time_ = state.profile.has_samples() ? std::min(shortage_time_, now) : now;
   // A viewer that holds most of a segment is about to play it, and would skip the next ones without its grants.
   // Before its playout has begun, it omits that segment instead.
   if (!is_pool_overloaded() || (has_playout_begun && std::ranges::any_of(state.downloads, is_mostly_fetched)))

@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "sim/simulation_fixture.h"
+#include "sim/pool_fixture.h"
 
 namespace braidcast {
 namespace {
@@ -117,6 +117,22 @@ TEST(OverloadTest, ViewerWithPartialGrantsWaitsInsteadOfStarting) {
     EXPECT_EQ(skip_count, 0) << "seed " << seed;
     EXPECT_EQ(result.report.groups.at("home").skipped_segments, 0) << "seed " << seed;
     EXPECT_LE(result.report.total.unstarted_viewers, 60 - 18) << "seed " << seed;
+  }
+}
+
+// The partition makes the viewers learn of the first commit before they have any grant.
+TEST(OverloadTest, ViewerThatAwaitedTheStreamDoesNotTakeAnIdlePoolForFull) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 12
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 200}]
+      viewers = [{name = "home", count = 20, join_s = 1, rtt_ms = [20, 260]}]
+      faults = [{at_s = 0, action = "kill", target = "edge", count = "all", duration_s = 0.5},
+                {at_s = 0, action = "kill", target = "publisher", duration_s = 5},
+                {at_s = 5, action = "partition", target = "home", count = "all", duration_s = 2.5}])");
+  const NodeRange viewers = result.world.get_viewers();
+  for (NodeIndex viewer = viewers.begin; viewer < viewers.end; ++viewer) {
+    EXPECT_THAT(collect_log(result, viewer), testing::Not(testing::HasSubstr("no capacity")));
+    EXPECT_THAT(collect_log(result, viewer), testing::Not(testing::HasSubstr("take no new viewer")));
+    EXPECT_FALSE(result.find_events<PlayedEvent>(viewer).empty());
   }
 }
 
