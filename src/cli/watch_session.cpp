@@ -21,6 +21,8 @@ constexpr Duration kOutputEndTimeout = 30s;
 constexpr Duration kHlsEndTimeout = 12s;
 // A later segment shows an output's lag sooner, unless the stream has paused or ended.
 constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
+// A takeover can shift the positions by a few milliseconds.
+constexpr Duration kMinRestartGap = 80ms;
 constexpr const char* kStalledReason = "player_stalled";
 
 }  // namespace
@@ -67,6 +69,7 @@ void WatchSession::open_file_output(const std::string& path) {
     });
   };
   file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion}, kMaxEventDelay);
+  reported_end_ = file_output_->get_initial_end();
 }
 
 ViewerStatistics WatchSession::get_statistics() {
@@ -128,6 +131,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
+  report_restart_gap(commit.descriptor);
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
     return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
@@ -160,12 +164,23 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
+  if (reported_end_) reported_end_->position += duration;
   drop_stalled_segments(PlayerQueue::kMaxLag);
   // A paused HTTP player must not take a working origin out of service.
   const bool is_served = cdn_origin_ && !file_output_ && reason == kStalledReason;
   is_served ? health_.record_play(read_clock()) : health_.record_skip(read_clock(), segment_count);
   reporter_.report_skip(segment, reason, duration, segment_count);
   if (http_output_) http_output_->report_skip(segment, reason);
+}
+
+// The viewer's own reports begin at its start. This gap says nothing about its health.
+void WatchSession::report_restart_gap(const SegmentDescriptor& descriptor) {
+  const std::optional<RecordingEnd> end = std::exchange(reported_end_, std::nullopt);
+  if (!end || end->timeline != descriptor.timeline) return;
+  const Duration gap = descriptor.position - end->position;
+  if (gap < kMinRestartGap) return;
+  const int segment_count = std::max(1, static_cast<int>((gap + 500ms) / 1s));
+  reporter_.report_skip(descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap, segment_count);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.

@@ -42,6 +42,7 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
+  void report_restart_gap(const SegmentDescriptor& descriptor);
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();
@@ -52,6 +53,8 @@ class WatchSession {
   bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
   std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.
+  // Until the first segment: the end of a resumed recording, plus the skips that have been reported since.
+  std::optional<RecordingEnd> reported_end_;
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;

@@ -30,6 +30,21 @@ def test_restarted_viewer_continues_its_recording_and_its_playlist(deployment, p
     assert [event.get("reason") for event in full_disk.read_events()] == ["write_failed"]
 
 
+def test_restarted_viewer_reports_the_gap_in_its_recording(deployment, publisher):
+    viewers = []
+    for missed_count in (0, 4):
+        publisher.wait_for_events("published", missed_count)
+        viewers.append(deployment.start_viewer("--output", deployment.directory / "match.ts"))
+        viewers[-1].wait_for_events("played")
+        viewers[-1].terminate()
+        assert viewers[-1].wait(10) == 0
+    before, after = (viewer.read_events("played") for viewer in viewers)
+    gap = range(before[-1]["segment"] + 1, after[0]["segment"])
+    missing_ms, reported_ms = (sum(event["duration_ms"] for event in events if event["segment"] in gap)
+                               for events in (publisher.read_events("published"), viewers[1].read_events("skipped")))
+    assert missing_ms > 0 and abs(reported_ms - missing_ms) <= 100
+
+
 def test_events_are_not_written_into_the_recording(deployment):
     path = deployment.directory / "match.ts"
     viewer = deployment.start_viewer("--seeders", allocate_address(), "--output", path, "--events", path)
