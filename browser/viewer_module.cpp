@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "media/outputs/browser_feed.h"
+#include "media/outputs/entry_segment.h"
 #include "viewer/release_gate.h"
 #include "viewer/stream_status.h"
 #include "worker_imports.h"
@@ -180,6 +181,21 @@ Endpoint parse_input_address(std::size_t size) { return parse_endpoint({input.be
 // Returns the milliseconds until the next call is due. Any other call may shorten that time.
 [[clang::export_name("processTimeouts")]] double process_timeouts() {
   return to_milliseconds(instance->process_timeouts());
+}
+
+// The input is an HLS media segment with H.264 in `pid`. If that starts with parameter sets but no IDR picture, posts
+// its replacement. It needs no viewer.
+[[clang::export_name("adaptSegment")]] void adapt_segment(std::uint16_t pid, bool starts_decoder) {
+  const ElementaryStream video{pid, StreamKind::kH264Video};
+  if (input.size() % kTsPacketSize != 0 || find_picture_format(input, video).empty()) return;
+  const auto [media, entry_media] = adapt_keyframe_segment(input, video, true);
+  if (entry_media.empty()) return;
+  // hls.js needs no PCR, and would take the stuffing of its packets for a payload.
+  Bytes output;
+  visit_packets(starts_decoder ? entry_media : media, [&](TsPacket packet) {
+    if (!packet.get_payload().empty()) append_bytes(output, packet.get_bytes());
+  });
+  post_json(Json::object(), output);
 }
 
 [[clang::export_name("stopViewer")]] void stop_viewer() { instance->get_viewer().begin_shutdown(read_clock()); }

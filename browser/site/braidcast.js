@@ -140,7 +140,7 @@ export class BraidcastPlayer extends EventTarget {
   #startFallback() {
     this.#stopWorker();
     this.#status = { state: 'hls', senders: [] };
-    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url);
+    this.#fallback = new HlsFallback(this.#video, this.#options.hls_url, compileModule);
   }
 
   #stopWorker() {

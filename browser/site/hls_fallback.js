@@ -1,6 +1,6 @@
 // Plays the broadcaster's HLS address where WebTransport is missing or blocked.
 
-import { makeSegmentLoader } from './hls_track_filter.js';
+import { HlsSegmentAdapter } from './hls_segment_adapter.js';
 import { describeStreamState } from './playback_state.js';
 
 const CONTROL_INTERVAL_MS = 2000;
@@ -23,7 +23,7 @@ export class HlsFallback {
   #isActive = false; // The element has a source that has neither failed nor ended.
   #trackNames = null; // Those for which hls.js has made buffers.
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
-  #hiddenCodec = '';
+  #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
   #progress = { time: -Infinity, position: 0 };
@@ -32,7 +32,8 @@ export class HlsFallback {
   #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
   #checkTime = -Infinity; // When a playlist or the picture last confirmed `#playlistState`.
 
-  constructor(video, url) {
+  constructor(video, url, loadModule) {
+    this.#adapter = new HlsSegmentAdapter(loadModule);
     this.#video = video;
     this.#url = url;
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
@@ -45,8 +46,9 @@ export class HlsFallback {
 
   // Returns a state as describePlayback does.
   describePlayback() {
-    const lacksSound = this.#hiddenCodec && !this.#trackNames?.includes('audio');
-    const soundNotice = lacksSound ? `No sound. This browser cannot play ${this.#hiddenCodec}. ` : '';
+    const { hiddenCodec } = this.#adapter;
+    const lacksSound = hiddenCodec && !this.#trackNames?.includes('audio');
+    const soundNotice = lacksSound ? `No sound. This browser cannot play ${hiddenCodec}. ` : '';
     const notice = `${soundNotice}Playing over HLS, with a longer delay.`;
     if (this.#isPlaying) return { label: 'Live', message: '', notice };
     if (this.#playlistState !== 'playing') return { ...describeStreamState(this.#playlistState), notice: '' };
@@ -144,7 +146,8 @@ export class HlsFallback {
     this.#trackNames = null;
     this.#haveTracksChanged = false;
     if (Hls.isSupported()) {
-      this.#hls = new Hls({ ...HLS_CONFIG, fLoader: makeSegmentLoader((name) => (this.#hiddenCodec = name)) });
+      this.#hls = new Hls(HLS_CONFIG);
+      this.#adapter.installLoader(this.#hls);
       this.#hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
         const names = ['audio', 'video'].filter((name) => tracks[name]);
         this.#trackNames ??= names;

@@ -1,11 +1,10 @@
-// Hides from hls.js the audio tracks that would stop the picture too.
+// Finds the tracks of an HLS media segment, and hides from hls.js the audio that would stop the picture too.
 
 const PACKET_SIZE = 188;
 const MPEG_AUDIO_TYPES = [0x03, 0x04];
+const H264_TYPE = 0x1B;
 const EAC3_TYPE = 0x87;
 const UNKNOWN_TYPE = 0xFF;
-// It accepts the MIME type that all layers of MPEG audio share, and then fails to decode them.
-const DECODES_ONLY_LAYER_3 = navigator.userAgent.includes('Chrome/');
 
 const readPid = (bytes, offset) => ((bytes[offset] & 0x1F) << 8) | bytes[offset + 1];
 const readLength = (bytes, offset) => ((bytes[offset] & 0x0F) << 8) | bytes[offset + 1];
@@ -45,12 +44,12 @@ function* listPmtEntries(starts) {
 }
 
 // Changes the stream types in the PMTs of `media`, whose CRC hls.js ignores. Returns the name of a hidden codec, or ''.
-function hideUnplayableAudio(media) {
+export function hideUnplayableAudio(media, hidesLayer2) {
   const starts = collectUnitStarts(media);
   let codecName = '';
   for (const entry of listPmtEntries(starts)) {
     const isEac3 = entry[0] === EAC3_TYPE;
-    if (isEac3 || (DECODES_ONLY_LAYER_3 && MPEG_AUDIO_TYPES.includes(entry[0]) && isLayer2(starts.get(readPid(entry, 1)) ?? []))) {
+    if (isEac3 || (hidesLayer2 && MPEG_AUDIO_TYPES.includes(entry[0]) && isLayer2(starts.get(readPid(entry, 1)) ?? []))) {
       codecName = isEac3 ? 'E-AC-3' : 'MPEG audio';
       entry[0] = UNKNOWN_TYPE;
     }
@@ -58,16 +57,8 @@ function hideUnplayableAudio(media) {
   return codecName;
 }
 
-// Returns a class for the `fLoader` of hls.js. It calls `handleHiddenCodec` for each media segment, with a name or ''.
-export function makeSegmentLoader(handleHiddenCodec) {
-  return class extends Hls.DefaultConfig.loader {
-    load(context, config, callbacks) {
-      // hls.js transmuxes what this callback gets, which is the whole media segment.
-      const onProgress = (statistics, request, data, ...rest) => {
-        handleHiddenCodec(hideUnplayableAudio(new Uint8Array(data)));
-        callbacks.onProgress?.(statistics, request, data, ...rest);
-      };
-      super.load(context, config, { ...callbacks, onProgress });
-    }
-  };
+// Returns undefined if `media` has no H.264.
+export function findH264Pid(media) {
+  const entry = [...listPmtEntries(collectUnitStarts(media))].find(([type]) => type === H264_TYPE);
+  return entry && readPid(entry, 1);
 }

@@ -58,6 +58,13 @@ export class ViewerCore {
     this.#callModule('stopViewer', '');
   }
 
+  adaptSegment(media, pid, startsDecoder) {
+    if (!this.#exports) return;
+    const pointer = this.#exports.resizeInput(media.length);
+    new Uint8Array(this.#exports.memory.buffer).set(media, pointer);
+    this.#exports.adaptSegment(pid, startsDecoder);
+  }
+
   #callModule(name, text, payload = []) {
     if (!this.#exports) return;
     const prefix = encoder.encode(text);

@@ -148,6 +148,14 @@ def test_hls_fallback_plays_the_picture_beside_unplayable_audio(
     assert ("No sound" in browser.read_texts("#notice")[0]) != has_sound
 
 
+def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser):
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=70", "-c:v", "libx264", "-preset",
+                    "veryfast", "-g", "26", "-x264-params", "intra-refresh=1", tmp_path / "clip.ts"], check=True)
+    start_hls_stream(site, tmp_path / "clip.ts", 0, "-ss", 0.5)
+    open_hls_fallback(site, browser)
+    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 200, "200 frames")
+
+
 def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
     encoder = start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
