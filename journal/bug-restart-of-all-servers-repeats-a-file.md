@@ -13,7 +13,9 @@ for it, if it has a saved epoch and the seeders know none.
 
 **Cost.** With used keys and a new pool that no viewer waits for, a file starts 2.7 s later.
 
-**What remains.** A publisher without a saved epoch does not wait, because that would delay every first stream. Nor does one
+**What remains.** A publisher without a saved epoch does not wait. A wait for every file passed the expected failure below, but such a
+publisher cannot tell a restarted pool from a new one: every first stream then began after 3.05 s instead of 0.35 s (simulated),
+and ten other tests failed. It was reverted. Nor does a publisher wait
 on a live feed, which would lose media or add delay. A viewer that is cut off for those 3 s comes too late. Saving each commit
 on disk was rejected untried: a file that is started again for a new audience would begin in its middle.
 
