@@ -55,3 +55,18 @@ The audit's core passed three runs in which all of its processes were also stopp
 found one new bug: an SRT input published stale and joined media after a long pause of the publisher. 95c22a4 fixed it.
 
 The expected failures in `known_issue_test.cpp` try up to eight seeds, so none rests on one seed.
+
+## Tests that the later fixes changed
+
+Another model that wrote none of them reviewed the changes from ef2f06a to 199e80d. All that are not listed were as strict.
+
+| what had changed | verdict |
+| --- | --- |
+| The partition of `PublisherReturnsShortlyBeforeADeadline` was shortened from 4.1 to 3.8 s. | Restored; both are expected failures. |
+| A unit test replaced `test_audience_metrics_count_segments_despite_lost_requests`. | Restored as an ordinary test. |
+| `CpuShortageTest` ran one seed, where its expected failure had eight. | Restored to eight. |
+| Two expected failures accepted any exception. | They name one. |
+| The `recovery` checker and the audit add the clock's uncertainty to the time that a delivery needs, and exempt the first segment of an impossible backlog. | Laxer, by proof. With both relaxations reverted, no simulator test fails. |
+| `VaryingDelayOfTheDownlinkIsAQueue` became an expected failure. | Laxer, for a deliberate change that the known issues list. |
+| Two cases of the refusal alert, `StalledReaderResumesAtAKeyframe`, `ResumesEachOfSeveralPlayersAtItsOwnBreak` and `PesLengthShowsTheJoinedHalvesOfTwoPackets` expect other results. | Laxer, each after a deliberate change of the product, which other tests check exactly. |
+| The tests of a damaged revocation file and of a restart of all servers need saved state. | Laxer: so do the fixes. The cases without it are expected failures. |

@@ -151,3 +151,20 @@ def test_status_lists_the_pool_from_one_seeder(deployment, publisher, tmp_path):
     arguments[2] = killed.address
     result = run_braidcast(*arguments, deployment.token_path)
     assert result.returncode == 1 and "no seeder answered" in result.stderr
+
+
+def test_audience_metrics_count_segments_despite_lost_requests(deployment, long_sample_path):
+    addresses = [allocate_address() for _ in range(3)]
+    for address in addresses:
+        deployment.start_seeder("--metrics", address)
+    deployment.start_publisher(long_sample_path)
+    viewers = [deployment.start_viewer("--emulate-link", "loss_percent=15") for _ in range(6)]
+    viewers[0].wait_for_events("played", 12)
+    for viewer in viewers:
+        viewer.terminate()
+        viewer.wait(30)
+    played_count = sum(len(viewer.read_events("played")) for viewer in viewers)
+    deployment.seeders[0].wait_for_events("stored", 2)
+    # A viewer may exit before it reports its last segment.
+    assert played_count - len(viewers) <= sum(
+        fetch_metrics(address)["braidcast_seeder_reported_played_segments_total"] for address in addresses)

@@ -8,7 +8,7 @@ from processes import allocate_address, wait_until
 from streams import FFMPEG
 
 
-@pytest.mark.xfail(reason="mpv resets its playback when the timestamps jump", strict=False)
+@pytest.mark.xfail(reason="mpv resets its playback when the timestamps jump", strict=False, raises=AssertionError)
 def test_mpv_with_default_options_shows_every_frame_after_an_encoder_restart(deployment, long_sample_path, sample_path):
     input_url = f"udp://{allocate_address()}"
     deployment.start_seeders(3)

@@ -50,7 +50,8 @@ def open_socket_pair():
 
 
 @pytest.mark.parametrize("open_descriptors", [os.pipe, pytest.param(open_socket_pair, marks=pytest.mark.xfail(
-    reason="a socket takes a segment in several writes, and SIGSTOP can come between them", strict=False))])
+    reason="a socket takes a segment in several writes, and SIGSTOP can come between them", strict=False,
+    raises=pytest.fail.Exception))])
 def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline(
         deployment, publisher, open_descriptors):
     read_descriptor, write_descriptor = open_descriptors()
@@ -71,7 +72,8 @@ def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadlin
             viewer.kill()
     # A `played` event has the time of the deadline check, not that of the write's completion.
     first_event = viewer.read_events("played")[0]
-    assert first_event["time_ms"] >= resumption_time_ms or first_event["size_bytes"] <= timely_size
+    if first_event["time_ms"] < resumption_time_ms and first_event["size_bytes"] > timely_size:
+        pytest.fail(f"only {timely_size} bytes of {first_event} were written by the deadline")
 
 
 def test_stalled_player_costs_reported_skips_and_no_memory(deployment, publisher):

@@ -53,8 +53,11 @@ INSTANTIATE_TEST_SUITE_P(
                                   290, R"(action = "pause", duration_s = 2)"}),
     testing::PrintToStringParamName());
 
-TEST(CpuShortageTest, ShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd) {
-  const SimulationResult result = simulate_scenario(R"(duration_s = 18
+class CpuShortageTest : public testing::TestWithParam<int> {};
+
+TEST_P(CpuShortageTest, ShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd) {
+  const SimulationResult result = simulate_scenario("seed = " + std::to_string(GetParam()) + R"(
+      duration_s = 18
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 2e4, cpu_cores = 0.05, receive_buffer_datagrams = 1000}]
       viewers = [{name = "home", count = 880, join_s = [0, 5], rtt_ms = [10, 40], expects_refusals = true}]
       faults = [{at_s = 9, duration_s = 5, action = "set_cpu", target = "edge", count = 6, cpu_share_percent = 50}])");
@@ -64,6 +67,8 @@ TEST(CpuShortageTest, ShedViewersPlayEachSegmentThatBeginsOverASecondAfterItsEnd
   for (std::size_t second = kLastExemptDeadlineS + 1; second < result.report.skips_by_second.size(); ++second)
     EXPECT_EQ(result.report.skips_by_second[second], 0) << second;
 }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CpuShortageTest, testing::Range(1, 9));
 
 TEST(ShortLiveDelayTest, TakeoverInABusyPoolCostsFewViewersASegment) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 19
