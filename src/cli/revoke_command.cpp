@@ -99,8 +99,10 @@ int revoke_tokens(const RevokeOptions& options) {
         "check that they run, their logs and --state-directory, and repeat this command",
         result.get_copy_count() == 0 ? "none" : "only one server", options.timeout_s, kMinRevocationCopyCount);
   } else {
-    log_error("no seeder answered within {} s; expected one at {} that has the same keys and under {} revocations",
-              options.timeout_s, format_endpoint(config.servers.front()), kMaxRevocationCount);
+    log_error(
+        "no seeder answered within {} s; expected one at {} that has the same keys, the same wire version and under {} "
+        "revocations",
+        options.timeout_s, format_endpoint(config.servers.front()), kMaxRevocationCount);
   }
   return kExitFailure;
 }

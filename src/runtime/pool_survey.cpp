@@ -11,6 +11,8 @@ constexpr Duration kHelloInterval = 200ms;
 constexpr Duration kBatchInterval = 10ms;
 constexpr int kMaxBatchSize = 50;
 constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
+// Each seeder dates its own copy, so an older segment may have left the window of a healthy one.
+constexpr Duration kMaxComparedAge = 28s;
 // More in a row are no random loss.
 constexpr int kMaxUnansweredCount = 7;
 
@@ -37,7 +39,10 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   for (const auto& [endpoint, entry] : entries_) {
     if (!entry.seeder.is_live || listed_endpoints.at(entry.process_id) == endpoint) seeders.push_back(entry.seeder);
   }
-  if (commits_.empty() || commits_.rbegin()->second.flags.is_end_of_stream) return seeders;
+  if (commits_.empty() || commits_.rbegin()->second.flags.is_end_of_stream ||
+      commits_.rbegin()->first == expiring_segment_) {
+    return seeders;
+  }
   for (SurveyedSeeder& seeder : seeders) {
     seeder.is_lagging = seeder.newest_segment + kMaxLagCount < commits_.rbegin()->first;
     if (seeder.is_lagging) seeder.available_rate = {};
@@ -51,7 +56,7 @@ DataRate PoolSurvey::compute_media_rate() const {
   for (const auto& [segment, commit] : commits_) {
     if (commit.flags.is_end_of_stream) continue;
     size += DataSize{commit.media_size};
-    duration += commit.ingest_duration;
+    duration += commit.duration;
   }
   return duration > Duration{} ? size / duration : DataRate{};
 }
@@ -75,6 +80,11 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   entry->second.unanswered_count = 0;
   if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {
     commits_.emplace(newest_segment, *welcome->newest_commit);
+  }
+  if (const auto commit = commits_.find(newest_segment); commit != commits_.end()) {
+    const SegmentDescriptor& descriptor = commit->second.descriptor;
+    if (welcome->clock.epoch == descriptor.epoch && welcome->clock.time > descriptor.ingest_time + kMaxComparedAge)
+      expiring_segment_ = std::max(expiring_segment_, newest_segment);
   }
   for (const MemberRecord& member : welcome->members) {
     const auto known = entries_.find(member.endpoint);

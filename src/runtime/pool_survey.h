@@ -56,6 +56,7 @@ class PoolSurvey : public Node {
   std::map<Endpoint, Entry> entries_;
   std::multimap<TimePoint, Endpoint> hello_queue_;
   std::map<SegmentNumber, Commit> commits_;
+  SegmentNumber expiring_segment_ = 0;  // The newest that is about to leave the window.
   std::optional<Refusal::Reason> refusal_reason_;
   TimePoint next_send_time_ = kDistantPast;
 };

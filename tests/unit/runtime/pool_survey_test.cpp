@@ -15,6 +15,18 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
     for (const TimePoint end_time = seeder_.now + 2s; seeder_.now < end_time; seeder_.advance_time(10ms)) {
       survey_.process_timeouts(seeder_.now);
       for (const auto& [address, hello] : std::exchange(hellos_, {})) {
+        if (address == kSecondAddress && has_second_seeder_) {
+          second_seeder_.deliver_datagram({.port = 9}, hello);
+          for (const SentBurst& burst : std::exchange(second_seeder_.sent, {})) {
+            Welcome welcome = decode_message<Welcome>(burst.message).value();
+            welcome.process_id = 2;
+            MessageBuffer buffer;
+            survey_.receive_datagram(
+                seeder_.now,
+                {address, encode_message(welcome, derive_handshake_key(token_.credential.secret), buffer)});
+          }
+          continue;
+        }
         seeder_.sent.clear();
         if (is_running_ && address.port == kAddress.port) seeder_.deliver_datagram({.port = 9}, hello);
         for (const SentBurst& burst : seeder_.sent) survey_.receive_datagram(seeder_.now, {address, burst.message});
@@ -23,8 +35,11 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
     return survey_.get_seeders();
   }
 
+  [[nodiscard]] DataRate compute_media_rate() const { return survey_.compute_media_rate(); }
+
   ServerHarness seeder_{/*cap_mbps=*/10};
   bool is_running_ = true;
+  bool has_second_seeder_ = false;  // An empty one, which takes over the second address.
 
  private:
   void send_burst(const Burst& burst) override {
@@ -33,7 +48,9 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
   void emit_event(Event /*event*/) override {}
 
   std::vector<std::pair<Endpoint, Bytes>> hellos_;
-  PoolSurvey survey_{{issue_viewer_token(kPublisherKey, 1, 0), 2, {kAddress, kSecondAddress}}, *this};
+  ServerHarness second_seeder_;
+  ViewerToken token_ = issue_viewer_token(kPublisherKey, 1, 0);
+  PoolSurvey survey_{{token_, 2, {kAddress, kSecondAddress}}, *this};
 };
 
 TEST_F(PoolSurveyTest, ListsAProcessOnceAndAsSilentAfterItsEnd) {
@@ -57,6 +74,29 @@ TEST_F(PoolSurveyTest, FindsMembersWithASmallCap) {
 TEST_F(PoolSurveyTest, ReportsNoSpareRateThatOnlyDisplacementWouldFree) {
   for (int count = 0; count < 10; ++count) seeder_.connect_client(1, {.token_id = 5});
   EXPECT_EQ(run_survey().at(0).available_rate, DataRate{});
+}
+
+TEST_F(PoolSurveyTest, MediaRateExcludesTheWaitForAStoppedEncoder) {
+  Commit& commit = seeder_.segment.commit;
+  commit.duration = 500ms;
+  commit.ingest_duration = 1250ms;
+  sign_record(commit, derive_signer(kPublisherKey));
+  seeder_.add_commit();
+  run_survey();
+  EXPECT_EQ(compute_media_rate(), DataSize{commit.media_size} / commit.duration);
+}
+
+TEST_F(PoolSurveyTest, EmptySeederLagsOnlyUntilTheNewestSegmentIsAboutToExpire) {
+  seeder_.segment = make_segment(100);
+  sign_record(seeder_.segment.commit, derive_signer(kPublisherKey));
+  const SegmentDescriptor& descriptor = seeder_.segment.commit.descriptor;
+  has_second_seeder_ = true;
+  seeder_.content.clock_epoch = descriptor.epoch;
+  seeder_.content.clock_offset = descriptor.ingest_time.time_since_epoch() + 24s - seeder_.now.time_since_epoch();
+  seeder_.add_commit();
+  EXPECT_TRUE(run_survey().at(1).is_lagging);
+  seeder_.advance_time(3s);
+  EXPECT_FALSE(run_survey().at(1).is_lagging);
 }
 
 }  // namespace
