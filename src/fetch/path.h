@@ -117,6 +117,7 @@ class Path {
   [[nodiscard]] std::int64_t get_refunded_count() const { return refunded_count_; }
   // Tells the sender to discard a job that the caller removes from get_jobs().
   void cancel_job(const PendingJob& job);
+  void record_silent_job(const PendingJob& job) { jobs_.record_silent_job(job); }
   // Removes the jobs for which `predicate` holds, and tells the sender at once.
   template <typename Predicate>
   void cancel_jobs(const Predicate& predicate) {

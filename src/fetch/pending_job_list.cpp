@@ -38,6 +38,7 @@ bool PendingJobList::is_full() const {
 }
 
 void PendingJobList::reset_ids() {
+  silent_job_.reset();
   next_job_id_ = 0;
   canceled_jobs_.clear();
 }
@@ -81,6 +82,10 @@ void PendingJobList::fill_request(TimePoint now, Duration transit_time, Request&
 
 PendingJob* PendingJobList::record_packet(TimePoint now, const PacketHeader& header) {
   const PacketMask packet = PacketMask{1} << header.packet_index;
+  if (silent_job_ && silent_job_->segment == header.segment && silent_job_->part_index == header.part_index &&
+      (silent_job_->packets & packet) != 0) {
+    silent_job_.reset();
+  }
   for (PendingJob& job : jobs_) {
     if (job.segment != header.segment || job.part_index != header.part_index) continue;
     if ((job.packets & ~job.received & packet) == 0) continue;
@@ -114,6 +119,11 @@ void PendingJobList::record_sent_jobs(TimePoint now, const Status& status, PathE
   int preceding_count = status.burst_packet_count;
   for (std::size_t index = 0; index < status.sent_jobs.size(); ++index) {
     const auto job = std::ranges::find(jobs_, status.sent_jobs[index], &PendingJob::id);
+    if (silent_job_ && silent_job_->id == status.sent_jobs[index]) {
+      const int packet_count = std::popcount(silent_job_->packets);
+      estimates.add_packets(now, packet_count, packet_count);
+      silent_job_.reset();
+    }
     if (job == jobs_.end()) continue;
     job->sent_report_time = std::min(job->sent_report_time, now);
     if (index >= status.burst_job_count || job->packets == 0) continue;

@@ -20,6 +20,8 @@ class PendingJobList {
   // `request_sequence` is that of the next request.
   void add_job(PendingJob job, std::uint32_t request_sequence);
   void add_cancellation(JobId id, std::uint32_t request_sequence);
+  // For a job that has timed out while its sender was silent. It counts as lost if a later Status lists it as sent.
+  void record_silent_job(const PendingJob& job) { silent_job_ = job; }
   // Adds the jobs and cancellations that the sender has not acknowledged. Deadlines are earlier by `transit_time`.
   void fill_request(TimePoint now, Duration transit_time, Request& request);
 
@@ -38,6 +40,7 @@ class PendingJobList {
   std::optional<TimePoint> measure_last_burst(PendingJob& job, const Status& status, int earlier_count) const;
 
   std::vector<PendingJob> jobs_;
+  std::optional<PendingJob> silent_job_;  // Only the latest, so that an outage counts as at most one burst.
   std::array<TimePoint, kArrivalTimeCount> arrival_times_{};  // Of the latest packets, newest first.
   absl::InlinedVector<JobId, 8> canceled_jobs_;
   std::uint32_t cancellation_sequence_ = 0;

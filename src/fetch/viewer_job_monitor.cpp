@@ -14,6 +14,7 @@ constexpr Duration kSenderBurstDuration = 5ms;   // What a sender's cap lets lea
 constexpr Duration kRepairQueueTimeout = 100ms;  // For the wait in the socket of a sender that lacks CPU time.
 constexpr int kConclusiveRoundCount = 4;
 constexpr double kConclusiveProbability = 0.002;  // That random loss takes a whole job and its Status.
+constexpr int kMinLostBurstSize = 4;
 constexpr double kHeavyLoss = 0.15;
 // A full seeder's delay counts against it only once the other senders have had capacity to replace it for this long.
 constexpr Duration kShortageMemory = 1s;
@@ -86,6 +87,8 @@ void ViewerJobMonitor::record_late_job(TimePoint now, Path& path, const PendingJ
 }
 
 void ViewerJobMonitor::record_silent_job(TimePoint now, Path& path, const PendingJob& job) {
+  // Random loss takes small jobs whole, and the larger ones already measure it.
+  if (job.received == 0 && std::popcount(job.packets) >= kMinLostBurstSize) path.record_silent_job(job);
   if (job.is_acknowledged || !get_state().policy.fast_failover) return JobMonitor::record_silent_job(now, path, job);
   // A request is far likelier to be lost than all packets of a burst, and a poll shows which it was. Near the deadline,
   // the request was sent often enough, and there is no time for the poll.

@@ -32,6 +32,34 @@ class ObservedSeeder : public WrappedNode {
   const Seeder* seeder_ = nullptr;
 };
 
+// Drops 30% of its bursts to viewers whole, as a firewall does with UDP_SEGMENT messages.
+class BurstDroppingSeeder : public ObservedSeeder {
+ public:
+  using ObservedSeeder::ObservedSeeder;
+
+  void send_burst(const Burst& burst) override {
+    if (get_true_time() < 5s || is_control_message(burst.message) || !random_.draw_bernoulli(0.3))
+      ObservedSeeder::send_burst(burst);
+  }
+
+ private:
+  Random random_{1};
+};
+
+TEST(LossMetricsTest, LossOfWholeBurstsExceedsTheThresholdOfItsAlert) {
+  for (const int bitrate_kbps : {300, 1000, 4000}) {
+    std::vector<ServerStatistics> statistics(1);
+    simulate_scenario(fmt::format(R"(duration_s = 20
+        stream = {{bitrate_kbps = {}}}
+        seeders = [{{name = "lossy", count = 1, upload_cap_mbps = 100}},
+                   {{name = "edge", count = 3, upload_cap_mbps = 100}}]
+        viewers = [{{name = "home", count = 16, rtt_ms = 20}}])",
+                                  bitrate_kbps),
+                      {.wrap_node = wrap_group<BurstDroppingSeeder>("lossy", &statistics)});
+    EXPECT_GT(statistics[0].excess_loss, 0.02) << "bitrate_kbps " << bitrate_kbps;
+  }
+}
+
 class AudienceMetricsTest : public testing::Test {
  protected:
   // Observes the seeders of the group "edge".
