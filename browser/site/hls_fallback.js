@@ -12,8 +12,13 @@ const MAX_PLAYLIST_AGE_MS = 6000;
 const MAX_CHECK_AGE_MS = 8000;
 // Without progress although the playlist advances.
 const RESTART_TIMEOUT_MS = 20_000;
-// In target durations. The maximum is above the longest playlist.
-const HLS_CONFIG = { liveSyncDurationCount: 3, liveMaxLatencyDurationCount: 12 };
+const HLS_CONFIG = {
+  // In target durations. The maximum is above the longest playlist.
+  liveSyncDurationCount: 3,
+  liveMaxLatencyDurationCount: 12,
+  // In seconds. Audio can end 0.7 s before its media segment, and hls.js would then load nothing after a very short one.
+  maxFragLookUpTolerance: 0.75,
+};
 
 export class HlsFallback {
   #video;

@@ -1,4 +1,5 @@
 """Each state of the two pages is true, and ends when its cause does."""
+import itertools
 import subprocess
 
 import pytest
@@ -43,11 +44,11 @@ def start_hls_stream(site, media_path, first_number, *options):
         "-start_number", first_number, *options, site.directory / "stream.m3u8"])
 
 
-def open_hls_fallback(site, browser):
+def open_hls_fallback(site, browser, state="Live"):
     site.write_config(allocate_address(), "--hls-url", site.url + "stream.m3u8")
     browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": "delete window.WebTransport"})
     browser.get(site.url)
-    browser.wait_for_state("Live")
+    browser.wait_for_state(state)
 
 
 def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video(
@@ -154,6 +155,27 @@ def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser)
     start_hls_stream(site, tmp_path / "clip.ts", 0, "-ss", 0.5)
     open_hls_fallback(site, browser)
     wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 200, "200 frames")
+
+
+def test_hls_fallback_loads_what_follows_a_media_segment_of_one_frame(site, browser):
+    media = subprocess.check_output([
+        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:v",
+        "libx264", "-preset", "ultrafast", "-g", "51", "-c:a", "aac", "-b:a", "32k", "-f", "mpegts", "-"])
+    frame_offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
+    frame_offsets[0] = 0
+    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+    for index, (start, end) in enumerate(itertools.pairwise(itertools.accumulate([0, *[50, 1] * 9]))):
+        (site.directory / f"{index}.ts").write_bytes(media[frame_offsets[start]:frame_offsets[end]])
+        playlist += f"#EXTINF:{(end - start) / 25},\n{index}.ts\n"
+    open_hls_fallback(site, browser, "No connection")
+
+    def change_playlist():
+        (site.directory / "next.m3u8").write_text(f"{playlist}# {len(site.request_log)}\n")
+        (site.directory / "next.m3u8").replace(site.directory / "stream.m3u8")
+        return "/0.ts" in "".join(site.request_log)
+
+    wait_until(change_playlist, "a request for the first media segment")
+    wait_until(lambda: "/17.ts" in "".join(site.request_log), "a request for the last media segment", timeout_s=15)
 
 
 def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
