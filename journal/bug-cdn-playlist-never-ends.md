@@ -11,4 +11,7 @@ two contents had caused this.
 (`origins_serve_different_final_playlists`, `OriginContentTest.KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd`).
 An origin cannot tell the two cases apart. A playlist that never ends is worse, since players do not reload a final one.
 
+**Not kept.** From 4 s after the end, every origin listed only the last media segment. The origins then agreed, and the unit test passed.
+But the cache still served two final lists, of 7 segments and then 1, and that change would follow every stream, with or without a skip.
+
 **Test.** `OriginContentTest.EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd`.
