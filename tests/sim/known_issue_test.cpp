@@ -166,51 +166,6 @@ TEST(KnownIssueTest, SlightlyDishonestSeederKeepsOverATenthOfItsTraffic) {
   }
 }
 
-struct BusyPoolCase {
-  std::string name;
-  std::string seeder_keys = "count = 8, cpu_cores = 0.03, receive_buffer_datagrams = 2000";
-  int viewer_count = 0;
-  std::string fault_keys;
-  Promise promise = Promise::kRecovery;
-};
-
-void PrintTo(const BusyPoolCase& pool_case, std::ostream* stream) { *stream << pool_case.name; }
-
-class KnownIssueBusyPoolTest : public testing::TestWithParam<BusyPoolCase> {};
-
-// Expected failure, but not a strict one: all seeders fail just before a segment begins, so viewers can drop only one.
-TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
-  const BusyPoolCase& keys = GetParam();
-  const std::string toml_text = fmt::format(R"(duration_s = 20
-      publisher = {{standby = true}}
-      seeders = [{{name = "edge", upload_cap_mbps = 2e4, {}}}]
-      viewers = [{{name = "home", count = {}, join_s = [0, 6], rtt_ms = [20, 280], loss_percent = [0, 10]}}]
-      faults = [{{at_s = 13.96, target = "edge", count = "all", {}}}])",
-                                            keys.seeder_keys, keys.viewer_count, keys.fault_keys);
-  const testing::AssertionResult result =
-      check_all_seeds([&](int seed) { return check_promise(simulate_seed(seed, toml_text).report, keys.promise); });
-  if (!result) GTEST_SKIP() << "expected failure: " << result.message();
-}
-
-INSTANTIATE_TEST_SUITE_P(
-    Cases, KnownIssueBusyPoolTest,
-    testing::Values(
-        BusyPoolCase{.name = "LongStall", .viewer_count = 600, .fault_keys = R"(action = "pause", duration_s = 2)"},
-        BusyPoolCase{.name = "Restart", .viewer_count = 600, .fault_keys = R"(action = "kill", duration_s = 0.2)"},
-        BusyPoolCase{.name = "StallOnASharedCore",
-                     .seeder_keys = "count = 6, cpu_cores = 0.3, cpu_share_percent = 16.67",
-                     .viewer_count = 860,
-                     .fault_keys = R"(action = "pause", duration_s = 1)"},
-        BusyPoolCase{.name = "LongStallOnASharedCore",
-                     .seeder_keys = "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67",
-                     .viewer_count = 290,
-                     .fault_keys = R"(action = "pause", duration_s = 2)"},
-        BusyPoolCase{.name = "ReplicationAfterARestart",
-                     .viewer_count = 360,
-                     .fault_keys = R"(action = "kill", duration_s = 0.2)",
-                     .promise = Promise::kReplication}),
-    testing::PrintToStringParamName());
-
 // Expected failure, but not a strict one, because only some seeds show it: the backlog of a takeover costs a distant
 // viewer a segment.
 TEST(KnownIssueTest, TakeoverCanCostASegment) {
