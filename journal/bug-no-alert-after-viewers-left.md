@@ -10,7 +10,7 @@ the seeder's own probes see that loss.
 
 **Test.** monitoring/alerts_test.yml, "all viewers have left a link whose loss the seeder's own probes do not see".
 On real processes, the stream `abandoned` of tests/e2e/check_alerts.py. No viewer that had left returned within 225 s of
-the repair, so the alert kept firing: see bug-viewers-never-return-to-repaired-seeder.md.
+the repair, so the alert kept firing, until the fix of bug-viewers-never-return-to-repaired-seeder.md.
 
 **The alerts lapsed during a retry.** A viewer that retried the link for 5 s ended the alert, and too soon to raise the
 other: in one of five runs at 8% loss, neither fired for about 20 s. While one fires, both now use the lowest connection

@@ -1,17 +1,19 @@
-# Viewers do not return to a repaired seeder, so its alert keeps firing
+# Viewers did not return to a repaired seeder, so its alert kept firing
 
-Open. Found by an independent review of the changed tests. Once all viewers have left a lossy seeder,
-`BraidcastSeederUnreachable` outlasts the repair until new viewers join, or by up to 10 minutes. At 8% loss it once began after
-the repair, and still fired 70 s later.
+Found by an independent review of the changed tests. Once all viewers had left a lossy seeder, `BraidcastSeederUnreachable`
+outlasted the repair until new viewers joined, or by up to 10 minutes.
 
-**Cause.** Three things in `choose_sender_to_relieve` never expire: the exclusion of a seeder that the viewer once avoided, the
-loss that the viewer measured last, and the loss that the seeder advertises, which needs reports of viewers to fall. In the simulator
-(six seeders, three seeds each), no viewer that had left returned within 45 s at 20% utilization, and a few did at 27%.
+**Cause.** Three things never expired: the exclusion of a seeder that the viewer once avoided, the loss that the viewer
+measured last, and, while any probe was lost, the loss that the seeder advertises.
 
-**Tried.** Ignoring the first two changed nothing in the test below. Ignoring all three, or both losses, made viewers return. That
-was not kept, because they would also keep retrying a seeder that is still lossy. The cost of that on bad links is not measured,
-and each retry interrupts the alerts (bug-no-alert-after-viewers-left.md).
+**Fix.** The viewer's two expire after a random time that grows with the pool and with each failed retry; docs/fetching.md has the
+values. The seeder discards its figure when its probes stop losing packets, and lets it fade otherwise. In three simulations, the
+first viewers came back 8 to 13 s after the repair.
 
-**Expected failures.** `RepairedSeederTest.KnownIssueViewersThatLeftForLossNeverReturn`, and outside CI the stream
-`abandoned` of check_alerts.py. Its stream `lossy_to_viewers` has no exemption, so that check fails in runs in which all of those
-viewers leave.
+**What failed.** The viewer's part alone took 46 s, because the advertised loss fell by only 4% a second. Ignoring all three
+made viewers retry a lossy seeder without limit.
+
+**Cost.** 30 simulated viewers retried a seeder with 30% loss 34 times in 5 minutes, with no skip. Their reports can keep
+`BraidcastSeederLinkLossy` firing where `BraidcastSeederUnreachable` used to replace it.
+
+**Tests.** `RepairedSeederTest`, `CapacityEstimatorTest.ForgetsTheLoss*`, and outside CI the stream `abandoned` of check_alerts.py.

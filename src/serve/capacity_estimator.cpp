@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -54,6 +55,8 @@ constexpr double kBaselineFallGain = 0.05;
 constexpr double kBaselineRiseGain = 0.02;
 // Per two intervals with too few reports. Viewers avoid a lossy seeder, so none would report the repair of its link.
 constexpr double kUnmeasuredLossFactor = 0.92;
+// The same while probes are lost, which a peer's link or a slight remaining loss causes too.
+constexpr double kVerifiedLossFactor = 0.98;
 
 bool is_near(double rate, double reference_rate) { return std::abs(rate - reference_rate) < 0.15 * reference_rate; }
 
@@ -67,6 +70,10 @@ bool CapacityEstimator::add_report(const ClientReport& report, std::uint32_t& la
   loss_sum_ += loss;
   squared_loss_sum_ += loss * loss;
   return true;
+}
+
+void CapacityEstimator::set_loss_verified(bool is_verified) {
+  if (std::exchange(is_loss_verified_, is_verified) != is_verified) has_own_loss_ended_ = !is_verified;
 }
 
 void CapacityEstimator::restart_estimate(TimePoint now) {
@@ -90,7 +97,8 @@ bool CapacityEstimator::update_estimate(TimePoint now, DataSize sent_size, DataR
   } else if (!has_carried_reports_) {
     if (trial_) capacity_ = trial_->previous_capacity;
     trial_.reset();
-    if (!is_loss_verified_) baseline_loss_ *= kUnmeasuredLossFactor;
+    baseline_loss_ *= is_loss_verified_ ? kVerifiedLossFactor : kUnmeasuredLossFactor;
+    if (has_own_loss_ended_) baseline_loss_ = 0;
     smoothed_loss_ = baseline_loss_;
     is_link_rate_confirmed_ = false;
     increase_capacity(send_rate_);
@@ -118,6 +126,7 @@ void CapacityEstimator::update_reported_loss() {
 }
 
 void CapacityEstimator::process_measurement(TimePoint now, const Measurement& measurement) {
+  has_own_loss_ended_ = false;
   measurement_count_ = std::min(measurement_count_ + 1, kInitialMeasurementCount + 1);
   smoothed_loss_ += std::max(kSmoothingGain, 1.0 / measurement_count_) * (measurement.loss - smoothed_loss_);
   if (trial_) {

@@ -19,7 +19,7 @@ class CapacityEstimator {
   bool update_estimate(TimePoint now, DataSize sent_size, DataRate upload_cap);
 
   // Whether the server has lately lost packets of its own. If not, reports alone can at most halve the capacity.
-  void set_loss_verified(bool is_verified) { is_loss_verified_ = is_verified; }
+  void set_loss_verified(bool is_verified);
   // For a change of `upload_cap` that makes the measurements so far obsolete.
   void restart_estimate(TimePoint now);
 
@@ -67,6 +67,7 @@ class CapacityEstimator {
   double link_rate_ = 0;  // From the last trial that found significant congestion, or 0.
   bool is_link_rate_confirmed_ = false;
   bool is_loss_verified_ = true;
+  bool has_own_loss_ended_ = false;  // Since the last measurement.
   double smoothed_loss_ = 0;
   double reported_loss_ = 0;
   double baseline_loss_ = 0;

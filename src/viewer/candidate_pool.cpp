@@ -1,6 +1,7 @@
 #include "viewer/candidate_pool.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace braidcast {
 namespace {
@@ -15,12 +16,17 @@ constexpr int kRefreshMemberCount = 2;
 constexpr double kReplacementProbability = 0.1;
 // Routine probes reach each of this many within the lifetime of a ticket and the idle timeout of a session.
 constexpr int kSpareSessionCount = 6;
+// In a larger pool more viewers retry a seeder for each one that it had. With this lifetime per candidate, their trials
+// take about 3% of its former traffic.
+constexpr Duration kHistoryLifetimePerCandidate = 8s;
+constexpr Duration kMaxHistoryLifetime = 600s;
+constexpr Duration kMaxShortUseDuration = 60s;  // Each successive shorter use doubles the lifetime.
 
 }  // namespace
 
 CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, const Verifier& verifier,
                              std::uint64_t random_seed, bool has_sessions)
-    : verifier_(verifier), random_(random_seed), has_sessions_(has_sessions) {
+    : verifier_(verifier), random_(random_seed), expiry_random_(~random_seed), has_sessions_(has_sessions) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
 }
@@ -66,8 +72,25 @@ void CandidatePool::add_welcome(const Ticket& ticket, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(ticket.endpoint)) {
     candidate->ticket = ticket;
     candidate->unanswered_probe_count = 0;
+    // Only a new trial can show that the seeder has been repaired.
+    if (ticket.hello_time >= std::max(candidate->history_expiry_time, candidate->avoided_until)) {
+      candidate->excess_loss.reset();
+      candidate->avoided_until = kDistantPast;
+    }
   }
   for (const MemberRecord& member : welcome.members) add_candidate(member, false);
+}
+
+void CandidatePool::record_retirement(const Path& path, double excess_loss) {
+  Candidate* candidate = find_candidate(path.get_endpoint());
+  if (candidate == nullptr) return;
+  const TimePoint end_time = std::max(path.get_creation_time(), path.get_last_receive_time());
+  if (end_time - path.get_creation_time() > kMaxShortUseDuration) candidate->short_use_count = 0;
+  const double factor = std::min(std::ldexp(get_candidate_count(), candidate->short_use_count++),
+                                 to_seconds(kMaxHistoryLifetime) / to_seconds(kHistoryLifetimePerCandidate));
+  candidate->excess_loss = static_cast<float>(excess_loss);
+  candidate->history_expiry_time =
+      end_time + scale_duration(kHistoryLifetimePerCandidate, factor * expiry_random_.draw_between(0.5, 1.5));
 }
 
 bool CandidatePool::has_unanswered_probe(TimePoint time) const {

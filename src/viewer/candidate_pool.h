@@ -13,8 +13,10 @@ struct Candidate {
   bool is_verified = false;
   bool has_verdict = false;
   int unanswered_probe_count = 0;
-  float tie_break = 1;               // This viewer's own fixed factor on the score.
-  std::optional<float> excess_loss;  // Over the home link's, as measured when it was last a sender.
+  float tie_break = 1;                           // This viewer's own fixed factor on the score.
+  std::optional<float> excess_loss;              // Over the home link's, as measured when it was last a sender.
+  int short_use_count = 0;                       // Successive uses as a sender that ended early.
+  TimePoint history_expiry_time = kDistantPast;  // Of `excess_loss` and a past `avoided_until`.
   TimePoint probe_time = kDistantPast;
   TimePoint avoided_until = kDistantPast;  // For loss, corruption or a false clock. Until then it is a last resort.
   TimePoint retrial_time = kDistantPast;   // From then on, too few senders are reason enough to use it.
@@ -39,6 +41,8 @@ class CandidatePool {
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   void add_welcome(const Ticket& ticket, const Welcome& welcome);
+  // Keeps the `excess_loss` of a sender that the viewer leaves, until that seeder is worth another trial.
+  void record_retirement(const Path& path, double excess_loss);
   // Probes up to `count` candidates that are not senders: those probed longest ago first.
   void send_probes(TimePoint now, const ViewerFetcher& fetcher, int count, Shortage shortage = Shortage::kNone);
   // Whether a probe from after `time` is still unanswered.
@@ -54,6 +58,7 @@ class CandidatePool {
 
   Verifier verifier_;
   Random random_;
+  Random expiry_random_;
   bool has_sessions_;
   std::vector<Candidate> candidates_;
 };

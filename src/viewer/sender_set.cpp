@@ -146,9 +146,7 @@ void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_r
 }
 
 void SenderSet::retire_sender(const Path& path, const SenderRanking& ranking) {
-  if (Candidate* candidate = pool_.find_candidate(path.get_endpoint())) {
-    candidate->excess_loss = static_cast<float>(ranking.get_excess_loss(path));
-  }
+  pool_.record_retirement(path, ranking.get_excess_loss(path));
   get_path(path).mark_retiring();
   output_.emit_event(SenderEvent{path.get_endpoint(), false});
 }

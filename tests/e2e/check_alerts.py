@@ -9,8 +9,6 @@ import socket
 import subprocess
 import time
 
-import pytest
-
 from deployment import Deployment
 from processes import BRAIDCAST, allocate_address, fetch_metrics, run_braidcast
 from streams import encode_sample
@@ -23,15 +21,14 @@ MAX_CLEARING_DURATION_S = 45
 # Each stream has one fault.
 EXPECTED_ALERTS = {
     "enlarged": set(), "lossy": {"SeederLinkLossy"}, "lossy_to_viewers": {"SeederLinkLossy"},
-    "unheard": {"SeederUnreachable"}, "abandoned": {"SeederLinkLossy", "SeederUnreachable"},
+    "unheard": {"SeederUnreachable"}, "abandoned": {"SeederLinkLossy"},
     "blocked": {"SeederUnreachable", "ViewersCutOff"}, "added_blocked": {"SeederUnreachable"},
     "cut_off": {"AudienceDropped", "ViewersCutOff"}, "full": {"ViewersRefused", "SeederNearCap"},
     "stopped": {"NothingPublished", "ProcessDown", "ProcessUnhealthy", "AudienceDropped"}}
 # These viewers do skip, but whether they report it in time depends on the phase of the fault.
 OPTIONAL_ALERTS = {("cut_off", "ViewersSkipping"), ("stopped", "ViewersSkipping")}
-# At 30% loss all viewers leave, so the reported loss decays and SeederUnreachable must replace this alert.
-SUPERSEDED_ALERT = "abandoned", "SeederLinkLossy"
-KNOWN_UNCLEARED_ALERT = "abandoned", "SeederUnreachable"
+# At 30% loss all viewers leave. Between their retries, the reported loss decays and the key may replace the value.
+ALTERNATIVE_ALERTS = {("abandoned", "SeederUnreachable"): ("abandoned", "SeederLinkLossy")}
 FIRST_VIEWER_PORT = 32768  # Viewers use ephemeral ports, and allocate_address does not.
 
 
@@ -109,8 +106,8 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         start_faults(streams, added_targets)
         extra_viewers = streams["full"].add_viewers(60)
         time.sleep(SCRAPE_DELAY_S)
-        fault_alerts = set(observe_alerts(run_query, FAULT_DURATION_S)) - OPTIONAL_ALERTS
-        final_alerts = set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS
+        fault_alerts = set(observe_alerts(run_query, FAULT_DURATION_S)) - OPTIONAL_ALERTS - set(ALTERNATIVE_ALERTS)
+        final_alerts = {ALTERNATIVE_ALERTS.get(key, key) for key in observe_alerts(run_query, 0)} - OPTIONAL_ALERTS
         pool = json.loads(run_braidcast("status", "--json", *streams["full"].make_access_arguments()).stdout)
         for name, stream in streams.items():
             print(name, [fetch_metrics(target)["braidcast_seeder_viewer_connections"] for target in stream.targets[1:]])
@@ -119,10 +116,8 @@ def test_each_fault_raises_its_alerts_until_it_is_repaired(tmp_path):
         extra_viewers.terminate()
         observe_alerts(run_query, MAX_CLEARING_DURATION_S)
         remaining_alerts = set(observe_alerts(run_query, 0)) - OPTIONAL_ALERTS
-        assert {name for name, _ in remaining_alerts - {KNOWN_UNCLEARED_ALERT}} == {"stopped"}
+        assert {name for name, _ in remaining_alerts} == {"stopped"}
         assert fault_alerts == {(name, alert) for name, alerts in EXPECTED_ALERTS.items() for alert in alerts}
         # ViewersCutOff reports the timeouts of the last minute, and the others a state.
-        assert {alert for _, alert in (fault_alerts ^ final_alerts) - {SUPERSEDED_ALERT}} <= {"ViewersCutOff"}
+        assert {alert for _, alert in fault_alerts ^ final_alerts} <= {"ViewersCutOff"}
         assert ({seeder["state"] for seeder in pool["seeders"]}, pool["spare_viewers"]) == ({"refusing"}, 0)
-    if KNOWN_UNCLEARED_ALERT in remaining_alerts:
-        pytest.xfail("SeederUnreachable outlasts the repair: journal/bug-viewers-never-return-to-repaired-seeder.md")

@@ -70,13 +70,24 @@ TEST(CapacityEstimatorTest, FindsTheRateOfAnOverstatedLinkAndRecovers) {
 TEST(CapacityEstimatorTest, ForgetsTheLossOfALinkThatAllViewersHaveLeft) {
   for (const bool loses_probes : {false, true}) {
     CapacityEstimator estimator;
+    estimator.set_loss_verified(loses_probes);
     run_estimator(estimator, {.random_loss = 0.08});
     EXPECT_NEAR(estimator.get_reported_loss(), 0.08, 0.01);
-    estimator.set_loss_verified(loses_probes);
     for (TimePoint now{121s}; now <= TimePoint{160s}; now += 1s)
       estimator.update_estimate(now, {}, DataRate::from_mbps(300));
     EXPECT_LT(estimator.get_reported_loss(), 0.02);
     EXPECT_EQ(estimator.get_excess_loss() > 0.02, loses_probes);
+  }
+}
+
+TEST(CapacityEstimatorTest, ForgetsTheLossAtOnceIfProbeLossEndsAndOtherwiseInMinutes) {
+  for (const auto& [loses_probes, end_time] : {std::pair{false, 125s}, {true, 300s}}) {
+    CapacityEstimator estimator;
+    run_estimator(estimator, {.random_loss = 0.08});
+    estimator.set_loss_verified(loses_probes);
+    for (TimePoint now{121s}; now <= TimePoint{end_time}; now += 1s)
+      estimator.update_estimate(now, {}, DataRate::from_mbps(300));
+    EXPECT_LT(estimator.get_excess_loss(), 0.02) << loses_probes;
   }
 }
 
