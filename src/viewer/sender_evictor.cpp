@@ -36,7 +36,9 @@ bool is_withholding_alone(const FetchState& state, const Path& path) {
 // Any random loss raises the recent ratio for a moment, so that counts if the long-term one agrees, or if it lasts.
 bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanking& ranking, Path& path) {
   const ClientReport report = make_client_report(path, state.senders, {});
-  const bool has_excess = report.path_loss - report.other_paths_loss > kModerateExcessLoss;
+  // The noise of the recent ratio must not end the distrust of a sender whose loss is just above the threshold.
+  const bool had_excess = path.get_reputation().get_excess_loss_time() != kNever;
+  const bool has_excess = report.path_loss - report.other_paths_loss > kModerateExcessLoss / (had_excess ? 2 : 1);
   path.get_reputation().set_excess_loss(now, has_excess);
   return has_excess && (ranking.get_excess_loss(path) > kModerateExcessLoss ||
                         now - path.get_reputation().get_excess_loss_time() >= kLastingLossDuration);

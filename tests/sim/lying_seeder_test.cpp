@@ -194,6 +194,7 @@ INSTANTIATE_TEST_SUITE_P(
             .fault_keys = "action = 'corrupt', corrupt_percent = 0.5",
             .overstates_capacity = true},
         Lie{.name = "WithholdsAQuarter", .withheld_packets = 0x1111'1111'1111'1111, .overstates_capacity = true},
+        Lie{.name = "WithholdsAnEighth", .withheld_packets = 0x1010'1010'1010'1010, .overstates_capacity = true},
         Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
         Lie{.name = "CarriesOnlySmallBursts", .media_packet_rate = 50, .overstates_capacity = true}),
     testing::PrintToStringParamName());
