@@ -207,6 +207,19 @@ def check_corruption_response(record):
                 f"{corruption.names[0]} has {share:.0%} of its traffic {offset_s} s after it began to misbehave")
 
 
+def check_corruption_verdict(record):
+    """The publisher names a seeder that corrupts all of its media, if it has viewers at two or more addresses."""
+    if record.expects_verdict:
+        start = record.corruptions[0].start
+        # All viewers of `load` share one address.
+        names = {datagram.receiver for datagram in record.datagrams
+                 if datagram.sender == "relay" and datagram.first_byte == MEDIA and datagram.time > start}
+        names &= {run.name for run in record.runs if run.role in ("watch", "load")}
+        if len(names) >= 2:
+            has_verdict = any("corrupts packets" in run.log for run in record.get_runs("publish"))
+            yield start, None if has_verdict else f"no verdict, although {' '.join(sorted(names))} got corrupt packets"
+
+
 def check_processes(record):
     for run in record.runs:
         problem = None
@@ -244,4 +257,5 @@ def check_load_report(record):
 
 CHECKS = {function.__name__.removeprefix("check_"): function for function in [
     *MEDIA_CHECKS, check_deadline, check_replication, check_upload_cap, check_recovery, check_corruption_response,
-    check_processes, check_confidentiality, check_load_report, check_holdings, check_access, check_uptake]}
+    check_corruption_verdict, check_processes, check_confidentiality, check_load_report, check_holdings, check_access,
+    check_uptake]}

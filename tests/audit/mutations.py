@@ -224,6 +224,14 @@ def retain_corrupt_seeder(record):
                          if datagram.first_byte == MEDIA and start - 5 < datagram.time < start]
 
 
+@register_mutation("corruption_verdict", "corruption")
+def remove_verdict(record):
+    packet = next(each for each in record.datagrams if each.sender == "relay" and each.first_byte == MEDIA)
+    record.datagrams += [packet._replace(time=record.end, receiver=name) for name in ("viewer0", "viewer1")]
+    for run in record.get_runs("publish"):
+        run.log = ""
+
+
 @register_mutation("processes")
 def crash_viewer(record):
     get_viewer(record).exit_status = -11

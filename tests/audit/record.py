@@ -107,6 +107,7 @@ class Record:
     splits: list = dataclasses.field(default_factory=list)  # Two publishers may be active.
     separations: list = dataclasses.field(default_factory=list)  # Viewers reach only one publisher's seeders.
     corruptions: list = dataclasses.field(default_factory=list)  # Any misbehavior of the relay.
+    expects_verdict: bool = False  # Whether the relay corrupts every media packet.
     sender_failures: list = dataclasses.field(default_factory=list)
     permitted_gaps: list = dataclasses.field(default_factory=list)
     takeovers: list = dataclasses.field(default_factory=list)  # The active publisher has failed beside a standby.

@@ -81,6 +81,7 @@ def run_corruption(deployment, injector, behavior="corrupt_media"):
     injector.sleep_for(25)
     injector.log_fault(f"{behavior} by", seeders[:1])
     deployment.record.corruptions.append(Interval((seeders[0],), time.time()))
+    deployment.record.expects_verdict = behavior == "corrupt_media"
     relay.send_signal(signal.SIGUSR1)
     injector.sleep_for(15)
     with injector.kill_nodes(injector.generator.sample(seeders[1:], 1)):
