@@ -29,6 +29,10 @@ The script skipped nothing in two runs, nor in one with `--short-delay`.
 
 **Cost.** The last row: heavy jitter passes for a queue. So does any other delay of the requests to one sender.
 
+A later review of the code found that both limits could last for good: the longest delay never expired, and a longer route of the
+uplink alone counted as a queue for minutes. A delay that all requests of 10 s have no longer counts, and the longest expires after one to two minutes
+(`LongerRouteOfTheUplinkLimitsRequestCopiesOnlyTemporarily`).
+
 **Open.** At 256 kbit/s, four of the 20 runs still skip one to six segments. They were not traced.
 
 **Tests.** `NarrowLinkTest.RequestCopiesDoNotCongestASlowUplinkWithALongQueue` (46 skips before) and

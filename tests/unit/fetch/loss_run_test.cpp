@@ -46,6 +46,18 @@ TEST_F(LossRunTest, QueueOfTheUplinkLimitsRequestCopies) {
   EXPECT_EQ(compute_request_copy_count(state, 2), 3);
 }
 
+TEST_F(LossRunTest, LongerRouteOfTheUplinkLimitsRequestCopiesOnlyTemporarily) {
+  PathEstimates& estimates = state.paths.front()->get_estimates();
+  estimates.add_request_delay(now, 100'000);
+  const TimePoint change_time = now;
+  for (; now < change_time + 21s; now += 250ms) estimates.add_request_delay(now, 300'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 6);
+  for (; now < change_time + 121s; now += 250ms) estimates.add_request_delay(now, 300'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 12);
+  estimates.add_request_delay(now, 450'000);
+  EXPECT_EQ(compute_request_copy_count(state, 1), 2);
+}
+
 TEST_F(LossRunTest, CopiesOfALongRepairBatchCountAsIndependent) {
   Download download(1);
   download.deadline = now + 400ms;
