@@ -59,6 +59,14 @@ void SeederRegistry::replace_feeds(TimePoint now, SegmentNumber epoch, SegmentNu
   }
 }
 
+void SeederRegistry::set_uplink_rate(DataRate rate) {
+  // Seeders that were late behind the slow uplink are not at fault, and a small pool needs their feeds.
+  if (is_uplink_limited() && rate > uplink_rate_ * 2) {
+    for (auto& [source, registration] : registrations_) registration.feed_resume_time = kDistantPast;
+  }
+  uplink_rate_ = rate;
+}
+
 void SeederRegistry::reset_progress() {
   for (auto& [source, registration] : registrations_) {
     set_required_timely_count(registration, 0);

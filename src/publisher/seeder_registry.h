@@ -31,7 +31,7 @@ class SeederRegistry {
   // Expires silent seeders and selects the fed ones. `stream_rate` counts IP bytes.
   void update_registrations(TimePoint now, DataRate stream_rate, bool has_backlog = false);
   // What the link carries, at most the upload cap. It limits the fed seeders.
-  void set_uplink_rate(DataRate rate) { uplink_rate_ = rate; }
+  void set_uplink_rate(DataRate rate);
   [[nodiscard]] bool is_uplink_limited() const {
     return uplink_rate_ < config_.upload_cap && feed_limit_ < direct_count_;
   }

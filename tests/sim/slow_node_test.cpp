@@ -232,13 +232,16 @@ TEST(SlowNodeTest, ShortCongestionOfASlowUplinkLeavesNoLimit) {
 }
 
 TEST(SlowNodeTest, StalledPublisherDetectsTheEndOfALongCongestion) {
-  const SimulationResult result = simulate_scenario(R"(duration_s = 190
+  Scenario scenario = parse_scenario(R"(duration_s = 190
       stream = {bitrate_kbps = 1000}
       seeders = [{name = "edge", count = 8, upload_cap_mbps = 1, rtt_ms = 150}]
       viewers = [{name = "home", count = 1, rtt_ms = 40}]
       faults = [{action = "set_link", target = "publisher", at_s = 5.4, duration_s = 150, uplink_mbps = 1.5}])");
-  const std::vector<int> indexes = find_source_indexes<PlayedEvent>(result, result.world.get_viewers().begin);
-  EXPECT_EQ(std::ranges::count_if(indexes, [](int index) { return index >= 162; }), 28);
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    const SimulationResult result = simulate_scenario(scenario);
+    const std::vector<int> indexes = find_source_indexes<PlayedEvent>(result, result.world.get_viewers().begin);
+    EXPECT_EQ(std::ranges::count_if(indexes, [](int index) { return index >= 162; }), 28) << scenario.seed;
+  }
 }
 
 // Expected failure: a seeder without any path to the publisher cannot be told from a failed one.
