@@ -7,6 +7,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kAnswerMargin = 120ms;  // For the wait in the sender's socket, and the error of its backlog.
+constexpr int kRepeatedRequestRoundCount = 3;
 
 // How long `job` waits in the queue of `path` if it is due at `due_time`.
 Duration predict_queue_delay(const Path& path, const PendingJob& job, TimePoint due_time) {
@@ -30,7 +31,11 @@ TimePoint compute_repetition_time(const FetchState& state, const Path& path) {
     const TimePoint known_time = find_download(state.downloads, job.segment)->get_known_time(job.part_index);
     if (known_time == kNever) continue;
     const TimePoint due_time = std::max({path.get_last_send_time(), job.send_time, known_time - path.get_rtt()});
-    const TimePoint time = due_time + predict_queue_delay(path, job, due_time) + path.get_rtt() + kAnswerMargin;
+    const TimePoint answer_time = due_time + path.get_rtt() + kAnswerMargin;
+    TimePoint time = answer_time + predict_queue_delay(path, job, due_time);
+    // The reported backlog may be outdated, so waiting for it must not take a lost request's last rounds.
+    const TimePoint latest_time = job.deadline - state.round_duration * kRepeatedRequestRoundCount;
+    if (answer_time <= latest_time) time = std::min(time, latest_time);
     if (time + path.get_rtt() < job.deadline) repetition_time = std::min(repetition_time, time);
   }
   return repetition_time;
