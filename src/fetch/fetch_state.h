@@ -24,6 +24,11 @@ struct FetchState {
   [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
   // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
   [[nodiscard]] bool is_pool_saturated() const;
+  // Whether a new viewer would not start at `time` if it omits a later segment. It chose its first segment before an
+  // overflow of its bursts lowered the rate.
+  [[nodiscard]] bool can_defer_start(TimePoint time) const {
+    return time < latest_start_time && link.may_have_shallow_queue();
+  }
   // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.
   [[nodiscard]] double estimate_loss(const Path& path) const;
 
@@ -41,6 +46,7 @@ struct FetchState {
   SegmentNumber newest_epoch = 0;
   SegmentNumber newest_segment = 0;  // The newest that is known to exist.
 
+  TimePoint latest_start_time = kDistantPast;
   bool has_played = false;
   bool has_skipped_last = false;  // The last segment that was removed was incomplete.
 

@@ -13,6 +13,7 @@ constexpr Duration kMaxFirstCommitDelay = 2s;
 constexpr Duration kMaxStartupAge = 25s;           // Within the seeders' window.
 constexpr Duration kMinBufferWithoutSurplus = 3s;  // What the default live delay leaves after a commit.
 constexpr Duration kMaxStartDelay = 2s;            // A viewer that is still behind by then would not gain by waiting.
+constexpr Duration kMaxStartDelayBeforeOmission = 3s;  // It then avoids a certain skip.
 
 // Whether no open sender has granted the requested rate, and their grants together do not carry the stream.
 bool has_insufficient_grants(const FetchState& state) {
@@ -79,6 +80,7 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   };
   if (round_count > 0 && !has_small_senders(state) && std::ranges::none_of(state.senders, &Path::is_near_capacity)) {
     selection_time_ = now;
+    if (!origin) fetcher_.set_latest_start_time(now + kMaxStartDelayBeforeOmission);
     return find_oldest_segment(state.rtt);  // The fetcher leaves out those that it cannot complete.
   }
   // Without spare capacity, a late segment would delay the next, which counts as a skip if it fails.
@@ -93,8 +95,13 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
 }
 
 bool StartSelector::is_premature(TimePoint now) const {
-  if (!fetcher_.is_playing() && has_insufficient_grants(fetcher_.get_state())) return true;
-  return now < selection_time_ + kMaxStartDelay && !can_start_playing(now, fetcher_.get_state());
+  const FetchState& state = fetcher_.get_state();
+  if (!fetcher_.is_playing() && has_insufficient_grants(state)) return true;
+  const auto is_omitted = [&](const Download& download) {
+    return download.is_abandoned && now < download.deadline && !download.has_all_parts();
+  };
+  return (state.can_defer_start(now) && std::ranges::any_of(state.downloads, is_omitted)) ||
+         (now < selection_time_ + kMaxStartDelay && !can_start_playing(now, state));
 }
 
 }  // namespace braidcast

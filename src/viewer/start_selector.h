@@ -14,7 +14,7 @@ struct StreamOrigin {
 // Chooses the segment with which a viewer starts.
 class StartSelector {
  public:
-  StartSelector(Duration live_delay, const ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
+  StartSelector(Duration live_delay, ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
 
   // `newest_commit` is that of a Welcome.
   void add_welcome(TimePoint now, const std::optional<Commit>& newest_commit);
@@ -30,7 +30,7 @@ class StartSelector {
 
  private:
   Duration live_delay_;
-  const ViewerFetcher& fetcher_;
+  ViewerFetcher& fetcher_;
   SegmentDescriptor published_;                  // Of the newest commit.
   Duration resume_position_{};                   // Of the same.
   TimePoint welcome_time_ = kNever;              // Of the first Welcome.

@@ -124,6 +124,25 @@ TEST(LinkChangeTest, LongerRouteWithMoreLossInOneDirectionIsNotCongestionUnderJi
   EXPECT_EQ(metrics.skipped_segments, 0);
 }
 
+// Their first bursts overflow the queues, so they fall behind before they play.
+TEST(LinkChangeTest, NewViewersBehindShortSeederQueuesDoNotStartBeforeABacklog) {
+  Scenario scenario = parse_scenario(R"(duration_s = 11
+      stream = {size_variation = 0.2}
+      seeders = [{name = "edge", count = 16, upload_cap_mbps = [22, 40], queue_ms = 3}]
+      [[viewers]]
+      name = "home"
+      count = 48
+      join_s = [1, 6]
+      rtt_ms = [230, 290]
+      loss_percent = [7, 10]
+      downlink_mbps = [12, 100]
+      jitter_ms = [0, 20])");
+  std::int64_t skipped_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 6; ++scenario.seed)
+    skipped_count += run_simulation(World(scenario)).total.skipped_segments;
+  EXPECT_LE(skipped_count, 2);  // Of 288 viewers. The next test shows that it is not always 0.
+}
+
 // Expected failure: a seeder's bursts overflow its own queue until its viewers have measured that.
 TEST(KnownIssueTest, NewViewersSkipBehindShortSeederQueues) {
   std::int64_t skipped_count = 0;

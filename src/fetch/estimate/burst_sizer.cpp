@@ -106,7 +106,9 @@ void BurstSizer::add_burst(TimePoint now, const BurstSample& sample) {
     max_burst_size_ = std::min(2 * max_burst_size_, kMaxBurstPacketCount);
   }
   const bool is_near_overflow = max_burst_size_ * 3 / 2 >= overflow_size_;
-  if (now - change_time_ < (is_near_overflow ? kSlowGrowthInterval : kFastGrowthInterval)) return;
+  // The limit has fallen to what a burst delivered, so growth would overflow again before the backlog is repaired.
+  const bool has_just_fallen = has_shrunk_ && !has_grown_ && max_burst_size_ >= 2 * kMinBurstSize;
+  if (now - change_time_ < (is_near_overflow || has_just_fallen ? kSlowGrowthInterval : kFastGrowthInterval)) return;
   // A limit takes effect with the next segment, so it rises only once bursts of about its size have arrived.
   if (shrink_evidence_ > kShrinkThreshold / 2 || probe_count_ < kMinProbeCount) return;
   const int size = max_burst_size_ + (is_near_overflow ? 1 + max_burst_size_ / 6 : max_burst_size_ / 2);

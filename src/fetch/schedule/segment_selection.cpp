@@ -100,7 +100,9 @@ class FeasibilityTest {
       return false;
     }
     start_time_ = end_time;
-    has_started_ = true;
+    // A start before a backlog is put off. The next segment is then the first, and must not inherit that backlog.
+    has_started_ = has_started_ || !state_.can_defer_start(forecast.download->deadline) ||
+                   can_catch_up(state_, later, end_time, rate_);
     return true;
   }
 
