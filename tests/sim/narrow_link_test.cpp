@@ -1,5 +1,6 @@
 // `recovery` applies to every link that carries 1.25 times its demand.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/simulation_fixture.h"
 
@@ -104,6 +105,15 @@ TEST(NarrowLinkTest, KnownIssueSomeViewersSkipBehindASlowUplinkWithALongQueue) {
     if (report.total.skipped_segments > 0)
       GTEST_SKIP() << "expected failure: " << report.total.skipped_segments << " skips with seed " << seed;
   }
+}
+
+// Expected failure: jitter hides the link's capacity, without which a queue that is always full is not detected.
+TEST(NarrowLinkTest, KnownIssueTakesOverTwoTcpSharesPerSenderInACrowdedQueueUnderJitter) {
+  const Report report = run_simulation(World(parse_scenario(R"(duration_s = 60
+      seeders = [{name = "edge", count = 12, upload_cap_mbps = 200}]
+      viewers = [{name = "home", count = 8, downlink_mbps = 8, rtt_ms = [40, 150], tcp_flows = 32, jitter_ms = 5}])")));
+  EXPECT_TRUE(check_report(report));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.total.tcp_share_ratio, 2), "tcp_share_ratio");
 }
 
 TEST(NarrowLinkTest, TakesAtMostTwoTcpSharesPerSenderInAShortQueue) {
