@@ -27,8 +27,28 @@ fully loaded with other work. A repeated run continued from the earlier corpus, 
 `network` manages only 27 to 43 inputs a second, and a profile showed no single cause, so its result is weak evidence.
 Its coverage during the second run was about half of the instrumented edges of `fetch`, `viewer`, `serve`, `seeder` and
 `publisher`. The report showed that no input produced a wrong MAC, so the refusal paths were never run; the third run
-added that. It has no standby publisher, and too few viewers to start the capacity estimator. The lab's records files
-have no target: zstd, with a checksum, and cereal parse them.
+added that. It has too few viewers to start the capacity estimator.
+
+### Wire version 3
+
+The same machine, again niced and fully loaded. Each run of `network` now has a standby, a takeover and the primary's return,
+and it also edits Reminders and delivery counts. It manages 5 inputs a second, so it remains weak evidence: it reached 20,286
+of about 62,600 instrumented edges. It sends no revocation or viewer report. `quic` and `records` are new, and ngtcp2 is now instrumented.
+`records` covers reading a file, and not merging what it contains.
+
+| target | runs | inputs | findings |
+| --- | --- | --- | --- |
+| `key` | 240 s | 291,000 | 0 |
+| `message` | 200 s | 3.5 million | 0 |
+| `part` | 240 s | 118,000 | 0 |
+| `link` | 200 s | 674,000 | 0 |
+| `scenario` | 200 s | 427,000 | 0 |
+| `transport_stream` | 200 s | 215,000 | 0 |
+| `rtp` | 200 s | 102,000 | 0 |
+| `http3` | 240 s, before ngtcp2 was instrumented | 468,000 | 0 |
+| `quic` | 200 and 300 s | 32,000 and 68,000 | 0 |
+| `records` | 240 s after the fixes | 561,000 | [2](bug-forged-records-file.md), within the first 60 inputs |
+| `network` | 300 s, and 2 processes for 600 s | 1,481 and 6,797 | 0 |
 
 ## What went wrong
 

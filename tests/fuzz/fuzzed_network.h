@@ -1,9 +1,10 @@
-// A publisher, four seeders and a viewer in virtual time, whose datagrams pass through a filter.
+// A publisher, its standby, four seeders and a viewer in virtual time, whose datagrams pass through a filter.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "fuzz/fuzz_support.h"
 #include "publisher/publisher.h"
@@ -23,7 +24,8 @@ struct RoutedDatagram {
 // bytes, in order.
 class FuzzedNetwork {
  public:
-  static constexpr int kNodeCount = 6;
+  static constexpr int kNodeCount = 7;
+  static constexpr int kPublisherIndex = 0;
 
   // `filter_datagram` gets each datagram that a node sends, and may pass it to queue_datagram.
   explicit FuzzedNetwork(std::function<void(RoutedDatagram)> filter_datagram)
@@ -43,9 +45,10 @@ class FuzzedNetwork {
     Host& host = hosts_.at(index);
     const Secret entropy{static_cast<std::uint8_t>(index), ++host.start_count};
     host.node.reset();
-    if (index == kPublisherIndex) {
+    if (index == kPublisherIndex || index == kStandbyIndex) {
+      host.is_segment_open = false;
       host.node = std::make_unique<Publisher>(
-          PublisherConfig{sample::kPublisherKey, entropy, kUploadCap, kUnixTimeOffset}, host);
+          PublisherConfig{sample::kPublisherKey, entropy, kUploadCap, kUnixTimeOffset, index == kStandbyIndex}, host);
     } else if (index == kViewerIndex) {
       last_played_segment_ = 0;
       host.node = std::make_unique<Viewer>(ViewerConfig{.token = kToken,
@@ -55,13 +58,14 @@ class FuzzedNetwork {
                                                         .signature_cache = &signature_cache},
                                            host);
     } else {
-      host.node = std::make_unique<Seeder>(SeederConfig{.key = kSeederKey,
-                                                        .entropy = entropy,
-                                                        .publishers = {make_endpoint(kPublisherIndex)},
-                                                        .upload_cap = kUploadCap,
-                                                        .unix_time_offset = kUnixTimeOffset,
-                                                        .signature_cache = &signature_cache},
-                                           host);
+      host.node = std::make_unique<Seeder>(
+          SeederConfig{.key = kSeederKey,
+                       .entropy = entropy,
+                       .publishers = {make_endpoint(kPublisherIndex), make_endpoint(kStandbyIndex)},
+                       .upload_cap = kUploadCap,
+                       .unix_time_offset = kUnixTimeOffset,
+                       .signature_cache = &signature_cache},
+          host);
     }
   }
   void shut_down_node(int index) { hosts_.at(index).node->begin_shutdown(now_); }
@@ -69,7 +73,7 @@ class FuzzedNetwork {
 
   void run_step() {
     now_ += kStepDuration;
-    if (now_ >= next_segment_time_) ingest_segment();
+    if (now_ >= next_input_time_) ingest_media();
     while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
       const RoutedDatagram datagram = std::move(in_flight_.extract(in_flight_.begin()).mapped());
       hosts_.at(datagram.destination_index)
@@ -82,19 +86,20 @@ class FuzzedNetwork {
     }
   }
 
-  [[nodiscard]] int get_played_count() const { return played_count_; }
+  [[nodiscard]] std::size_t count_played_epochs() const { return played_epochs_.size(); }
 
   static constexpr Duration kStepDuration = 10ms;
   static inline const SeederKey kSeederKey = derive_seeder_key(sample::kPublisherKey);
 
  private:
-  static constexpr int kPublisherIndex = 0;
+  static constexpr int kStandbyIndex = kNodeCount - 2;
+  static constexpr int kChunkCount = 5;  // Per segment.
   static constexpr int kViewerIndex = kNodeCount - 1;
   static constexpr Duration kLiveDelay = 2s;
   static constexpr Duration kUnixTimeOffset{sample::kEpoch};
   static constexpr DataRate kUploadCap = DataRate::from_mbps(100);
   static inline const ViewerToken kToken = issue_viewer_token(sample::kPublisherKey, 1, 0);
-  static inline const Bytes kMedia = sample::generate_media(6 * kPacketMediaSize);
+  static inline const Bytes kMedia = sample::generate_media(kChunkCount * kPacketMediaSize);
   static inline SignatureCache signature_cache;
 
   struct Host : NodeOutput {
@@ -107,18 +112,26 @@ class FuzzedNetwork {
     FuzzedNetwork& network;
     int index;
     std::uint8_t start_count = 0;
+    bool is_segment_open = false;
     std::unique_ptr<Node> node;
   };
 
   static Endpoint make_endpoint(int index) { return Endpoint::from_ipv4(0x0A000001, index + 1); }
 
-  void ingest_segment() {
-    auto& publisher = static_cast<Publisher&>(*hosts_[kPublisherIndex].node);
-    if (is_segment_open_) publisher.finish_segment(now_, {.starts_with_keyframe = true}, 1s);
-    is_segment_open_ = publisher.is_ready();
-    if (!is_segment_open_) return;
-    publisher.append_media(now_, now_, kMedia);
-    next_segment_time_ = now_ + 1s;
+  // Both publishers receive the same live feed.
+  void ingest_media() {
+    constexpr MediaTimestamp kTicksPerSegment = 90'000;
+    const std::size_t offset = chunk_index_ % kChunkCount * kPacketMediaSize;
+    for (const int index : {kPublisherIndex, kStandbyIndex}) {
+      Host& host = hosts_[index];
+      auto& publisher = static_cast<Publisher&>(*host.node);
+      if (offset == 0 && std::exchange(host.is_segment_open, true))
+        publisher.finish_segment(now_, {.starts_with_keyframe = true}, 1s,
+                                 chunk_index_ / kChunkCount * kTicksPerSegment);
+      if (host.is_segment_open) publisher.append_media(now_, now_, ByteView(kMedia).subspan(offset, kPacketMediaSize));
+    }
+    ++chunk_index_;
+    next_input_time_ = now_ + Duration{1s} / kChunkCount;
   }
 
   void route_burst(int source_index, const Burst& burst) {
@@ -146,15 +159,15 @@ class FuzzedNetwork {
     assert_invariant(media == kMedia, "a played segment equals the source");
     assert_invariant(segment.commit.descriptor.segment > last_played_segment_, "segments are played in order");
     last_played_segment_ = segment.commit.descriptor.segment;
-    ++played_count_;
+    played_epochs_.insert(segment.commit.descriptor.epoch);
   }
 
   std::function<void(RoutedDatagram)> filter_datagram_;
   TimePoint now_{1h};
-  TimePoint next_segment_time_{};
-  bool is_segment_open_ = false;
+  TimePoint next_input_time_{};
+  int chunk_index_ = 0;
   SegmentNumber last_played_segment_ = 0;
-  int played_count_ = 0;
+  std::set<SegmentNumber> played_epochs_;
   std::multimap<TimePoint, RoutedDatagram> in_flight_;
   std::deque<Host> hosts_;
 };

@@ -10,7 +10,10 @@
 namespace braidcast {
 namespace {
 
-constexpr int kStepCount = 6s / FuzzedNetwork::kStepDuration;
+constexpr int kStepCount = 7s / FuzzedNetwork::kStepDuration;
+// The primary is cut off during these steps, so that each run has a takeover and the return of a fenced publisher.
+constexpr int kOutageStartStep = 2500ms / FuzzedNetwork::kStepDuration;
+constexpr int kOutageEndStep = 5s / FuzzedNetwork::kStepDuration;
 
 // Learns the keys of the connections from the datagrams that open them.
 class KeyRing {
@@ -41,12 +44,13 @@ class Adversary {
  public:
   Adversary(const std::uint8_t* data, std::size_t size) : input_(data, size) { choose_target(); }
 
-  int run_network() {
-    for (int step = 0; step < kStepCount; ++step) {
+  // Returns how many epochs the viewer has played.
+  std::size_t run_network() {
+    for (; step_ < kStepCount; ++step_) {
       network_.run_step();
       if (pending_action_) std::exchange(pending_action_, nullptr)();
     }
-    return network_.get_played_count();
+    return network_.count_played_epochs();
   }
 
  private:
@@ -54,12 +58,17 @@ class Adversary {
   void choose_target() {
     constexpr auto kControl = static_cast<std::uint8_t>(MessageType::kFirstControl);
     has_target_ = input_.remaining_bytes() > 0;
-    target_type_ = input_.PickValueInArray<std::uint8_t>(
-        {1, 2, 3, 5, 6, 7, 8, 9, kControl, kControl + 1, kControl + 3, kControl + 4, kControl + 5});
+    target_type_ = input_.PickValueInArray<std::uint8_t>({1, 2, 3, 5, 6, 7, 8, 9, kControl, kControl + 1, kControl + 3,
+                                                          kControl + 4, kControl + 5, kControl + 9, kControl + 10});
     remaining_pass_count_ = input_.ConsumeIntegral<std::uint8_t>() >> input_.ConsumeIntegralInRange(0, 7);
   }
 
   void filter_datagram(RoutedDatagram datagram) {
+    if (step_ >= kOutageStartStep && step_ < kOutageEndStep &&
+        (datagram.source_index == FuzzedNetwork::kPublisherIndex ||
+         datagram.destination_index == FuzzedNetwork::kPublisherIndex)) {
+      return;
+    }
     keys_.observe_payload(datagram.payload);
     if (!has_target_ || datagram.payload.front() != target_type_ || remaining_pass_count_-- > 0) {
       return network_.queue_datagram(FuzzedNetwork::kStepDuration, std::move(datagram));
@@ -111,6 +120,7 @@ class Adversary {
 
   FuzzedDataProvider input_;
   KeyRing keys_;
+  int step_ = 0;
   bool has_target_ = false;
   std::uint8_t target_type_ = 0;
   int remaining_pass_count_ = 0;
@@ -121,8 +131,8 @@ class Adversary {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-  const int played_count = Adversary(data, size).run_network();
-  assert_invariant(size > 0 || played_count > 0, "the undisturbed pool delivers the stream");
+  const std::size_t epoch_count = Adversary(data, size).run_network();
+  assert_invariant(size > 0 || epoch_count == 2, "without edits, the viewer plays the primary and the standby");
   return 0;
 }
 

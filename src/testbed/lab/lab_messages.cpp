@@ -11,6 +11,35 @@
 
 #include "common/error.h"
 
+namespace {
+
+struct BoundedInputArchive : cereal::PortableBinaryInputArchive {
+  BoundedInputArchive(std::istream& stream, std::size_t size) : PortableBinaryInputArchive(stream), input_size(size) {}
+  std::size_t input_size;
+};
+
+}  // namespace
+
+namespace cereal {
+
+// cereal calls this after it has read a container's size, and before it allocates the elements.
+template <>
+void epilogue(PortableBinaryInputArchive& archive, const SizeTag<size_type&>& tag) {
+  const std::size_t input_size = dynamic_cast<BoundedInputArchive&>(archive).input_size;
+  if (tag.size > input_size) throw Exception(fmt::format("{} elements do not fit in {} bytes", tag.size, input_size));
+}
+
+// cereal's own would copy any byte into the bool.
+template <>
+void load(PortableBinaryInputArchive& archive, bool& value) {
+  std::uint8_t byte = 0;
+  archive(byte);
+  if (byte > 1) throw Exception(fmt::format("a flag is {}; expected 0 or 1", byte));
+  value = byte == 1;
+}
+
+}  // namespace cereal
+
 namespace braidcast {
 
 // The structured binding fails to compile if a field is missing from the list.
@@ -74,7 +103,7 @@ Message deserialize_message(const std::string& bytes) {
   std::istringstream stream(bytes);
   Message message;
   try {
-    cereal::PortableBinaryInputArchive{stream}(message);
+    BoundedInputArchive{stream, bytes.size()}(message);
   } catch (const std::exception& error) {
     throw UserError("the records are damaged or from another version: {}", error.what());
   }

@@ -18,6 +18,8 @@ constexpr std::string_view kSignature = "braidcast records 4\n";
 constexpr int kCompressionLevel = 7;
 // About 5 million viewers, far more than one machine hosts.
 constexpr std::size_t kMaxUncompressedSize = std::size_t{1} << 32;
+constexpr std::size_t kMaxCompressionRatio =
+    ZSTD_BLOCKSIZE_MAX / 4;  // The smallest block that is not empty has 4 bytes.
 
 }  // namespace
 
@@ -58,7 +60,7 @@ HostRecords read_records_file(const std::filesystem::path& path) {
   if (!content.starts_with(kSignature)) throw UserError("{} is not a records file of this version", path.string());
   const std::string_view compressed = std::string_view(content).substr(kSignature.size());
   const std::size_t size = ZSTD_getFrameContentSize(compressed.data(), compressed.size());
-  std::string plain(size <= kMaxUncompressedSize ? size : 0, '\0');
+  std::string plain(size <= std::min(kMaxUncompressedSize, compressed.size() * kMaxCompressionRatio) ? size : 0, '\0');
   if (ZSTD_decompress(plain.data(), plain.size(), compressed.data(), compressed.size()) != size || plain.empty()) {
     throw UserError("{} is truncated or damaged", path.string());
   }
