@@ -48,7 +48,7 @@ file with a busy pool now check the promises.
 - Fewer duplicate Resets, Statuses, polls and probes gained nothing measurable.
 - Replacing a lagging peer only if another is current: 600 seeders accepted viewers after 18 s, against 17 s without it. On otherwise
   idle cores 0.2.0 took 10 to 14 s, so that script's failure did not repeat, and these changes did not help it. Each is one run, or
-  three of 0.2.0. Why it now takes longer was not traced.
+  three of 0.2.0. Why it now takes longer was not traced. A later run passed after 21 s, on cores that were full before the restart.
 
 ## Still open
 

@@ -34,3 +34,16 @@ queue delay do not tell a busy shared core from lightly loaded separate ones.
 
 **Tests.** `SpareCpuTest`. `KnownIssueSpareCpuTest` shows two open faults: the fifth row's remaining skips, and late replication
 after an 8 s outage of all seeders with a live delay of 20 s.
+
+## Attempts at the open faults
+
+Sums of six seeds. None was kept.
+
+| fault | attempt | result |
+| --- | --- | --- |
+| Skips after a restart on a shared core | None | 68 |
+| | A Hello is repeated after 350 ms, not 700 ms | 75 |
+| | Viewers catch up at 2.5 times their share, not 1.5 | 17, but a 1 s stall at 82% breaks `recovery` with five seeds instead of four |
+| Late copies after the 8 s outage, which need an audience: two viewers cause none | None | 10 |
+| | The fourth-ranked seeder defers its spare copy too | 12 |
+| | A seeder reads its sockets after 16 bursts, not 64 | 12, and 10 skips |

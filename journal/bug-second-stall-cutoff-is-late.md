@@ -10,4 +10,4 @@ the end of the stall for its start, and dropped the next segment unrequested.
 
 **What failed.** Eleven changes of lag limits, copies and repair times gained nothing. A trace then showed that the segments had been dropped on purpose.
 
-**Test.** `BusyPoolTest.FewViewersSkipARequiredSegment/TwoStalls`, unchanged.
+**Test.** `BusyPoolTest.FaultOfAllSeedersBreaksNoPromise/TwoStalls`, unchanged.

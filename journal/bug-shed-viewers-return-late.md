@@ -16,3 +16,19 @@ shedding too, five did.
 **Cost.** Viewers that are shed for long send up to six times as many Hellos.
 
 **Test.** `CpuShortageTest`, whose scenario has no late skip on seeds 1 to 8.
+
+## Still open on a shared core
+
+On otherwise idle cores, the script counted 49 late skips at 88%, most of them 10 to 12 s after the trigger, and 2 at 84%. With `--loss` it
+counted no skip at all. In simulated traces at 87%, the last viewers collect partial grants and refusals until 4 s after the CPU has returned,
+or hold grants and still skip; new sessions are served after the others' backlog.
+
+| attempt, on six seeds | late skips | all skips, mean |
+| --- | --- | --- |
+| None | 14 | 1,092 |
+| Readmission up to 1.2 times the former demand, with the failover reserve open | 8 | 1,069 |
+| New sessions have the lowest priority for 1 s, not 4 to 10 s | 9 | 768 |
+| Both | 10 | 760 |
+
+None ends the late skips, and the second removes what protects an audience from a crowd, so none was kept.
+`KnownIssueCpuShortageTest.ShedViewersOfASharedCoreReturnLate` shows it.

@@ -11,7 +11,15 @@ Found in `lab`, with 60 seeders and all viewers starting 12 s into `test_day_tak
 
 In the second and third row, all skips are due within 6 s of the start, on good links as well as bad ones. No run broke a promise.
 
-**Cause.** The same links skip nothing with unlimited CPU time, which points to the cores that all roles share while they start.
-The individual viewers were not traced, so that is not proven.
+With 1,500 viewers on seven otherwise idle cores, a later run skipped 40 of 54,859 segments. All viewers started, and no promise broke.
 
-**Fix.** None. **Test.** None: the simulator does not show it.
+**Cause.** The viewers' own processes lack CPU time while all of them fetch their first segments at once. In a traced run, 44 of 1,500
+viewers skipped. Each had played a segment, and then skipped one that was due within 6 s of the start. In the nine traces that were read,
+the seeders reported no shortage, yet round trips rose to between 350 and 730 ms. The next segment then lacked repair rounds, or the
+viewer took the delay for congestion, lowered its rate from 34 to 5 Mbit/s, and abandoned it. Seeders with little CPU time alone cost
+one skip in 12 simulated starts of 500 viewers.
+
+**What failed.** For its first 5 s, a viewer did not start while it had abandoned the following segment. Two real runs skipped 37 and 11
+segments, against 4 and 45 without that, and six simulated ones did not change. It was not kept.
+
+**Test.** `KnownIssueCpuShortageTest.ViewersThatLackCpuTimeAtTheirStartSkip` pauses the viewers as their host did.

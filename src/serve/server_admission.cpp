@@ -41,6 +41,8 @@ constexpr Duration kShedConnectionLifetime = 500ms;
 // the backlog of a failover: one shared queue absorbs that best, and only a lasting excess loses priority.
 constexpr Duration kSeederBucketDuration = 1s;
 constexpr Duration kViewerBucketDuration = 4s;
+// Two segments from one of four senders, as after a stall. A CPU backlog serves no excess until it has drained.
+constexpr Duration kCpuBoundViewerBucketDuration = 8s;
 
 bool is_below_stream_rate(DataRate rate, const SegmentWindow& window) {
   const Commit* commit = window.get_newest_commit();
@@ -207,7 +209,8 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   if (rate == previous_rate) return;
   if (previous_rate == DataRate{}) cpu_.add_setup_work(kOpeningCost);
   const bool is_seeder = connection.role == Claims::Role::kSeeder;
-  connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : kViewerBucketDuration));
+  const Duration viewer_duration = ledger_.is_cpu_bound() ? kCpuBoundViewerBucketDuration : kViewerBucketDuration;
+  connection.committed_bucket.set_rate(now, rate, rate * (is_seeder ? kSeederBucketDuration : viewer_duration));
   if (!is_seeder) shedding_order_.add_committed_rate(connection.session.token_id, rate - previous_rate);
 }
 

@@ -62,14 +62,12 @@ TEST(CpuOverloadTest, AllViewersResumeAtTheLiveEdgeAfterALongPause) {
   EXPECT_EQ(get_mean_figure(report, 18, "played_segments_per_s"), 840);
 }
 
-// Expected failure, but not a strict one: the previous test's scenario violates `recovery` with some other seeds.
-TEST(CpuOverloadTest, KnownIssueViewerSkipsASegmentIngestedAfterALongPause) {
-  for (const int seed : {4, 5, 2}) {
+// With seeds 4 and 16 of the previous test's scenario, a viewer resumes far above its grant at one sender.
+TEST(CpuOverloadTest, ViewerThatResumesAtOneSenderKeepsItsPriority) {
+  for (const int seed : {4, 16, 5, 2}) {
     const Report report =
         simulate_pool(22, 420, 420, "[2, 4]",
                       R"({at_s = 10, duration_s = 5, action = "pause", target = "edge", count = "all"})", 20'000, seed);
-    if (report.violations.counts.at(static_cast<std::size_t>(Promise::kRecovery)) > 0)
-      GTEST_SKIP() << "expected failure with seed " << seed << ": " << format_report_summary(report);
     EXPECT_TRUE(check_report(report));
   }
 }
