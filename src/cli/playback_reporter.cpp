@@ -16,6 +16,7 @@ void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
     const auto& [segment, unix_time, skip_reason] = pending_reports_.front();
     if (!skip_reason.empty()) {
       if (event_log_ != nullptr) event_log_->write_skipped(segment.number, skip_reason, segment.duration, unix_time);
+      handle_skip_(segment.number, segment.duration);
       continue;
     }
     if (segment.number > last_segment && !segment.media->empty()) return;

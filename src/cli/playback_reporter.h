@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "media/player_segment.h"
 #include "runtime/event_log.h"
@@ -10,8 +11,11 @@ namespace braidcast {
 // Reports each segment of `watch` as played or skipped, once and in order, in the log and the events file.
 class PlaybackReporter {
  public:
-  // `event_log` may be null.
-  explicit PlaybackReporter(EventLog* event_log) : event_log_(event_log) {}
+  using SkipHandler = std::function<void(SegmentNumber, Duration)>;
+
+  // `event_log` may be null. `handle_skip` is called with each skip, once all earlier segments are reported.
+  PlaybackReporter(EventLog* event_log, SkipHandler handle_skip)
+      : event_log_(event_log), handle_skip_(std::move(handle_skip)) {}
 
   // Records that an output has queued `segment`. Its report, which has the present time, waits for confirm_writes.
   void add_queued_segment(const PlayerSegment& segment);
@@ -36,6 +40,7 @@ class PlaybackReporter {
   void count_skip(const Report& report, int segment_count = 1);
 
   EventLog* event_log_;
+  SkipHandler handle_skip_;
   std::deque<Report> pending_reports_;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;

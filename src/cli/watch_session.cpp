@@ -34,7 +34,10 @@ WatchSession::WatchSession(const WatchConfig& config)
       shutdown_timer_(
           get_loop(),
           [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
-      reporter_(process_.get_event_log()),
+      reporter_(process_.get_event_log(),
+                [this](SegmentNumber segment, Duration duration) {
+                  if (file_output_) file_output_->add_reports(segment, {.skipped_duration = duration});
+                }),
       status_tracker_(read_clock(), config.viewer.live_delay) {
   viewer_config_.entropy = generate_secret();
   viewer_.emplace(get_loop(), process_.make_host_config([this](const Event& event) { handle_event(event); }),
@@ -109,6 +112,7 @@ void WatchSession::handle_event(const Event& event) {
 void WatchSession::end_stream() {
   if (http_output_) http_output_->end_stream();
   if (cdn_origin_) cdn_origin_->end_stream();
+  if (file_output_) file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
   status_tracker_.record_end();
 }
 
@@ -131,7 +135,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
-  report_restart_gap(commit.descriptor);
+  report_restart_gap(commit);
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
     return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
@@ -164,7 +168,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
-  if (reported_end_) reported_end_->position += duration;
+  if (reported_end_) reported_end_->reports.skipped_duration += duration;
   drop_stalled_segments(PlayerQueue::kMaxLag);
   // A paused HTTP player must not take a working origin out of service.
   const bool is_served = cdn_origin_ && !file_output_ && reason == kStalledReason;
@@ -174,13 +178,12 @@ void WatchSession::report_skip(SegmentNumber segment, const std::string& reason,
 }
 
 // The viewer's own reports begin at its start. This gap says nothing about its health.
-void WatchSession::report_restart_gap(const SegmentDescriptor& descriptor) {
+void WatchSession::report_restart_gap(const Commit& commit) {
   const std::optional<RecordingEnd> end = std::exchange(reported_end_, std::nullopt);
-  if (!end || end->timeline != descriptor.timeline) return;
-  const Duration gap = descriptor.position - end->position;
+  const Duration gap = end ? end->measure_gap(commit, read_unix_time()) : 0s;
   if (gap < kMinRestartGap) return;
   const int segment_count = std::max(1, static_cast<int>((gap + 500ms) / 1s));
-  reporter_.report_skip(descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap, segment_count);
+  reporter_.report_skip(commit.descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap, segment_count);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.

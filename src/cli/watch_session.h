@@ -42,7 +42,7 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
-  void report_restart_gap(const SegmentDescriptor& descriptor);
+  void report_restart_gap(const Commit& commit);
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();

@@ -37,9 +37,12 @@ class FileOutput::Writer {
     while (error == 0 && !queue_.is_finished()) {
       if (const std::optional<PlayerSegment> segment = queue_.wait_for_segment(kPollTimeout)) {
         error = process_segment(*segment);
+      } else {
+        save_reports();
       }
     }
     queue_.close_queue();
+    save_reports();
     if (error == 0) error = target_->close_target();
     const std::string cause = error == EPIPE ? "the player closed the pipe" : format_errno(error);
     const std::lock_guard lock(mutex_);
@@ -55,6 +58,11 @@ class FileOutput::Writer {
     if (has_finished_ || !drop_segments(max_lag)) return std::nullopt;
     target_->expedite_write();
     return irrevocable_segment_.value_or(last_written_segment_);
+  }
+
+  void add_reports(SegmentNumber last_segment, const TrailingReports& reports) {
+    const std::lock_guard lock(mutex_);
+    if (last_segment > last_written_segment_) unsaved_reports_.add_reports(reports);
   }
 
   // Returns whether the thread has finished.
@@ -80,6 +88,13 @@ class FileOutput::Writer {
     return true;
   }
 
+  void save_reports() {
+    std::unique_lock lock(mutex_);
+    const TrailingReports reports = std::exchange(unsaved_reports_, {});
+    lock.unlock();
+    if (reports != TrailingReports{}) target_->save_reports(reports);
+  }
+
   // Takes the first segment of the queue, unless the target is not writable. Returns 0 or an errno value.
   int process_segment(const PlayerSegment& segment) {
     const bool is_writable = target_->wait_until_writable(kPollTimeout);
@@ -96,8 +111,13 @@ class FileOutput::Writer {
       }
       if (!target_->can_remove_segment()) irrevocable_segment_ = segment.number;
       lock.unlock();
-      if (const int error = target_->write_segment(segment)) return error;
+      const int error = target_->write_segment(segment);
       lock.lock();
+      if (error != 0) {
+        // Its skip is reported only after this thread has finished.
+        if (!is_first_segment_dropped_) unsaved_reports_.skipped_duration += segment.duration;
+        return error;
+      }
     }
     irrevocable_segment_.reset();
     queue_.pop_segment();
@@ -106,6 +126,7 @@ class FileOutput::Writer {
       return is_written ? target_->remove_segment() : 0;
     }
     last_written_segment_ = segment.number;
+    unsaved_reports_.skipped_duration = {};
     if (!is_canceled_) handlers_.handle_write(segment.number);
     return 0;
   }
@@ -121,6 +142,7 @@ class FileOutput::Writer {
   std::condition_variable finished_;
   std::optional<SegmentNumber> irrevocable_segment_;  // The reader may have a part of it.
   SegmentNumber last_written_segment_ = 0;
+  TrailingReports unsaved_reports_;
   bool is_first_segment_dropped_ = false;
   bool is_canceled_ = false;
   bool has_finished_ = false;
@@ -143,6 +165,10 @@ bool FileOutput::write_segment(const PlayerSegment& segment) {
 
 std::optional<SegmentNumber> FileOutput::drop_stalled_segments(Duration max_lag) {
   return writer_->drop_stalled_segments(max_lag);
+}
+
+void FileOutput::add_reports(SegmentNumber last_segment, const TrailingReports& reports) {
+  writer_->add_reports(last_segment, reports);
 }
 
 void FileOutput::close_stream() { writer_->get_queue().close_queue(); }

@@ -41,6 +41,8 @@ class FileOutput {
   // If a segment has waited for over `max_lag`, decides the outcome of all queued segments. It returns the last one
   // that the output gets, or 0, and drops the later ones. A reader gets the rest of a segment that has begun.
   std::optional<SegmentNumber> drop_stalled_segments(Duration max_lag);
+  // Lets a restarted viewer know of `reports`, which reach up to `last_segment`. They are saved on the output's thread.
+  void add_reports(SegmentNumber last_segment, const TrailingReports& reports);
   void close_stream();
   // Drops the queued segments, and returns the last one that was written in full, or 0. It waits up to 1 s for the
   // current write, and no handler is called afterwards.

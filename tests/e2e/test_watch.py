@@ -1,5 +1,7 @@
 """Recordings, restarts and diagnoses of `watch`."""
+import functools
 import re
+import resource
 
 from processes import allocate_address, fetch_url
 from streams import assert_consistent_output
@@ -43,6 +45,45 @@ def test_restarted_viewer_reports_the_gap_in_its_recording(deployment, publisher
     missing_ms, reported_ms = (sum(event["duration_ms"] for event in events if event["segment"] in gap)
                                for events in (publisher.read_events("published"), viewers[1].read_events("skipped")))
     assert missing_ms > 0 and abs(reported_ms - missing_ms) <= 100
+
+
+def sum_skipped_ms(viewers, segments):
+    return sum(event["duration_ms"] for viewer in viewers for event in viewer.read_events("skipped")
+               if event["segment"] in segments)
+
+
+def test_restarted_viewer_does_not_repeat_the_skips_of_its_previous_runs(deployment, publisher):
+    path = deployment.directory / "match.ts"
+    viewers = []
+    for is_disk_full in (False, True, True, False):
+        if is_disk_full:
+            limit_size = functools.partial(resource.setrlimit, resource.RLIMIT_FSIZE, 2 * (path.stat().st_size,))
+            viewers.append(deployment.start_viewer("--output", path, preexec_fn=limit_size))
+        else:
+            viewers.append(deployment.start_viewer("--output", path))
+            viewers[-1].wait_for_events("played")
+            viewers[-1].terminate()
+        assert viewers[-1].wait(30) == int(is_disk_full)
+        publisher.wait_for_events("published", 2)
+    gap = range(viewers[0].read_events("played")[-1]["segment"] + 1, viewers[-1].read_events("played")[0]["segment"])
+    missing_ms = sum(event["duration_ms"] for event in publisher.read_events("published") if event["segment"] in gap)
+    assert abs(sum_skipped_ms(viewers, gap) - missing_ms) <= 100
+
+
+def test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers(deployment, long_sample_path):
+    viewers = []
+    for _ in range(2):
+        servers = [*deployment.start_seeders(3), deployment.start_publisher(long_sample_path)]
+        viewers.append(deployment.start_viewer("--output", deployment.directory / "match.ts"))
+        viewers[-1].wait_for_events("played")
+        viewers[-1].terminate()
+        assert viewers[-1].wait(10) == 0
+        for server in servers:
+            server.kill()
+        deployment.seeders.clear()
+    last, first = viewers[0].read_events("played")[-1], viewers[1].read_events("played")[0]
+    missing_ms = first["time_ms"] - last["time_ms"] - 1000
+    assert abs(sum_skipped_ms(viewers, range(last["segment"], first["segment"])) - missing_ms) < missing_ms / 2
 
 
 def test_events_are_not_written_into_the_recording(deployment):

@@ -24,6 +24,8 @@ class OutputTarget {
   virtual int write_segment(const PlayerSegment& segment) = 0;
   // Undoes the last write_segment. Requires can_remove_segment.
   virtual int remove_segment() { return ENOTSUP; }
+  // Adds `reports` to the end that the next viewer of a recording finds.
+  virtual void save_reports(const TrailingReports& /*reports*/) {}
   virtual int close_target() { return 0; }
 
   // These two may be called from another thread, and do not block.

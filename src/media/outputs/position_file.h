@@ -7,11 +7,25 @@
 
 namespace braidcast {
 
+// What the viewer has reported after the last segment of its recording.
+struct TrailingReports {
+  Duration skipped_duration{};
+  bool has_stream_ended = false;
+
+  void add_reports(const TrailingReports& other) {
+    skipped_duration += other.skipped_duration;
+    has_stream_ended |= other.has_stream_ended;
+  }
+  bool operator==(const TrailingReports&) const = default;
+};
+
 // The last segment of a recording. All zeros stand for an unknown one.
 struct RecordingEnd {
   SegmentNumber segment = 0;
   SegmentNumber timeline = 0;
-  Duration position{};  // Of that segment's end.
+  Duration position{};   // Of that segment's end.
+  Duration unix_time{};  // When the next segment was due, by the viewer's clock.
+  TrailingReports reports;
 
   // Whether the recording has the start of `other`, or later media. A takeover can give it another number.
   [[nodiscard]] bool has_passed(const PlayerSegment& other) const {
@@ -19,6 +33,8 @@ struct RecordingEnd {
   }
   // The same for a segment of which only the number is known. A much lower number is that of another stream.
   [[nodiscard]] bool has_passed(SegmentNumber other) const { return other <= segment && segment - other < 1000; }
+  // Returns the unreported media between the recording and `next`, which is due at `next_unix_time`. May be negative.
+  [[nodiscard]] Duration measure_gap(const Commit& next, Duration next_unix_time) const;
 };
 
 // The file ".NAME.position" beside the recording NAME, from which a restarted viewer learns what it has recorded.

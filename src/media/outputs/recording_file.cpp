@@ -6,6 +6,7 @@
 
 #include "common/error.h"
 #include "media/ts/packet.h"
+#include "runtime/clock.h"
 
 namespace braidcast {
 namespace {
@@ -56,7 +57,7 @@ int RecordingFile::write_segment(const PlayerSegment& segment) {
     remove_segment();
     return error;
   }
-  end_ = {segment.number, segment.timeline, segment.position + segment.duration};
+  end_ = {segment.number, segment.timeline, segment.position + segment.duration, read_unix_time() + segment.duration};
   position_file_.write_record({*end_, new_size});
   return 0;
 }
@@ -66,6 +67,13 @@ int RecordingFile::remove_segment() {
   end_ = previous_record_.end;
   position_file_.write_record(previous_record_);
   return 0;
+}
+
+void RecordingFile::save_reports(const TrailingReports& reports) {
+  RecordingEnd& end = end_ ? *end_ : initial_record_.end;
+  if (end.segment == 0) return;
+  end.reports.add_reports(reports);
+  position_file_.write_record(end_ ? PositionFile::Record{end, lseek(file_.get(), 0, SEEK_END)} : initial_record_);
 }
 
 int RecordingFile::close_target() {

@@ -13,7 +13,7 @@ void check_recording_format(const std::string& path, const std::string& name, of
 // A regular file that grows by whole segments, also across a crash of the viewer.
 class RecordingFile : public OutputTarget {
  public:
-  // `path` is that of `file`, or empty. Nothing is changed before the first segment.
+  // `path` is that of `file`, or empty. The recording is not changed before the first segment.
   RecordingFile(FileDescriptor file, const std::filesystem::path& path);
 
   [[nodiscard]] bool can_remove_segment() const override { return true; }
@@ -21,6 +21,7 @@ class RecordingFile : public OutputTarget {
 
   int write_segment(const PlayerSegment& segment) override;
   int remove_segment() override;
+  void save_reports(const TrailingReports& reports) override;
   // Returns 0 only if all that was written is on disk.
   int close_target() override;
 

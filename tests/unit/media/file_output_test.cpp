@@ -235,6 +235,35 @@ TEST_F(FileOutputTest, KnowsWhereARecordingEndsUnlessItWasReplaced) {
   EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(7)));
 }
 
+TEST_F(FileOutputTest, SavesOnlyTheReportsThatFollowTheLastSegment) {
+  const TemporaryPath file;
+  open_output(file.path);
+  output->add_reports(6, {.skipped_duration = 500ms});
+  EXPECT_TRUE(output->write_segment(make_numbered_segment(7)));
+  while (written_count == 0) std::this_thread::sleep_for(1ms);
+  for (const SegmentNumber segment : {7, 8, 9}) output->add_reports(segment, {.skipped_duration = 1s});
+  output->add_reports(9, {.has_stream_ended = true});
+  EXPECT_EQ(finish_output(), "");
+  output.reset();
+  open_output_target(file.path, "")->save_reports({.skipped_duration = 4s});  // A run that records nothing.
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{6s, true}));
+}
+
+TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
+  RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s, .reports = {2s}};
+  Commit next;
+  next.descriptor.timeline = 1;
+  next.descriptor.position = 15s;
+  EXPECT_EQ(RecordingEnd{}.measure_gap(next, 160s), 0s);
+  EXPECT_EQ(end.measure_gap(next, 160s), 3s);
+  next.descriptor.timeline = 500;
+  EXPECT_EQ(end.measure_gap(next, 160s), 58s);
+  next.history = {.ended_timeline = 1, .ended_position = 20s};
+  EXPECT_EQ(end.measure_gap(next, 160s), 23s);
+  end.reports.has_stream_ended = true;
+  EXPECT_EQ(end.measure_gap(next, 160s), 0s);
+}
+
 // The process is killed by SIGXFSZ after `max_size` bytes.
 void write_until_killed(const std::string& path, rlim_t max_size, std::size_t packet_count) {
   const rlimit size_limit{max_size, max_size};
@@ -256,6 +285,14 @@ TEST(RecordingFileDeathTest, RemovesAFirstSegmentThatACrashCutOff) {
 TEST(RecordingFileDeathTest, RemovesACutOffSegmentAlthoughNoneFollows) {
   const TemporaryPath file;
   EXPECT_EXIT(write_until_killed(file.path, 1000, 4), testing::KilledBySignal(SIGXFSZ), "");
+  EXPECT_EQ(open_output_target(file.path, "")->close_target(), 0);
+  EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(1, 4).media);
+}
+
+TEST(RecordingFileDeathTest, RemovesACutOffSegmentAfterARunThatOnlySavedReports) {
+  const TemporaryPath file;
+  EXPECT_EXIT(write_until_killed(file.path, 1000, 4), testing::KilledBySignal(SIGXFSZ), "");
+  open_output_target(file.path, "")->save_reports({.skipped_duration = 1s});
   EXPECT_EQ(open_output_target(file.path, "")->close_target(), 0);
   EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(1, 4).media);
 }
