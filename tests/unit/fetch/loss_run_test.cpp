@@ -1,6 +1,7 @@
 // Losses that come in runs.
 #include <gtest/gtest.h>
 
+#include "fetch/request_repetition.h"
 #include "fetch/schedule/repair_policy.h"
 
 namespace braidcast {
@@ -56,6 +57,18 @@ TEST_F(LossRunTest, LongerRouteOfTheUplinkLimitsRequestCopiesOnlyTemporarily) {
   EXPECT_EQ(compute_request_copy_count(state, 1), 12);
   estimates.add_request_delay(now, 450'000);
   EXPECT_EQ(compute_request_copy_count(state, 1), 2);
+}
+
+TEST_F(LossRunTest, UnansweredRequestIsRepeatedBeforeItsLastRounds) {
+  Path& path = *state.paths.front();
+  MessageBuffer buffer;
+  const Status status{.sequence = 1, .backlog = 1600ms};
+  ASSERT_TRUE(path.receive_status(now, encode_message(status, derive_connection_key({}, {}, {}), buffer)));
+  state.pool_delay = 2s;
+  state.downloads.emplace_back(1).mark_known(now, 0);
+  const TimePoint deadline = now + 1800ms;
+  path.add_job({.segment = 1, .packets = make_prefix_mask(40), .send_time = now, .deadline = deadline}, 1);
+  EXPECT_LE(compute_repetition_time(state, path), deadline - 3 * state.round_duration);
 }
 
 TEST_F(LossRunTest, CopiesOfALongRepairBatchCountAsIndependent) {
