@@ -194,10 +194,23 @@ INSTANTIATE_TEST_SUITE_P(
             .fault_keys = "action = 'corrupt', corrupt_percent = 0.5",
             .overstates_capacity = true},
         Lie{.name = "WithholdsAQuarter", .withheld_packets = 0x1111'1111'1111'1111, .overstates_capacity = true},
-        Lie{.name = "WithholdsAnEighth", .withheld_packets = 0x1010'1010'1010'1010, .overstates_capacity = true},
         Lie{.name = "WithholdsAndClaimsABacklog", .withheld_packets = ~PacketMask{0}, .claims_backlog = true},
         Lie{.name = "CarriesOnlySmallBursts", .media_packet_rate = 50, .overstates_capacity = true}),
     testing::PrintToStringParamName());
+
+// It withholds 6 of 64 packets, which is within the noise of the threshold for distrust.
+TEST(MarginalLieTest, KeepsUnderATenthOfItsTrafficOnAverageAfterTenSeconds) {
+  Observations observations;
+  const Lie lie{.withheld_packets = 0x0401'0040'1004'0100, .overstates_capacity = true};
+  Scenario scenario = parse_scenario(R"(duration_s = 35
+      seeders = [{name = "liar", count = 1, upload_cap_mbps = 100},
+                 {name = "honest", count = 7, upload_cap_mbps = 100, rtt_ms = [5, 20]}]
+      viewers = [{name = "home", count = 21, join_s = [0, 5], loss_percent = [0, 10], rtt_ms = [20, 200]}])");
+  for (scenario.seed = 1; scenario.seed <= 3; ++scenario.seed)
+    simulate_scenario(scenario, {.wrap_node = wrap_group<LyingSeeder>("liar", lie, &observations)});
+  auto& counts = observations.packet_counts;
+  EXPECT_LT((counts[kLiePeriodIndex + 2] + counts[kLiePeriodIndex + 3]) / 2, counts[kLiePeriodIndex - 1] / 10);
+}
 
 // The link carries four small bursts a second without loss. Only a full burst shows that it cannot carry a share.
 TEST(SenderTrialTest, EndsAfterAboutOneBurstIfTheLinkCarriesOnlySmallBursts) {
