@@ -29,11 +29,12 @@ The script skipped nothing in two runs, nor in one with `--short-delay`.
 
 **Cost.** The last row: heavy jitter passes for a queue. So does any other delay of the requests to one sender.
 
-A later review of the code found that both limits could last for good: the longest delay never expired, and a longer route of the
-uplink alone counted as a queue for minutes. A delay that all requests of 10 s have no longer counts, and the longest expires after one to two minutes
-(`LongerRouteOfTheUplinkLimitsRequestCopiesOnlyTemporarily`).
-
 **Open.** At 256 kbit/s, four of the 20 runs still skip one to six segments. They were not traced.
+
+A review of the code also found that the limits outlast their cause: the longest delay lasts as long as its sender, and a longer route
+of the uplink alone counts as a queue for minutes. An attempt ignored a delay that all requests of 10 s had, and let the longest expire after
+one to two minutes. In 50 simulations of 200 s at 256 kbit/s, the skips rose from 46 to 82, or to 59 and 70 with one part each. Two viewers
+then kept skipping for 50 s, so it was taken out again (`LossRunTest.KnownIssueLongerRouteOfTheUplinkLimitsRequestCopies`).
 
 **Tests.** `NarrowLinkTest.RequestCopiesDoNotCongestASlowUplinkWithALongQueue` (46 skips before) and
 `LossRunTest.QueueOfTheUplinkLimitsRequestCopies`; open: `NarrowLinkTest.KnownIssue*`.

@@ -56,7 +56,8 @@ Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_d
 }
 
 void PathEstimates::add_request_delay(TimePoint now, std::uint32_t delay_us) {
-  request_queue_.add_sample(now, uplink_delay_.add_sample(now, delay_us));
+  request_queue_delay_ = uplink_delay_.add_sample(now, delay_us);
+  max_request_queue_delay_ = std::max(max_request_queue_delay_, request_queue_delay_);
 }
 
 // A download fills only the downlink's queue, whose delay then varies. A lasting delay is therefore the route's if it

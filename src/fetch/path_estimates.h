@@ -5,7 +5,6 @@
 
 #include "fetch/estimate/base_delay.h"
 #include "fetch/estimate/loss_estimator.h"
-#include "fetch/estimate/request_queue_estimator.h"
 #include "protocol/part.h"
 
 namespace braidcast {
@@ -45,10 +44,9 @@ class PathEstimates {
   Duration add_one_way_delay(TimePoint now, std::uint32_t one_way_delay_us);
   // The same for a request.
   void add_request_delay(TimePoint now, std::uint32_t delay_us);
-  // The queueing delay of the last measured request.
-  [[nodiscard]] Duration get_request_queue_delay() const { return request_queue_.get_delay(); }
-  // The longest of the last one to two minutes.
-  [[nodiscard]] Duration get_max_request_queue_delay() const { return request_queue_.get_max_delay(); }
+  // The queueing delay of the last measured request, and the longest of any.
+  [[nodiscard]] Duration get_request_queue_delay() const { return request_queue_delay_; }
+  [[nodiscard]] Duration get_max_request_queue_delay() const { return max_request_queue_delay_; }
   // Whether the home link drops the tails of bursts, as a full queue does.
   void set_tail_loss(bool has_tail_loss) { has_tail_loss_ = has_tail_loss; }
   // For a sender whose clock may have a new offset.
@@ -100,7 +98,8 @@ class PathEstimates {
   TimePoint excess_start_time_ = kNever;  // Since when all samples have exceeded the base delay.
   std::optional<RouteChange> route_change_;
   Duration queue_delay_{};
-  RequestQueueEstimator request_queue_;
+  Duration request_queue_delay_{};
+  Duration max_request_queue_delay_{};
   LossEstimator recent_loss_{120};
   LossEstimator long_term_loss_{2000};
   LossEstimator uplink_loss_{300};
