@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "sim/ample_rate_scenario.h"
+#include "sim/narrow_link_scenario.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -39,6 +40,10 @@ TEST(KnownIssueSeedTest, LargeSegmentsFromSmallSeeders) {
       loss_burst_packets = [2.86, 3.66]
       rtt_ms = [20, 300]
       downlink_mbps = [15, 100])");
+}
+
+TEST(KnownIssueSeedTest, BacklogOverflowsANarrowLink) {
+  skip_at_first_recovery_violation(kNarrowLinkScenario, 7036, 7040);
 }
 
 TEST(KnownIssueSeedTest, AmpleRateFromSmallSeeders) { skip_at_first_recovery_violation(kAmpleRateScenario, 506, 512); }

@@ -1,6 +1,7 @@
 // Pools in which a viewer needs eight senders, each of which serves two or three viewers.
 #include "protocol/control_messages.h"
 #include "sim/ample_rate_scenario.h"
+#include "sim/narrow_link_scenario.h"
 #include "sim/simulation_fixture.h"
 
 namespace braidcast {
@@ -64,20 +65,7 @@ TEST(SmallSeederTest, ViewersMoveFromFullSeedersToIdleOnes) {
 
 // The links carry 1.27 to 1.35 times the demand, and each seeder less than that, so no burst measures a link.
 TEST(SmallSeederTest, BacklogDoesNotOverflowANarrowLink) {
-  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(seed = 5032
-      duration_s = 40
-      stream = {bitrate_kbps = 3428, size_variation = 0.2}
-      seeders = [{name = "e", count = 14, upload_cap_mbps = 5.32, rtt_ms = [49.34, 53.59]}]
-      faults = [{action = "pause", target = "e", count = 3, at_s = 17.03, duration_s = 1.91, repeat_every_s = 8.42}]
-      [[viewers]]
-      name = "h"
-      count = 11
-      join_s = [0, 10]
-      loss_percent = [9.69, 9.95]
-      loss_burst_packets = [1.15, 2.46]
-      rtt_ms = 300
-      queue_ms = [20, 500]
-      downlink_mbps = [5.08, 5.4])")))));
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(std::string("seed = 5032\n") + kNarrowLinkScenario)))));
 }
 
 // The publisher restarts within a segment, which therefore never ends.
