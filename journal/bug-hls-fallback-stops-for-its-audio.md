@@ -5,7 +5,13 @@ Found by an independent test of the clients (`hls_fallback_fails_with_unplayable
 **Causes.** Chromium accepts the MIME type of MPEG audio, and then fails at Layer II. hls.js fails at any E-AC-3 entry of a PMT. It also
 keeps its audio buffer when the next encoder has no audio, and playback then waits for that buffer.
 
-**Fix.** The page hides those two kinds of track from hls.js, and says "No sound" if none is left. A stall after a change of the
-tracks restarts hls.js without the 20 s timeout. The scripts now get about 750 frames in 30 s, and a freeze of 3.6 s in place of 22 s.
+**Fix.** The page hides those two kinds of track from hls.js, and says "No sound" if none is left. The first script now gets about 750 frames in 30 s.
 
-**Tests.** `test_hls_fallback_plays_the_picture_beside_unplayable_audio` and `test_hls_fallback_continues_with_an_encoder_without_audio`.
+A restart of hls.js after the stall cut the freeze from 22 s to 4 s, most of it for two checks of the playlist. In Chromium, a change between AAC
+and MP3 still froze for 6 s or over 13 s. So the page now stops loading at a discontinuity that brings other tracks, lets the buffer play out, and starts a
+new instance at that segment. The longest freeze at a change was then 0.3 s (five changes in Chromium and Firefox, and three with an unchanged PMT in Chromium).
+
+**Cost.** The pictures after the end of the old audio are lost, up to 0.7 s. Without a discontinuity the slower restart remains, since the
+media segment may lack a keyframe, and hls.js would then search backward into the old tracks.
+
+**Tests.** `test_hls_fallback_plays_the_picture_beside_unplayable_audio` and `test_hls_fallback_continues_at_the_media_segment_with_other_audio`.

@@ -1,5 +1,6 @@
 // Plays the broadcaster's HLS address where WebTransport is missing or blocked.
 
+import { correctMpegAudioTimestamps } from './hls_mpeg_audio.js';
 import { HlsSegmentAdapter } from './hls_segment_adapter.js';
 import { describeStreamState } from './playback_state.js';
 
@@ -28,6 +29,7 @@ export class HlsFallback {
   #isActive = false; // The element has a source that has neither failed nor ended.
   #trackNames = null; // Those for which hls.js has made buffers.
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
+  #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
   #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
@@ -45,6 +47,7 @@ export class HlsFallback {
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
+    addListener('waiting', () => this.#continueWithNextTracks());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
   }
@@ -96,6 +99,18 @@ export class HlsFallback {
     else this.#stopPlayback();
   }
 
+  #handleTrackChange(sequenceNumber) {
+    if (sequenceNumber === undefined) return;
+    this.#nextSequenceNumber ??= sequenceNumber;
+    this.#hls.pauseBuffering();
+    queueMicrotask(() => this.#continueWithNextTracks()); // hls.js must not be destroyed within its own event.
+  }
+
+  #continueWithNextTracks() {
+    const isStalled = !this.#video.paused && this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
+    if (isStalled && this.#hls && this.#nextSequenceNumber !== undefined) this.#startPlayback(this.#nextSequenceNumber);
+  }
+
   #recordProgress() {
     const { currentTime, paused, seeking } = this.#video;
     if (!paused && !seeking && currentTime > this.#progress.position) this.#progress.time = performance.now();
@@ -142,7 +157,8 @@ export class HlsFallback {
     return this.#playlist.hasAdvanced ? 'playing' : 'connecting';
   }
 
-  #startPlayback() {
+  // It starts at the media segment `sequenceNumber` if the playlist has that.
+  #startPlayback(sequenceNumber) {
     if (!window.Hls || this.#listeners.signal.aborted) return;
     this.#hls?.destroy();
     this.#isActive = true;
@@ -150,13 +166,20 @@ export class HlsFallback {
     this.#pauseTime = Infinity;
     this.#trackNames = null;
     this.#haveTracksChanged = false;
+    this.#nextSequenceNumber = undefined;
     if (Hls.isSupported()) {
       this.#hls = new Hls(HLS_CONFIG);
-      this.#adapter.installLoader(this.#hls);
+      correctMpegAudioTimestamps(this.#hls);
+      this.#adapter.installLoader(this.#hls, (number) => this.#handleTrackChange(number));
+      this.#hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels: [{ details }] }) => {
+        const fragment = details?.fragments.find(({ sn }) => sn === sequenceNumber);
+        if (fragment) details.startTimeOffset = fragment.start;
+      });
       this.#hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
         const names = ['audio', 'video'].filter((name) => tracks[name]);
         this.#trackNames ??= names;
-        this.#haveTracksChanged ||= names.join() !== this.#trackNames.join();
+        this.#haveTracksChanged ||= names.join() !== this.#trackNames.join(); // A track of the PMT can lack media.
+        if (this.#haveTracksChanged) this.#handleTrackChange(this.#adapter.restartSequenceNumber);
       });
       this.#hls.on(Hls.Events.ERROR, (_, error) => (this.#isActive &&= !error.fatal));
       this.#hls.loadSource(this.#url);

@@ -2,6 +2,7 @@
 
 const PACKET_SIZE = 188;
 const MPEG_AUDIO_TYPES = [0x03, 0x04];
+const AAC_TYPE = 0x0F;
 const H264_TYPE = 0x1B;
 const EAC3_TYPE = 0x87;
 const UNKNOWN_TYPE = 0xFF;
@@ -55,6 +56,14 @@ export function hideUnplayableAudio(media, hidesLayer2) {
     }
   }
   return codecName;
+}
+
+// Returns a text that differs between media segments which need different source buffers, or '' if no PMT lists a track.
+export function describeTracks(media, distinguishesAudioCodecs) {
+  const types = [...listPmtEntries(collectUnitStarts(media))].map(([type]) => type);
+  const audioType = types.find((type) => type === AAC_TYPE || MPEG_AUDIO_TYPES.includes(type));
+  const audioName = distinguishesAudioCodecs && audioType === AAC_TYPE ? 'aac' : 'audio';
+  return (types.includes(H264_TYPE) ? 'video,' : '') + (audioType ? audioName : '');
 }
 
 // Returns undefined if `media` has no H.264.

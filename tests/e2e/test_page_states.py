@@ -51,6 +51,36 @@ def open_hls_fallback(site, browser, state="Live"):
     browser.wait_for_state(state)
 
 
+def write_media_segments(site, frame_counts, *audio_options):
+    """Cuts a clip without remuxing it, as an origin does. Returns the playlist."""
+    media = subprocess.check_output([
+        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:v",
+        "libx264", "-preset", "ultrafast", "-g", "51", *audio_options, "-f", "mpegts", "-"])
+    frame_offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
+    frame_offsets[0] = 0
+    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+    for index, (start, end) in enumerate(itertools.pairwise(itertools.accumulate([0, *frame_counts]))):
+        (site.directory / f"{index}.ts").write_bytes(media[frame_offsets[start]:frame_offsets[end]])
+        playlist += f"#EXTINF:{(end - start) / 25},\n{index}.ts\n"
+    return playlist
+
+
+def replace_playlist(site, playlist):
+    (site.directory / "next.m3u8").write_text(playlist)
+    (site.directory / "next.m3u8").replace(site.directory / "stream.m3u8")
+
+
+def play_fixed_playlist(site, browser, playlist):
+    """Changes a comment in `playlist` until the page takes it for live, and requests 0.ts."""
+    open_hls_fallback(site, browser, "No connection")
+
+    def change_playlist():
+        replace_playlist(site, f"{playlist}# {len(site.request_log)}\n")
+        return "/0.ts" in "".join(site.request_log)
+
+    wait_until(change_playlist, "a request for the first media segment")
+
+
 def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video(
         deployment, site, publisher, browser):
     site.write_config(deployment.get_seeder_addresses())
@@ -158,34 +188,38 @@ def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser)
 
 
 def test_hls_fallback_loads_what_follows_a_media_segment_of_one_frame(site, browser):
-    media = subprocess.check_output([
-        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:v",
-        "libx264", "-preset", "ultrafast", "-g", "51", "-c:a", "aac", "-b:a", "32k", "-f", "mpegts", "-"])
-    frame_offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
-    frame_offsets[0] = 0
-    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
-    for index, (start, end) in enumerate(itertools.pairwise(itertools.accumulate([0, *[50, 1] * 9]))):
-        (site.directory / f"{index}.ts").write_bytes(media[frame_offsets[start]:frame_offsets[end]])
-        playlist += f"#EXTINF:{(end - start) / 25},\n{index}.ts\n"
-    open_hls_fallback(site, browser, "No connection")
-
-    def change_playlist():
-        (site.directory / "next.m3u8").write_text(f"{playlist}# {len(site.request_log)}\n")
-        (site.directory / "next.m3u8").replace(site.directory / "stream.m3u8")
-        return "/0.ts" in "".join(site.request_log)
-
-    wait_until(change_playlist, "a request for the first media segment")
+    playlist = write_media_segments(site, [50, 1] * 9, "-c:a", "aac", "-b:a", "32k")
+    play_fixed_playlist(site, browser, playlist)
     wait_until(lambda: "/17.ts" in "".join(site.request_log), "a request for the last media segment", timeout_s=15)
 
 
-def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
-    encoder = start_hls_stream(site, long_sample_path, 0)
-    open_hls_fallback(site, browser)
-    encoder.kill()
-    encoder.wait()
-    start_hls_stream(site, long_sample_path, 0, "-an", "-hls_flags", "temp_file+append_list")
-    wait_until(lambda: browser.read_texts("#state") != ["Live"], "the end of the audio")
-    wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
+@pytest.mark.parametrize("audio_codecs", [
+    ("aac", "none"), ("none", "aac"), ("aac", "mp3"), ("mp3", "aac"), ("aac", "empty")], ids="-".join)
+def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, browser, audio_codecs):
+    audio_options = {"aac": ["-c:a", "aac"], "mp3": ["-c:a", "mp3"], "none": ["-an"],
+                     "empty": ["-bsf:a", "noise=drop=1"]}
+    # The playlist does not advance, so the page's periodic checks would never restart the playback.
+    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+    for numbers, codec, width in zip(([0, 1, 2], [3, 4, 5]), audio_codecs, (128, 160)):
+        subprocess.run([
+            *FFMPEG, "-f", "lavfi", "-i", f"testsrc2=size={width}x72", "-f", "lavfi", "-i", "sine", "-t", "6", "-c:v",
+            "libx264", "-preset", "ultrafast", "-g", "50", *audio_options[codec], "-start_number",
+            str(numbers[0]), "-hls_segment_filename", "%d.ts", "unused.m3u8"], cwd=site.directory, check=True)
+        playlist += "#EXT-X-DISCONTINUITY\n" + "".join(f"#EXTINF:2,\n{number}.ts\n" for number in numbers)
+    play_fixed_playlist(site, browser, playlist)
+    wait_until(lambda: browser.read_video_property("videoWidth") == 160, "the second encoder's picture")
+    wait_until(lambda: browser.read_video_property("currentTime") > 9, "3 s of its playback")
+    assert browser.read_video_property("played.start(0)") == pytest.approx(6, abs=0.2)
+    assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == (audio_codecs[1] in ("aac", "mp3"))
+
+
+def test_hls_fallback_buffers_mp3_without_holes(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-c:a", "mp3", "-b:a", "32k")
+    play_fixed_playlist(site, browser, "".join(playlist.partition("3.ts\n")[:2]))
+    wait_until(lambda: browser.read_video_property("currentTime") > 1, "1 s of playback")
+    replace_playlist(site, playlist)
+    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 17, "one buffered range", timeout_s=15)
+    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
 
 
 def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):
