@@ -1,5 +1,6 @@
 // What the seeders' counters say about the audience.
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "seeder/seeder.h"
 #include "sim/simulation_fixture.h"
@@ -114,6 +115,18 @@ TEST_F(AudienceMetricsTest, CountsAReportThatIsSentAsItsConnectionFailsOnce) {
     EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
     EXPECT_EQ(sum_counters(&ServerStatistics::reported_skipped_count), count_events<SkippedEvent>(result));
   }
+}
+
+// Expected failure: a viewer that exits does not wait to repeat a lost report.
+TEST_F(AudienceMetricsTest, KnownIssueLostReportOfAnExitingViewerIsNotCounted) {
+  const SimulationResult result = simulate_pool(R"(
+    duration_s = 6
+    seeders = [{name = "edge", count = 5, upload_cap_mbps = 100}]
+    viewers = [{name = "home", count = 4, rtt_ms = 20}]
+    faults = [{at_s = 5.5, action = "partition", target = "home", count = "all"},
+              {at_s = 5.9, action = "stop", target = "home", count = "all"}])");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result)), "");
 }
 
 TEST_F(AudienceMetricsTest, CountsTheRetriesOfViewersThatAFullPoolRefuses) {

@@ -277,6 +277,12 @@ TEST_F(RevocationFileTest, KnownIssueTruncatedFileWithoutACheckpointPassesAsComp
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
 }
 
+// Expected failure: these are also the bytes of an interrupted write.
+TEST_F(SavedRevocationFileTest, KnownIssueTruncationBeyondAnOlderCheckpointPassesAsComplete) {
+  write_file((text_ + format_line(4) + '\n').substr(0, text_.size() + 200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = load_token_ids(), UserError), "throws nothing");
+}
+
 TEST_F(SavedRevocationFileTest, AcceptsALaterInterruptedWrite) {
   for (const std::string& ending :
        {format_line(4).substr(0, 200), std::string(4096, '\0'), std::string(804, '\0') + "\n0123"}) {
