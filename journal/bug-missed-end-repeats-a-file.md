@@ -10,7 +10,6 @@ no resume point precedes it. A publisher that was cut off before the first commi
 any ended stream that began with or after that.
 
 **Cost.** Commits name only the latest end. After two further streams, the first is taken to have had the whole file. A pipe
-stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused. A publisher whose
-first contact follows the end counts as started after it.
+stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused.
 
 **Tests.** `SuccessionTest.PublisherThatMissesTheEndOfItsFileRepeatsNothing` and `PublisherThatMissesAllCommitsOfItsFileRepeatsNothing`.

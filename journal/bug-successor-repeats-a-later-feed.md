@@ -31,3 +31,6 @@ separate two encoders with the same settings, which a backup usually has.
 **Tests.** `SuccessionTest.NewPublisherOnALaterFeedRepeatsNothing`, `ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished`,
 `GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps`, `RandomPublishersOfOneSourcePlayOrReportEachFrameOnce`, and
 `TakeoverTest.SegmentWithoutAFrameCausesNoGap`.
+
+The converse is open for the same reason. A copy that lags by more than the stream's whole length passes for a restarted encoder, so seed
+2594 of the property test reports a gap of 2 s as 6.7 s (`SuccessionTest.KnownIssueRestartOnACopyThatLagsByTheWholeStreamOverstatesTheGap`).

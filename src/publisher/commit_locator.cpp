@@ -28,9 +28,9 @@ void CommitLocator::add_commit(const Commit& commit, std::optional<Location> loc
   if (records_.size() > kMaxRecordCount) records_.erase(records_.begin());
 }
 
-void CommitLocator::confirm_newest_commit(SegmentNumber highest_epoch) {
+void CommitLocator::confirm_newest_commit(SegmentNumber highest_epoch, bool follows_process_start) {
   const Commit* commit = get_newest_commit();
-  if (commit != nullptr && !commit->flags.is_end_of_stream) {
+  if (commit != nullptr && (!commit->flags.is_end_of_stream || follows_process_start)) {
     joined_timeline_ = std::min(joined_timeline_, commit->descriptor.timeline);
   } else if (highest_epoch > (commit != nullptr ? commit->descriptor.epoch : 0)) {
     joined_timeline_ = std::min(joined_timeline_, highest_epoch);  // Its first commit is yet to come.

@@ -39,7 +39,8 @@ class CommitLocator {
   // Earlier commits are no longer searched for.
   void ignore_commits_before(SegmentNumber segment) { first_searched_segment_ = segment; }
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
-  void confirm_newest_commit(SegmentNumber highest_epoch);
+  // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
+  void confirm_newest_commit(SegmentNumber highest_epoch, bool follows_process_start);
   // Forgets all comparisons. Call it when the buffer has been cleared.
   void clear_locations();
 
@@ -65,7 +66,8 @@ class CommitLocator {
   [[nodiscard]] std::optional<Duration> compute_input_lead() const;
   // Whether no segment has been compared yet, and the timestamps put the input ahead of the stream like a copy.
   [[nodiscard]] bool may_be_earlier_copy() const;
-  // Whether the newest commit's stream, or an earlier one, was confirmed before its end. Requires a commit.
+  // Whether the newest commit's stream, or an earlier one, was running after this publisher had started. Requires a
+  // commit.
   [[nodiscard]] bool has_joined_stream() const { return get_newest_commit()->descriptor.timeline >= joined_timeline_; }
   // An input that begins after the end of a stream is the next stream, whatever its bytes. Requires a commit.
   [[nodiscard]] bool follows_ended_stream() const;

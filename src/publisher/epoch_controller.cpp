@@ -127,12 +127,12 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now))) return true;
   if (is_named(kEndOfInputFlag) && input.has_further_media) return true;
   // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
-  // precede the standby nor displace it while the seeders still report the new epoch as idle.
+  // precede the standby nor displace it while the seeders still report the new epoch as idle. Nor must a later copy.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;
   if (is_reported(PublisherActivity::kIdle)) {
     if (has_awaited_primary(now)) return false;
     // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
-    const TimePoint start_time = input.has_ended || has_little_input
+    const TimePoint start_time = input.has_ended || has_little_input || input.is_behind_stream
                                      ? sole_input_start_time_
                                      : std::min(sole_input_start_time_, input.resume_time);
     return sole_input_start_time_ != kNever &&
@@ -147,7 +147,8 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
   if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
-  const bool is_takeover_costly = !input.has_same_feed || now - step_down_time_ < kMinEarlyTakeoverInterval;
+  const bool is_takeover_costly =
+      !input.has_same_feed || input.is_behind_stream || now - step_down_time_ < kMinEarlyTakeoverInterval;
   if (now - other_active_time_ < kLearningDelay * (has_little_input ? 2 : is_takeover_costly ? 1 : 0)) return false;
   // Seeders that have just started or returned may yet report one.
   const int informed_count = registry_.count_voters_live_since(now - kLearningDelay);

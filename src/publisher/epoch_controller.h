@@ -25,6 +25,7 @@ struct InputState {
   bool can_pause = false;          // It is a file.
   bool has_ended = false;
   bool has_same_feed = false;         // It contains published segments.
+  bool is_behind_stream = false;      // It is the same feed, and has yet to reach the end of the newest one.
   bool has_further_media = false;     // It continues after the newest one.
   bool can_continue_stream = false;   // It is the same feed, and the stream's next byte can still meet its deadline.
   SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.

@@ -108,7 +108,7 @@ void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
   });
   own_commits_.push_back(commit);
   follower_.record_own_timeline(timeline_, position_offset_);
-  coverage_.record_commit(commit.descriptor.segment, location.end_offset - commit.media_size, location.end_offset,
+  coverage_.record_commit(commit.descriptor, location.end_offset - commit.media_size, location.end_offset,
                           now - location.ingest_time > config_.max_segment_age);
   delivery_monitor_.record_commit(now, commit, location.offer_time, std::exchange(is_next_commit_late_, false));
   predecessor_ = make_predecessor(now, commit, std::nullopt);

@@ -23,6 +23,8 @@ constexpr Duration kShortageWarningDelay = 1s;
 constexpr Duration kWarningInterval = 10s;
 constexpr Duration kMaxFeedDelay = 250ms;  // From the end of a segment. Then it measures its uplink.
 constexpr Duration kBacklogDuration = 2s;  // After a takeover.
+// A commit seems younger by a heartbeat's delay, which must not suppress a replay that starts right after an end.
+constexpr Duration kMaxCommitAgeError = 1s;
 
 // Counts IP bytes. The pipeline of a standby has had no segment, and knows only a default rate.
 std::optional<DataRate> compute_input_rate(const InputBuffer& buffer) {
@@ -102,6 +104,7 @@ void Publisher::receive_datagram(TimePoint now, const Datagram& datagram) {
 
 void Publisher::process_timeouts(TimePoint now) {
   if (now >= next_update_time_) {
+    start_time_ = std::min(start_time_, now);
     next_update_time_ = now + kUpdateInterval;
     if (epoch_controller_.is_on_standby()) standby_time_ = now;
     registry_.update_registrations(now, pipeline_.get_peak_stream_rate(), now - standby_time_ < kBacklogDuration);
@@ -271,7 +274,8 @@ void Publisher::update_epoch(TimePoint now) {
   // A file or pipe is there from the start of the process, although it is read only later.
   const auto confirm_commit = [&] {
     if (input_config_.can_pause_input || (input_config_.is_input_finite && !is_ready()))
-      sequencer_.get_locator().confirm_newest_commit(epoch_controller_.get_highest_epoch());
+      sequencer_.get_locator().confirm_newest_commit(epoch_controller_.get_highest_epoch(),
+                                                     has_started_before_newest_commit());
   };
   if (registry_.get_live_count() >= kMinHolderCount) confirm_commit();
   sequencer_.locate_commits();
@@ -302,6 +306,14 @@ void Publisher::update_epoch(TimePoint now) {
         LogEvent{LogEvent::Level::kInfo,
                  "on standby: keeping the latest input, to continue the stream if the active publisher fails"});
   }
+}
+
+bool Publisher::has_started_before_newest_commit() const {
+  const std::optional<Duration> clock_offset = epoch_controller_.estimate_commit_clock_offset();
+  if (!clock_offset) return false;
+  const Commit& commit = epoch_controller_.get_newest_commit().value();
+  const TimePoint ingest_time{commit.descriptor.ingest_time.time_since_epoch() - *clock_offset};
+  return start_time_ < ingest_time + commit.ingest_duration - kMaxCommitAgeError;
 }
 
 void Publisher::update_mirror(TimePoint now) {

@@ -102,6 +102,7 @@ class Publisher : public Node {
   void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
+  [[nodiscard]] bool has_started_before_newest_commit() const;
   void update_mirror(TimePoint now);
   void update_content(TimePoint now);
   void report_seeder_shortage(TimePoint now);
@@ -135,6 +136,7 @@ class Publisher : public Node {
   SegmentWindow served_own_window_;
   SegmentWindow served_mirror_window_;
 
+  TimePoint start_time_ = kNever;
   TimePoint next_update_time_ = kDistantPast;
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.

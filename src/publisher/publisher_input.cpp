@@ -72,6 +72,7 @@ ReadRequest Publisher::get_read_request(TimePoint now) const {
 void Publisher::update_input_state(TimePoint now) {
   const CommitLocator& locator = sequencer_.get_locator();
   input_.has_same_feed = locator.has_same_feed();
+  input_.is_behind_stream = input_.has_same_feed && !locator.has_reached_stream();
   input_.can_continue_stream =
       input_.has_same_feed && sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.

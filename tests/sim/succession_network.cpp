@@ -246,4 +246,15 @@ class SuccessionNetwork {
 
 SuccessionResult simulate_succession(const SuccessionPlan& plan) { return SuccessionNetwork(plan).run_plan(); }
 
+Duration sum_played_duration(const SuccessionResult& result, std::uint32_t encoder) {
+  return kFrameDuration *
+         std::ranges::count(result.played_frames, encoder, [](const auto& each) { return each.frame.encoder; });
+}
+
+Duration sum_published_duration(const SuccessionResult& result) {
+  Duration duration{};
+  for (const Commit& commit : result.commits) duration += commit.duration;
+  return duration;
+}
+
 }  // namespace braidcast

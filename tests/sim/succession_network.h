@@ -68,5 +68,7 @@ struct SuccessionResult {
 };
 
 SuccessionResult simulate_succession(const SuccessionPlan& plan);
+Duration sum_played_duration(const SuccessionResult& result, std::uint32_t encoder);
+Duration sum_published_duration(const SuccessionResult& result);
 
 }  // namespace braidcast

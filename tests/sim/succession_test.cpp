@@ -53,17 +53,6 @@ void expect_clean_end(const SuccessionResult& result, std::size_t exit_count) {
   for (const auto& [index, exit] : result.exits) EXPECT_EQ(exit.error, "") << result.log;
 }
 
-Duration sum_played_duration(const SuccessionResult& result, std::uint32_t encoder) {
-  return kFrameDuration *
-         std::ranges::count(result.played_frames, encoder, [](const auto& each) { return each.frame.encoder; });
-}
-
-Duration sum_published_duration(const SuccessionResult& result) {
-  Duration duration{};
-  for (const Commit& commit : result.commits) duration += commit.duration;
-  return duration;
-}
-
 TEST(SuccessionTest, LateStandbyOnTheSameFileRepeatsNothing) {
   const SuccessionResult result =
       simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 50s},
@@ -223,6 +212,15 @@ TEST(SuccessionTest, NewPublisherOnALaterFeedRepeatsNothing) {
   for (const Duration lag : {1200ms, 3000ms, 9000ms}) {
     expect_whole_source(
         simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
+  }
+}
+
+TEST(SuccessionTest, LaterCopyDoesNotDisplaceAStandbyThatHasTheNextByte) {
+  for (const Duration start_time : {0ms, 10ms, 20ms, 30ms, 40ms}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kill_time = 8100ms}, {.is_standby = true}, {.start_time = start_time, .lag = 4600ms, .is_standby = true}},
+         11s});
+    EXPECT_EQ(sum_published_duration(result), 10s) << result.log;
   }
 }
 
@@ -584,6 +582,12 @@ TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservat
 TEST(SuccessionTest, KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap) {
   const SuccessionResult result =
       simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
+}
+
+// Expected failure: the copy's clock was at 0 after the failure, like that of a restarted encoder.
+TEST(SuccessionTest, KnownIssueRestartOnACopyThatLagsByTheWholeStreamOverstatesTheGap) {
+  const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
 }
 
