@@ -19,7 +19,8 @@ shedding too, five did.
 
 ## Still open on a shared core
 
-On otherwise idle cores, the script counted 49 late skips at 88%, most of them 10 to 12 s after the trigger, and 2 at 84%. With `--loss` it
+On otherwise idle cores at 82 to 91%, the script failed in all 15 valid runs. It counted 2 to 119 late skips with about 550 viewers.
+When the host was faster and carried about 1,050, it counted 16 to 956, the last of them 7 to 17 s after the trigger. With `--loss` it
 counted no skip at all. In simulated traces at 87%, the last viewers collect partial grants and refusals until 4 s after the CPU has returned,
 or hold grants and still skip; new sessions are served after the others' backlog.
 
