@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/key_files.h"
+#include "common/error.h"
 #include "common/file_descriptor.h"
 #include "runtime/log.h"
 #include "runtime/output_check.h"
@@ -44,9 +45,13 @@ int generate_keys(const std::filesystem::path& directory) {
                                  std::filesystem::perm_options::remove, error);
   }
   if (error) throw_file_error(error.value(), "cannot create directory " + directory.string());
-  // The files of a concurrent run are incomplete too. Without the lock, the first of them still excludes a second run.
+  // The files of a concurrent run are incomplete too. Where flock is unavailable, O_EXCL excludes a second run.
   const FileDescriptor lock(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (lock.is_open() && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) remove_incomplete_keys(directory);
+  if (lock.is_open() && flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
+    remove_incomplete_keys(directory);
+  } else if (errno == EWOULDBLOCK) {
+    throw UserError("{} is locked by another process; expected one keygen at a time", directory.string());
+  }
   create_secret_files(derive_key_files(directory, PublisherKey{generate_secret()}), directory / kKeyName);
   log_info("wrote publisher.key, seeder.key, issuer.key and viewer.token to {}", directory.string());
   return kExitSuccess;

@@ -100,6 +100,14 @@ def test_keygen_keeps_the_files_of_a_concurrent_run(tmp_path):
     assert (result.returncode, read_files(tmp_path)) == (2, old_files)
 
 
+def test_keygen_creates_no_file_while_a_concurrent_run_holds_the_lock(tmp_path):
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
+    result = run_braidcast("keygen", tmp_path)
+    os.close(descriptor)
+    assert (result.returncode, os.listdir(tmp_path)) == (2, [])
+
+
 def test_keygen_under_nohup_ignores_a_hangup(tmp_path):
     assert run_with_signal_at_first_file(tmp_path, signal.SIGHUP, "keygen", tmp_path, handler=signal.SIG_IGN) == 0
     assert sorted(os.listdir(tmp_path)) == KEY_NAMES
