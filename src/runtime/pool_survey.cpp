@@ -13,6 +13,8 @@ constexpr int kMaxBatchSize = 50;
 constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
 // Each seeder dates its own copy, so an older segment may have left the window of a healthy one.
 constexpr Duration kMaxComparedAge = 28s;
+// The last segment before an encoder stop can be little more than its keyframe, which far exceeds the mean rate.
+constexpr Duration kMinKeyframeSampleDuration = 500ms;
 // More in a row are no random loss.
 constexpr int kMaxUnansweredCount = 7;
 
@@ -58,7 +60,9 @@ DataRate PoolSurvey::compute_media_rate() const {
     size += DataSize{commit.media_size};
     duration += commit.duration;
   }
-  return duration > Duration{} ? size / duration : DataRate{};
+  if (duration == Duration{}) return {};
+  const bool has_keyframe = commits_.begin()->second.flags.starts_with_keyframe;
+  return size / (has_keyframe ? std::max(duration, kMinKeyframeSampleDuration) : duration);
 }
 
 void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {

@@ -35,6 +35,15 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
     return survey_.get_seeders();
   }
 
+  void survey_single_frame(bool is_keyframe) {
+    Commit& commit = seeder_.segment.commit;
+    commit.duration = 40ms;
+    commit.flags.starts_with_keyframe = is_keyframe;
+    sign_record(commit, derive_signer(kPublisherKey));
+    seeder_.add_commit();
+    run_survey();
+  }
+
   [[nodiscard]] DataRate compute_media_rate() const { return survey_.compute_media_rate(); }
 
   ServerHarness seeder_{/*cap_mbps=*/10};
@@ -84,6 +93,16 @@ TEST_F(PoolSurveyTest, MediaRateExcludesTheWaitForAStoppedEncoder) {
   seeder_.add_commit();
   run_survey();
   EXPECT_EQ(compute_media_rate(), DataSize{commit.media_size} / commit.duration);
+}
+
+TEST_F(PoolSurveyTest, MediaRateIsNotThatOfASingleKeyframe) {
+  survey_single_frame(/*is_keyframe=*/true);
+  EXPECT_EQ(compute_media_rate(), DataSize{seeder_.segment.commit.media_size} / 500ms);
+}
+
+TEST_F(PoolSurveyTest, MediaRateOfAShortSegmentWithoutAKeyframeUsesItsDuration) {
+  survey_single_frame(/*is_keyframe=*/false);
+  EXPECT_EQ(compute_media_rate(), DataSize{seeder_.segment.commit.media_size} / 40ms);
 }
 
 TEST_F(PoolSurveyTest, EmptySeederLagsOnlyUntilTheNewestSegmentIsAboutToExpire) {
