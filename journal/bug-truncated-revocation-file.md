@@ -24,10 +24,19 @@ A truncated file without its checkpoint passed too. A server now creates the che
 newlines, which version 0.2.0 also reads. Such a file is refused if it ends within a line and has no checkpoint. The cost: so
 is an intact backup of the file alone that ends with an interrupted write, and the error says how to accept it.
 
+An independent test of that version found two more bugs:
+
+- A backup to a full volume left a truncated file and an empty checkpoint, which passed
+  (`empty_checkpoint_hides_truncated_backup`). A checkpoint now needs a count. A new one holds 0, which costs one sync.
+- Another server's intact backup with a rewritten line was refused at its second restoration, because the line had been
+  recorded with the current count (`intact_backup_is_refused_at_second_restoration`). A line that is already rewritten when it
+  is first read now requires only the revocations up to its rewrite. As at the server that wrote it, a later cut that
+  leaves a line of exactly that size passes.
+
 **No fix exists** for a file that version 0.2.0 created and that has no checkpoint. Cut within a line, it has exactly the
 bytes that an interrupted write of that version leaves, and those files must open
 (`KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete`). The same holds beside a checkpoint that is older than the
 cut. Replacing the file atomically, with a count in it, would help only new files, and would let one of two processes that
 share it drop the other's confirmed line.
 
-**Test.** `SavedRevocationFileTest` and `RevocationFileTest.RefusesATruncatedFileWithoutItsCheckpoint`.
+**Test.** `SavedRevocationFileTest` and `RevocationFileTest.RefusesATruncatedFile*`.

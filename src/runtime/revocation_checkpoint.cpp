@@ -31,8 +31,17 @@ RevocationCheckpoint read_checkpoint(const std::filesystem::path& revocation_pat
   return checkpoint;
 }
 
+bool has_checkpoint(const std::filesystem::path& revocation_path) {
+  std::size_t revocation_count = 0;
+  return static_cast<bool>(std::ifstream(get_checkpoint_path(revocation_path)) >> revocation_count);
+}
+
 void create_checkpoint(const std::filesystem::path& revocation_path) {
-  open_checkpoint(get_checkpoint_path(revocation_path));
+  if (has_checkpoint(revocation_path)) return;
+  constexpr std::string_view kText = "0 end\n";
+  const FileDescriptor file = open_checkpoint(get_checkpoint_path(revocation_path));
+  // It must survive a power loss that interrupts the first write of the revocation file.
+  if (file.is_open() && write(file.get(), kText.data(), kText.size()) > 0) fdatasync(file.get());
 }
 
 void write_checkpoint(const std::filesystem::path& revocation_path, const RevocationCheckpoint& checkpoint) {

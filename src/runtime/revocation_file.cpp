@@ -50,10 +50,10 @@ void require_whole_lines(const std::filesystem::path& path, std::multimap<std::s
 void require_checkpoint(const std::filesystem::path& path) {
   std::string start(kFileStart.size(), '\0');
   std::ifstream(path).read(start.data(), std::ssize(start));
-  if (start != kFileStart || exists(get_checkpoint_path(path))) return;
+  if (start != kFileStart || has_checkpoint(path)) return;
   throw UserError(
       "--state-directory: {} ends within a line and has no checkpoint, so it may be cut off, and revoked tokens could "
-      "play; restore the file, remove it if another server has an intact one, or create an empty {} if it is an intact "
+      "play; restore the file, remove it if another server has an intact one, or write 0 to {} if it is an intact "
       "backup",
       path.string(), get_checkpoint_path(path).string());
 }
@@ -68,7 +68,7 @@ void require_earlier_copy(const std::filesystem::path& path, const RevocationChe
   if (std::ranges::all_of(incomplete_lines, is_interrupted_write)) return;
   throw UserError(
       "--state-directory: {} is cut off or damaged, so revoked tokens could play; it has {} of the {} revocations "
-      "that {} records; restore the file, remove it if another server has an intact one, or empty the checkpoint "
+      "that {} records; restore the file, remove it if another server has an intact one, or write 0 to the checkpoint "
       "if it is an intact backup",
       path.string(), revocation_count, checkpoint.revocation_count, get_checkpoint_path(path).string());
 }
@@ -199,14 +199,17 @@ bool RevocationFile::complete_file() {
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
     absl::flat_hash_set<std::size_t> unknown_hashes;
     std::ptrdiff_t inner_marker_count = 0;
+    std::string new_incomplete_line;
     read_revocation_lines(path_, has_grown ? durable_version_.size : 0, [&](const std::string& line) {
       line_hashes.insert(std::hash<std::string>{}(line));
       if (line.find('\0') != std::string::npos) repair_markers.push_back(format_repair_marker(line));
+      const std::string previous_line = std::exchange(new_incomplete_line, {});
       if (has_whole_line_size(line)) {
         unknown_hashes.insert(std::hash<std::string>{}(line));
         inner_marker_count = std::ssize(repair_markers);
-      } else {
-        incomplete_line_sizes_.insert(line.size());
+        if (is_start_of_line(previous_line, line)) max_required_counts_[previous_line.size()] = unknown_hashes.size();
+      } else if (max_required_counts_.try_emplace(line.size(), SIZE_MAX).second) {
+        new_incomplete_line = line;
       }
     });
     for (const Entry& entry : entries_) unknown_hashes.erase(entry.line_hash);
@@ -254,8 +257,8 @@ bool RevocationFile::complete_file() {
   durable_version_ = written_version;
   durable_count_ = entries_.size();
   RevocationCheckpoint checkpoint = read_checkpoint(path_);
-  for (const std::size_t size : incomplete_line_sizes_)
-    checkpoint.required_counts.try_emplace(size, checkpoint.revocation_count);
+  for (const auto& [size, max_count] : max_required_counts_)
+    checkpoint.required_counts.try_emplace(size, std::min(max_count, checkpoint.revocation_count));
   checkpoint.revocation_count = std::max(checkpoint.revocation_count, durable_count_);
   write_checkpoint(path_, checkpoint);
   return true;

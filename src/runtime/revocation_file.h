@@ -2,7 +2,7 @@
 
 #include <condition_variable>
 #include <filesystem>
-#include <set>
+#include <map>
 #include <thread>
 
 #include "serve/revocation_log.h"
@@ -55,7 +55,9 @@ class RevocationFile final : public RevocationStorage {
   std::vector<Entry> entries_;
   std::size_t durable_count_ = 0;  // The first entries, which are in `durable_version_`.
   FileVersion durable_version_;
-  std::set<std::size_t> incomplete_line_sizes_;
+  // By the size of each incomplete line. If it was already rewritten when first read, the revocations up to its
+  // rewrite.
+  std::map<std::size_t, std::size_t> max_required_counts_;
   std::optional<FileVersion> unverified_version_;  // It was synced with all entries, but not yet read back.
   std::jthread thread_;
 };

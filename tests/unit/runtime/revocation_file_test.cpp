@@ -254,6 +254,39 @@ TEST_F(SavedRevocationFileTest, RefusesATruncatedBackupThatAServerCompletedInPar
   EXPECT_THROW(std::ignore = load_token_ids(), UserError);
 }
 
+TEST_F(SavedRevocationFileTest, AcceptsABackupWithARewrittenLineAtItsSecondRestoration) {
+  const std::string truncated_backup = format_line(1) + '\n' + format_line(2).substr(0, 250);
+  const std::string backup = truncated_backup + '\n' + format_line(2) + '\n';
+  {
+    RevocationFile file(directory_, key_);
+    EXPECT_EQ(file.load_revocations().size(), 3);
+    wait_for_sync(file);
+    std::ofstream(directory_ / "backup") << backup;
+    rename(directory_ / "backup", path_);
+    wait_for_sync(file);
+  }
+  write_file(truncated_backup);
+  EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+  write_file(backup);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
+}
+
+// A copy of the state directory to a full volume leaves both.
+TEST_F(RevocationFileTest, RefusesATruncatedFileWithAnEmptyCheckpoint) {
+  {
+    RevocationFile file(directory_, key_);
+    for (const std::uint64_t token_id : expected_ids_) save_token(file, token_id);
+  }
+  resize_file(path_, file_size(path_) - 100);
+  resize_file(get_checkpoint_path(path_), 0);
+  for (const std::size_t zero_count : {0, 6}) {
+    resize_file(get_checkpoint_path(path_), zero_count);
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError) << zero_count << " zeros";
+  }
+  std::ofstream(get_checkpoint_path(path_)) << "0\n";  // The override that the error names.
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
+}
+
 TEST_F(RevocationFileTest, RefusesATruncatedFileWithoutItsCheckpoint) {
   {
     RevocationFile file(directory_, key_);
