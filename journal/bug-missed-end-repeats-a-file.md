@@ -9,7 +9,7 @@ stream had begun, and viewers got up to 10 s twice.
 no resume point precedes it. A publisher that was cut off before the first commit knows only the epoch, so it searches its file for
 any ended stream that began with or after that.
 
-**Cost.** Commits name only the latest end. After two further streams, the first is taken to have had the whole file. A pipe
+**Cost.** Commits name only the latest end. [A later fix](bug-fallback-discards-the-rest-of-a-file.md) limits the omission. A pipe
 stays a live feed, for which a position on an ended timeline proves nothing, because the feed may have paused.
 
 **Tests.** `SuccessionTest.PublisherThatMissesTheEndOfItsFileRepeatsNothing` and `PublisherThatMissesAllCommitsOfItsFileRepeatsNothing`.

@@ -41,6 +41,8 @@ class CommitLocator {
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
   // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
   void confirm_newest_commit(SegmentNumber highest_epoch, bool follows_process_start);
+  // Reverts all confirmations, because the input did not exist yet.
+  void clear_confirmations() { joined_timeline_ = UINT64_MAX; }
   // Forgets all comparisons. Call it when the buffer has been cleared.
   void clear_locations();
 

@@ -15,7 +15,6 @@ constexpr Duration kMaxUnpacedDuration = 8s;
 constexpr InputOffset kMinSearchSize = 128 << 20;
 // Between two readers of one file, only segments without a frame shift the positions, by a millisecond each.
 constexpr Duration kMaxPositionError = 20ms;
-constexpr Duration kMaxFileDuration = Duration::max() / 2;
 
 bool is_same_offset(std::optional<Duration> first, std::optional<Duration> second) {
   return first && second && abs(*first - *second) < CommitLocator::kMaxOffsetError;
@@ -23,18 +22,21 @@ bool is_same_offset(std::optional<Duration> first, std::optional<Duration> secon
 
 }  // namespace
 
-void FileFollower::update_search() {
+void FileFollower::update_search(TimePoint now) {
   const Commit* commit = locator_.get_newest_commit();
   if (commit == nullptr || needs_restart_ || has_input_ended_ || buffer_.get_segments().empty()) return;
   const SegmentNumber timeline = commit->descriptor.timeline;
   if (timeline_ != timeline && locator_.find_anchor(timeline) == nullptr) {
-    record_missed_end(commit->history);
+    // A search that is under way has read beyond the point to which the file returns.
+    if (state_ == State::kFollowing || !is_seeking()) search_start_position_ = buffer_.get_finished_position();
+    record_missed_end(now, commit->history);
     state_ = State::kUnrelated;
     position_offset_.reset();
     // After the end of a stream, the same file is the next stream.
     if (!commit->flags.is_end_of_stream || locator_.has_joined_stream()) begin_search();
   }
   timeline_ = timeline;
+  check_ended_position();
   if (state_ == State::kSearchingByTimestamp) update_timestamp_offset();
   locator_.set_required_offset(position_offset_);
   if (needs_restart_ || !position_offset_) return;
@@ -51,15 +53,31 @@ void FileFollower::update_search() {
   }
 }
 
-void FileFollower::record_missed_end(const StreamHistory& history) {
+void FileFollower::record_missed_end(TimePoint now, const StreamHistory& history) {
   if (state_ != State::kFollowing || history.ended_timeline < timeline_) return;
-  // The history has only the latest end. An earlier stream is taken to have had the whole file.
-  ended_position_ =
-      history.ended_timeline == timeline_ ? history.ended_position - position_offset_.value() : kMaxFileDuration;
+  const CommitLocator::Record* anchor = locator_.find_compared_record(timeline_.value());
+  if (anchor == nullptr || !anchor->location) return;
+  matched_position_ = anchor->commit.get_end_position() - position_offset_.value();
+  // The history has only the latest end. An earlier stream cannot have advanced faster than real time.
+  ended_position_ = history.ended_timeline == timeline_
+                        ? history.ended_position - position_offset_.value()
+                        : matched_position_.value() + (now - anchor->location.value().ingest_time);
+}
+
+// A successor on the same file would not have ended the stream before the end of the file.
+void FileFollower::check_ended_position() {
+  if (!matched_position_ || buffer_.get_finished_position() < ended_position_ + kMaxPositionError) return;
+  ended_position_ = std::exchange(matched_position_, std::nullopt).value();
+  needs_restart_ |= state_ == State::kUnrelated;
+}
+
+bool FileFollower::is_omission_unconfirmed() const {
+  return matched_position_ && buffer_.get_finished_position() < ended_position_ - kMaxPositionError;
 }
 
 void FileFollower::follow_match() {
   ended_position_ = 0s;
+  matched_position_.reset();
   // Input that was requested beyond the match would evict it from the buffer, or be published in a burst.
   needs_restart_ = state_ == State::kSearchingByTimestamp &&
                    read_ahead_position_ > get_target_position() + CommitLocator::kMaxOffsetError;
@@ -70,7 +88,6 @@ void FileFollower::begin_search() {
   state_ = State::kSearchingByPosition;
   position_offset_ = locator_.get_newest_commit()->history.input_origin;
   early_match_offset_.reset();
-  search_start_position_ = buffer_.get_finished_position();
   needs_restart_ = buffer_.get_begin_offset() > 0;
 }
 
@@ -114,7 +131,10 @@ bool FileFollower::has_search_failed() const {
 }
 
 void FileFollower::end_failed_search(const Commit& commit) {
-  if (state_ == State::kFollowing) return begin_search();
+  if (state_ == State::kFollowing) {
+    search_start_position_ = buffer_.get_finished_position();
+    return begin_search();
+  }
   needs_restart_ = true;
   if (state_ == State::kSearchingByPosition) {
     state_ = State::kSearchingByTimestamp;
@@ -123,19 +143,22 @@ void FileFollower::end_failed_search(const Commit& commit) {
   }
   position_offset_ = std::exchange(early_match_offset_, std::nullopt);
   state_ = position_offset_ ? State::kSeekingEarlyMatch : State::kUnrelated;
-  if (state_ == State::kUnrelated) locator_.ignore_commits_before(commit.descriptor.segment);
+  // The commits of an ended stream may yet confirm that it has the omitted part.
+  if (state_ == State::kUnrelated && !matched_position_) locator_.ignore_commits_before(commit.descriptor.segment);
 }
 
 void FileFollower::record_own_timeline(SegmentNumber timeline, Duration position_offset) {
   state_ = State::kFollowing;
   ended_position_ = 0s;
+  matched_position_.reset();
   timeline_ = timeline;
   position_offset_ = position_offset;
 }
 
 Duration FileFollower::get_target_position() const {
-  return position_offset_ ? locator_.get_newest_commit()->get_end_position() - *position_offset_
-                          : std::max(search_start_position_, ended_position_);
+  if (position_offset_) return locator_.get_newest_commit()->get_end_position() - *position_offset_;
+  // Only input beyond the ended stream shows that the file is longer.
+  return std::max(search_start_position_, ended_position_ + (matched_position_ ? 2 * kMaxPositionError : 0s));
 }
 
 bool FileFollower::is_before_target() const {

@@ -19,7 +19,7 @@ class FileFollower {
   FileFollower(const InputBuffer& buffer, CommitLocator& locator) : buffer_(buffer), locator_(locator) {}
 
   // Call it after each segment and each commit, while the file is not being published.
-  void update_search();
+  void update_search(TimePoint now);
   // This publisher has published a segment of the file.
   void record_own_timeline(SegmentNumber timeline, Duration position_offset);
   void record_restart() { needs_restart_ = false; }
@@ -31,6 +31,8 @@ class FileFollower {
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
   // The file up to this position belongs to a stream that has ended, and that another has followed.
   [[nodiscard]] Duration get_ended_position() const { return ended_position_; }
+  // At the end of the file: whether its rest is omitted, although the ended stream's length does not match.
+  [[nodiscard]] bool is_omission_unconfirmed() const;
 
  private:
   enum class State : std::uint8_t {
@@ -41,7 +43,8 @@ class FileFollower {
     kFollowing,
   };
 
-  void record_missed_end(const StreamHistory& history);
+  void record_missed_end(TimePoint now, const StreamHistory& history);
+  void check_ended_position();
   void begin_search();
   void update_timestamp_offset();
   // Returns whether the search ends at the offset of `anchor`.
@@ -63,6 +66,8 @@ class FileFollower {
   Duration search_start_position_{};            // An unrelated file returns there.
   Duration read_ahead_position_{};              // The search by timestamp has requested the file up to there.
   Duration ended_position_{};
+  // The end of the last match with the ended stream. Present while that stream may have had the whole file.
+  std::optional<Duration> matched_position_;
   bool needs_restart_ = false;
   bool has_input_ended_ = false;
 };

@@ -34,7 +34,7 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   ingest_time_ = kDistantPast;
   wait_start_time_ = kNever;
   primary_wait_start_time_ = wait_start_time;
-  locate_commits();
+  locate_commits(now);
   if (const Commit* own = find_own_predecessor(now);
       own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {
     predecessor_ = make_predecessor(now, *own, std::nullopt);
@@ -66,9 +66,9 @@ void InputSequencer::end_epoch() {
   delivery_monitor_.end_epoch();
 }
 
-void InputSequencer::locate_commits() {
+void InputSequencer::locate_commits(TimePoint now) {
   if (has_resumed()) return;
-  if (config_.can_pause_input) follower_.update_search();
+  if (config_.can_pause_input) follower_.update_search(now);
   locator_.locate_commits();
   coverage_.add_located_commits(locator_, buffer_.get_end_offset());
 }
@@ -77,6 +77,11 @@ void InputSequencer::restart_input() {
   buffer_.clear_segments();
   locator_.clear_locations();
   follower_.record_restart();
+}
+
+void InputSequencer::record_input_end() {
+  follower_.record_input_end();
+  if (follower_.is_omission_unconfirmed()) discard_input();
 }
 
 void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
@@ -161,7 +166,7 @@ Predecessor InputSequencer::make_predecessor(TimePoint now, const Commit& commit
 }
 
 bool InputSequencer::resume_stream(TimePoint now) {
-  locate_commits();
+  locate_commits(now);
   if (is_seeking()) return false;
   const std::optional<ResumePoint> point = find_resume_point(
       {buffer_, locator_, config_.can_pause_input, now, follower_.get_ended_position()}, predecessor_);

@@ -37,10 +37,10 @@ class InputSequencer {
   // media too. Null if there is none, or if that epoch's newest commit is such a one.
   [[nodiscard]] const Commit* find_own_predecessor(TimePoint now) const;
   // Compares the input with the commits of other publishers, unless it has resumed.
-  void locate_commits();
+  void locate_commits(TimePoint now);
   void restart_input();
   void record_input_start(TimePoint time) { start_time_ = time; }
-  void record_input_end() { follower_.record_input_end(); }
+  void record_input_end();
   void withdraw_stale_segments(TimePoint now);
   // Passes new input to the pipeline. The end of the stream waits for `may_end_stream`.
   void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);

@@ -110,6 +110,7 @@ void Publisher::process_timeouts(TimePoint now) {
     registry_.update_registrations(now, pipeline_.get_peak_stream_rate(), now - standby_time_ < kBacklogDuration);
     keep_connections(now);
     update_epoch(now);
+    if (ready_time_ == kNever && is_ready()) ready_time_ = now;
     update_mirror(now);
     pipeline_.evict_segments(now);
     check_progress(now);
@@ -278,7 +279,7 @@ void Publisher::update_epoch(TimePoint now) {
                                                      has_started_before_newest_commit());
   };
   if (registry_.get_live_count() >= kMinHolderCount) confirm_commit();
-  sequencer_.locate_commits();
+  sequencer_.locate_commits(now);
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
   if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
   update_input_state(now);

@@ -137,6 +137,7 @@ class Publisher : public Node {
   SegmentWindow served_mirror_window_;
 
   TimePoint start_time_ = kNever;
+  TimePoint ready_time_ = kNever;  // When is_ready first held.
   TimePoint next_update_time_ = kDistantPast;
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.

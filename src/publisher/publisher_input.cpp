@@ -27,7 +27,12 @@ void Publisher::record_held_input(TimePoint arrival_time) {
 }
 
 void Publisher::record_input_arrival(TimePoint arrival_time) {
-  if (input_.last_arrival_time == kDistantPast) segment_before_input_ = epoch_controller_.get_newest_commit_segment();
+  if (input_.last_arrival_time == kDistantPast) {
+    segment_before_input_ = epoch_controller_.get_newest_commit_segment();
+    // A pipe that was empty when it was first read begins only now.
+    if (!input_config_.can_pause_input && arrival_time - kMaxFeedOffset > ready_time_)
+      sequencer_.get_locator().clear_confirmations();
+  }
   input_.record_arrival(std::max(arrival_time, held_input_time_));
   sequencer_.record_input_start(input_.first_arrival_time);
 }
@@ -40,7 +45,7 @@ void Publisher::append_filler(TimePoint now, TimePoint ingest_time, ByteView pac
 void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp) {
   if (input_.has_ended) return;
   sequencer_.get_buffer().finish_segment(now, flags, duration, end_timestamp);
-  sequencer_.locate_commits();
+  sequencer_.locate_commits(now);
   // A file that is being searched is read again.
   input_.has_ended = flags.is_end_of_stream && !sequencer_.is_seeking();
   if (input_.has_ended) {
@@ -144,7 +149,7 @@ void Publisher::finish_if_done(TimePoint now) {
                            server_.get_statistics().burst_count,
                            input_.has_ended && sequencer_.get_discarded_size() > 0};
   if (!exit_condition_.check_exit(now, work)) return;
-  sequencer_.locate_commits();
+  sequencer_.locate_commits(now);
   FinishedEvent event;
   if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
     event.error = "the end of the stream could not be published";

@@ -123,7 +123,9 @@ std::optional<ResumePoint> find_cut_after_end(const ResumeContext& context, cons
                                               FeedRelation relation) {
   const Commit& commit = predecessor.commit;
   const TimePoint end_time = predecessor.ingest_time ? *predecessor.ingest_time + commit.duration : kDistantPast;
-  if (relation.kind != Kind::kDifferent) {
+  // Timestamps alone must not cost the first keyframe, since the next program may continue the ended one's clock.
+  if (relation.kind == Kind::kCopy ||
+      (relation.kind == Kind::kSameClock && !context.buffer.find_timestamped_segment()->flags.starts_with_keyframe)) {
     std::optional<ResumePoint> point = find_next_cut(context, predecessor, relation);
     // The feed itself continues, so it withdraws an end that few viewers have reached.
     if (point && !(point->is_contiguous && context.now < end_time + kMaxEndWithdrawalDelay)) point = {point->offset};

@@ -74,6 +74,54 @@ TEST(PublisherReturnTest, FirstContactAfterTheEndPublishesAnotherFileOrALaterRep
   EXPECT_EQ(sum_published_duration(simulate_late_contact({.kind = kFile, .start_time = 6s})), 12s);
 }
 
+// The primary is cut off after 3 s of its file. Another file of 5 s ends that stream, and two streams follow.
+SuccessionResult simulate_fallback(Duration input_duration, Duration reconnect_time) {
+  return simulate_succession({{{.kind = kFile,
+                                .start_time = -400ms,
+                                .disconnect_time = 3500ms,
+                                .reconnect_time = reconnect_time,
+                                .input_duration = input_duration},
+                               {.kind = kFile, .start_time = 4s, .input_duration = 5s, .encoder = 2},
+                               kNextStreamPublisher,
+                               {.kind = kFile, .start_time = 19s, .input_duration = 2s, .encoder = 2}},
+                              reconnect_time + input_duration + 2s});
+}
+
+TEST(PublisherReturnTest, FileContinuesIfTheEndedStreamWasTooShortForIt) {
+  for (const Duration reconnect_time : {17s, 23s}) {
+    SCOPED_TRACE(fmt::format("reconnect_time={}", reconnect_time / 1ms));
+    const SuccessionResult result = simulate_fallback(30s, reconnect_time);
+    EXPECT_EQ(result.commits.back().get_end_position(), 27s) << result.log;
+    EXPECT_EQ(result.exits.at(0).error, "");
+  }
+}
+
+TEST(PublisherReturnTest, OmissionOfAFileWithoutEvidenceIsAnError) {
+  EXPECT_THAT(simulate_fallback(12s, 23s).exits.at(0).error, testing::HasSubstr("lacks 42300 bytes"));
+}
+
+TEST(PublisherReturnTest, PipeThatIsEmptyUntilTheEndIsTheNextStream) {
+  for (const bool is_standby : {false, true}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kind = kPipe, .input_duration = 6s},
+          {.kind = kPipe, .start_time = 2s, .lag = 8s, .input_duration = 6s, .is_standby = is_standby}}});
+    EXPECT_EQ(sum_published_duration(result), 12s) << result.log;
+  }
+}
+
+TEST(PublisherReturnTest, NextPipeWithOverlappingTimestampsKeepsItsFirstKeyframe) {
+  for (const auto& [start_time, lag] : {std::pair(2000ms, 8000ms), {5600ms, 6200ms}}) {
+    const PublisherPlan next{.kind = kPipe,
+                             .start_time = start_time,
+                             .lag = lag,
+                             .input_duration = 6s,
+                             .encoder = 1,
+                             .timestamp_offset = 5960ms};
+    const SuccessionResult result = simulate_succession({{{.kind = kPipe, .input_duration = 6s}, next}});
+    EXPECT_EQ(sum_published_duration(result), 12s) << result.log;
+  }
+}
+
 // The primary is cut off before its first commit, and returns when the seeders have evicted the standby's stream.
 SuccessionResult simulate_missed_stream(std::uint32_t standby_encoder) {
   return simulate_succession({{{.kind = kFile, .start_time = -400ms, .disconnect_time = 600ms, .reconnect_time = 48s},

@@ -78,7 +78,8 @@ class ScriptedInput {
     const Duration position = std::exchange(segment_position_, std::nullopt).value();
     const Duration duration = position_ - position;
     const Duration clock_origin = position < plan_.timestamp_reset_position ? 0s : plan_.timestamp_reset_position;
-    const Duration timestamp = kFirstTimestamp + (position - clock_origin) % plan_.loop_duration + duration;
+    const Duration timestamp =
+        kFirstTimestamp + plan_.timestamp_offset + (position - clock_origin) % plan_.loop_duration + duration;
     publisher.finish_segment(
         now, {.starts_with_keyframe = position % keyframe_interval_ == 0s, .is_end_of_stream = has_ended()}, duration,
         static_cast<MediaTimestamp>(timestamp * 90 / 1ms));

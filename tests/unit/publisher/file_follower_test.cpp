@@ -29,7 +29,7 @@ int search_large_file(Duration input_origin) {
     buffer.append_media({}, Bytes(kSegmentSize, static_cast<std::uint8_t>(index)));
     buffer.finish_segment({}, {.is_end_of_stream = index + 1 == kSegmentCount}, 1s, compute_end_timestamp(index));
     ++index;
-    follower.update_search();
+    follower.update_search(TimePoint{});
     buffer.remove_old_segments();
     if (follower.get_read_request({}).needs_restart) {
       index = 0;
