@@ -16,3 +16,8 @@ discard the restart of any clip that the publisher has not yet seen twice.
 begins exactly at the reset, or near that of a known loop, has the bytes and times of a restart, and is played again.
 
 **Tests.** `RestartedEncoderTest` and `LoopedFeedTest.RestartIsNoCopyAlthoughItLacksItsStart`.
+
+**Open.** An independent test showed that cost on real processes (`loop_restart_without_first_datagram_is_discarded`): 4 s of the new
+run, which viewers had just played, were discarded without a report. No fix can serve both cases, since
+`RestartedEncoderTest.KnownIssueRepeatedClipThatLacksItsStartPassesForACopy` has the very datagrams of a late copy. The second fix
+stays, because the alternative plays a live feed's media twice.

@@ -198,6 +198,7 @@ bool EpochController::is_reported(PublisherActivity activity) const {
 }
 
 void EpochController::raise_epoch(SegmentNumber epoch) {
+  if (epoch > highest_epoch_) is_rival_stopped_ = false;
   highest_epoch_ = std::max(highest_epoch_, epoch);
   save_number(epoch);
 }

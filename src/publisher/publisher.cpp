@@ -137,8 +137,10 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     }
     keep_connections(now);
     if (registry_.is_stale(now, datagram.source, *heartbeat)) return;
-    // After a pause of this process, the commit is older than the heartbeat says.
-    if (auto& age = heartbeat->newest_commit_age) *age += now - std::min(datagram.arrival_time, now);
+    // After a pause of this process, the commit is older than the heartbeat says, and another epoch may have begun.
+    const Duration queue_delay = now - std::min(datagram.arrival_time, now);
+    if (auto& age = heartbeat->newest_commit_age) *age += queue_delay;
+    if (queue_delay > kFastHeartbeatInterval) heartbeat->is_epoch_stopped = false;
     const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
   } else if (const auto count = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {

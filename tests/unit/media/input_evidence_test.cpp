@@ -514,6 +514,13 @@ TEST_F(RestartedEncoderTest, SenderThatRepeatsTheSecondClipIsNoCopy) {
   EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
 }
 
+// Expected failure: these are the datagrams of a late copy in LateCopyThatStartsNearTheRestartRepeatsNothing.
+TEST_F(RestartedEncoderTest, KnownIssueRepeatedClipThatLacksItsStartPassesForACopy) {
+  const std::size_t source_size = join_datagrams(send_from_two_senders(7040ms)).size();
+  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(media_size, source_size), "media_size");
+}
+
 class LoopedFeedTest : public InputEvidenceTest {
  protected:
   // Returns the first `duration` of an endless loop of an 8 s clip.

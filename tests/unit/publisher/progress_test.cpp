@@ -47,6 +47,39 @@ TEST_F(ProgressTest, PassesAStoppedEpochAtOnce) {
   EXPECT_GT(send_heartbeat(0).clock.epoch, record.descriptor.epoch);
 }
 
+class StaleEpochReportTest : public PublisherTest {
+ protected:
+  StaleEpochReportTest() {
+    start_pool(3);
+    ingest_segment();
+    report_next_epoch();
+    seeders_[0].is_epoch_stopped = true;
+  }
+
+  void report_next_epoch() {
+    seeders_[0].epoch += 9'000'000;
+    sign_record(seeders_[0].epoch_record.emplace(EpochRecord{seeders_[0].epoch}), derive_signer(sample::kPublisherKey));
+    seeders_[0].is_epoch_stopped = false;
+    send_heartbeat(0);
+  }
+};
+
+TEST_F(StaleEpochReportTest, StoppedEpochDoesNotDisplaceItsSuccessor) {
+  send_heartbeat(0);
+  report_next_epoch();
+  advance_time(100ms);
+  EXPECT_EQ(get_epoch(), 0);
+}
+
+TEST_F(StaleEpochReportTest, ReportThatWaitedThroughAPauseIsIgnored) {
+  socket_delay_ = 2s;
+  send_heartbeat(0);
+  socket_delay_ = 0s;
+  seeders_[0].is_epoch_stopped = false;
+  advance_time(100ms);
+  EXPECT_EQ(get_epoch(), 0);
+}
+
 class SavedEpochTest : public PublisherTest {
  protected:
   static constexpr SegmentNumber kFutureEpoch = sample::kEpoch + 60'000'000;
