@@ -11,6 +11,8 @@ constexpr Duration kFinalGuard = 15ms;
 // Half of the longest supported round trip.
 constexpr Duration kMaxClockGain = 150ms;
 constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
+// How many times faster than real time a player is expected to read a burst.
+constexpr int kMinReadSpeedFactor = 10;
 // Jobs wait for one segment of a backlog, and move to the next before that one is due.
 constexpr std::size_t kBacklogSegmentCount = 2;
 constexpr Duration kMaxBacklogDuration = 30s;  // The error of a predicted number grows with the outage.
@@ -33,6 +35,20 @@ Duration compute_continuation_lead(std::span<const TimelineEntry> entries) {
            entry.descriptor.value().position == first.commit.value().get_end_position();
   });
   return continuation == entries.end() ? 0s : first.local_ingest_time - continuation->local_ingest_time;
+}
+
+// How much earlier the first of `entries` must be released for a reader to take the later ones by their deadlines. An
+// encoder that catches up gives many segments one deadline.
+Duration compute_burst_lead(std::span<const TimelineEntry> entries) {
+  const TimelineEntry& first = entries.front();
+  Duration lead{};
+  Duration read_duration{};
+  for (const TimelineEntry& entry : entries) {
+    if (!entry.is_timed || !entry.commit || entry.is_replaced || entry.epoch != first.epoch) break;
+    lead = std::max(lead, read_duration - (entry.local_ingest_time - first.local_ingest_time));
+    read_duration += entry.commit->duration / kMinReadSpeedFactor;
+  }
+  return lead > 0s && first.is_complete() ? lead : 0s;
 }
 
 }  // namespace
@@ -164,8 +180,9 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
-    const TimePoint release_time =
-        deadline - get_release_guard(now) - compute_continuation_lead(timeline_.get_stream_entries());
+    const Duration lead = std::max(compute_continuation_lead(timeline_.get_stream_entries()),
+                                   std::min(compute_burst_lead(timeline_.get_stream_entries()), live_delay_ / 2));
+    const TimePoint release_time = deadline - get_release_guard(now) - lead;
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;

@@ -332,6 +332,18 @@ TEST_F(PlayoutTest, PauseBeforeTheStartDoesNotStartThePlayerEarly) {
   EXPECT_EQ(playout.get_played_count(), 1U);
 }
 
+TEST_F(PlayoutTest, SpreadsTheReleasesOfSegmentsThatShareADeadline) {
+  for (int index = 0; index < 12; ++index) {
+    SegmentDescriptor descriptor = describe_segment(index, kOldEpoch + index);
+    descriptor.ingest_time = describe_segment(std::min(index, 1), kOldEpoch).ingest_time;
+    deliver_segment(seal_segment(descriptor));
+  }
+  for (std::uint64_t index = 1; index < 12; ++index) {
+    advance_time(3750ms + static_cast<int>(index) * 100ms);
+    EXPECT_EQ(playout.get_played_count(), index + 1);
+  }
+}
+
 TEST_F(PlayoutTest, ReleasesNoEarlierThanItMustWhenTimeoutsArePunctual) {
   deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
   deliver_segment(seal_segment(describe_segment(1, kOldEpoch + 1)));
