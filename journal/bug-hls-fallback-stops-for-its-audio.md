@@ -12,6 +12,8 @@ and MP3 still froze for 6 s or over 13 s. So the page now stops loading at a dis
 new instance at that segment. The longest freeze at a change was then 0.3 s (five changes in Chromium and Firefox, and three with an unchanged PMT in Chromium).
 
 **Cost.** The pictures after the end of the old audio are lost, up to 0.7 s. Without a discontinuity the slower restart remains, since the
-media segment may lack a keyframe, and hls.js would then search backward into the old tracks.
+media segment may lack a keyframe, and hls.js would then search backward into the old tracks. Audio packets that just stop now cause that restart too,
+which cut their freeze from 21 s to 4.2 s.
 
-**Tests.** `test_hls_fallback_plays_the_picture_beside_unplayable_audio` and `test_hls_fallback_continues_at_the_media_segment_with_other_audio`.
+**Tests.** `test_hls_fallback_plays_the_picture_beside_unplayable_audio`, `test_hls_fallback_continues_at_the_media_segment_with_other_audio` and
+`test_hls_fallback_restarts_when_the_audio_packets_end`. `test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity` is an expected failure.

@@ -13,6 +13,8 @@ const MAX_PLAYLIST_AGE_MS = 6000;
 const MAX_CHECK_AGE_MS = 8000;
 // Without progress although the playlist advances.
 const RESTART_TIMEOUT_MS = 20_000;
+// In seconds behind the end of the playlist, for a player that has stalled.
+const MAX_LAG = 12;
 const HLS_CONFIG = {
   // In target durations. The maximum is above the longest playlist.
   liveSyncDurationCount: 3,
@@ -30,6 +32,8 @@ export class HlsFallback {
   #trackNames = null; // Those for which hls.js has made buffers.
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
   #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
+  #lacksAudio = false; // In the latest media segment, although hls.js has a buffer for it.
+  #hasStalled = false; // Since the first picture of this instance of hls.js.
   #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
@@ -47,7 +51,8 @@ export class HlsFallback {
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
-    addListener('waiting', () => this.#continueWithNextTracks());
+    addListener('waiting', () => (this.#hasStalled ||= this.#progress.time > this.#startTime));
+    addListener('waiting', () => this.#restartAtBufferEnd());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
   }
@@ -85,6 +90,15 @@ export class HlsFallback {
     return this.#playlist.previousFetchTime > this.#progress.time;
   }
 
+  // As after an encoder's catch-up. With a long keyframe interval, a new start need not be any later.
+  get #isFarBehind() {
+    const details = this.#hls?.latestLevelDetails;
+    if (!details?.live) return false;
+    const { currentTime } = this.#video;
+    const startPosition = details.fragmentStart + (details.startTimeOffset ?? Infinity);
+    return details.edge - currentTime > MAX_LAG && startPosition > currentTime + details.targetduration;
+  }
+
   #handlePause() {
     this.#pauseTime = performance.now();
     // With this baseline, the next check shows whether the playlist advances. That check also reports errors.
@@ -99,14 +113,14 @@ export class HlsFallback {
     else this.#stopPlayback();
   }
 
-  #handleTrackChange(sequenceNumber) {
+  #requestRestart(sequenceNumber) {
     if (sequenceNumber === undefined) return;
     this.#nextSequenceNumber ??= sequenceNumber;
     this.#hls.pauseBuffering();
-    queueMicrotask(() => this.#continueWithNextTracks()); // hls.js must not be destroyed within its own event.
+    queueMicrotask(() => this.#restartAtBufferEnd()); // hls.js must not be destroyed within its own event.
   }
 
-  #continueWithNextTracks() {
+  #restartAtBufferEnd() {
     const isStalled = !this.#video.paused && this.#video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA;
     if (isStalled && this.#hls && this.#nextSequenceNumber !== undefined) this.#startPlayback(this.#nextSequenceNumber);
   }
@@ -124,6 +138,7 @@ export class HlsFallback {
       if (this.#isPlaying) {
         this.#playlistState = 'playing';
         this.#checkTime = performance.now();
+        if (this.#hasStalled && this.#isFarBehind) this.#startPlayback();
         continue;
       }
       const previousState = this.#playlistState;
@@ -134,7 +149,7 @@ export class HlsFallback {
       if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
       if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
       const stallMs = performance.now() - Math.max(this.#startTime, this.#progress.time);
-      const needsRestart = this.#haveTracksChanged || stallMs > RESTART_TIMEOUT_MS;
+      const needsRestart = this.#haveTracksChanged || this.#lacksAudio || stallMs > RESTART_TIMEOUT_MS;
       if (!this.#isActive || previousState !== 'playing' || needsRestart) this.#startPlayback();
     }
   }
@@ -164,13 +179,14 @@ export class HlsFallback {
     this.#isActive = true;
     this.#startTime = performance.now();
     this.#pauseTime = Infinity;
+    this.#hasStalled = false;
     this.#trackNames = null;
-    this.#haveTracksChanged = false;
+    this.#haveTracksChanged = this.#lacksAudio = false;
     this.#nextSequenceNumber = undefined;
     if (Hls.isSupported()) {
       this.#hls = new Hls(HLS_CONFIG);
       correctMpegAudioTimestamps(this.#hls);
-      this.#adapter.installLoader(this.#hls, (number) => this.#handleTrackChange(number));
+      this.#adapter.installLoader(this.#hls, (number) => this.#requestRestart(number));
       this.#hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels: [{ details }] }) => {
         const fragment = details?.fragments.find(({ sn }) => sn === sequenceNumber);
         if (fragment) details.startTimeOffset = fragment.start;
@@ -179,7 +195,10 @@ export class HlsFallback {
         const names = ['audio', 'video'].filter((name) => tracks[name]);
         this.#trackNames ??= names;
         this.#haveTracksChanged ||= names.join() !== this.#trackNames.join(); // A track of the PMT can lack media.
-        if (this.#haveTracksChanged) this.#handleTrackChange(this.#adapter.restartSequenceNumber);
+        if (this.#haveTracksChanged) this.#requestRestart(this.#adapter.restartSequenceNumber);
+      });
+      this.#hls.on(Hls.Events.FRAG_PARSED, (_, { frag }) => {
+        this.#lacksAudio = this.#trackNames?.includes('audio') && !frag.elementaryStreams.audio;
       });
       this.#hls.on(Hls.Events.ERROR, (_, error) => (this.#isActive &&= !error.fatal));
       this.#hls.loadSource(this.#url);

@@ -1,5 +1,6 @@
 // Adapts the source's media segments to what hls.js and this browser can play.
 
+import { HlsFrameJoiner } from './hls_frame_joiner.js';
 import { describeTracks, findH264Pid, hideUnplayableAudio } from './hls_track_filter.js';
 import { ViewerCore } from './viewer_core.js';
 
@@ -21,34 +22,36 @@ export class HlsSegmentAdapter {
   }
 
   // Call with a new instance of hls.js. It has buffers only for the tracks of its first media segment. If a
-  // discontinuity brings others, it gets no more media, and `handleTrackChange` gets that media segment's number.
-  installLoader({ config: hlsConfig }, handleTrackChange) {
+  // discontinuity brings others, it gets no more media, and `requestRestart` gets that media segment's number.
+  installLoader({ config: hlsConfig }, requestRestart) {
+    const joiner = new HlsFrameJoiner();
     let firstTracks = '';
-    let discontinuityCount = Infinity; // Of the last media segment that it got.
-    let startsDecoder = true;
-    let adaptsKeyframes = true;
-    const setRestartNumber = (number) => (this.restartSequenceNumber = number);
-    const adaptSegment = (media) => {
-      this.hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
-      const replacement = adaptsKeyframes ? this.#adaptKeyframe(media, startsDecoder) : null;
-      if (startsDecoder) adaptsKeyframes = replacement !== null; // After an IDR picture, the source's bytes will do.
+    let previous = null;
+    let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
+    // Returns null if `media` needs a new instance.
+    const adaptSegment = (media, { cc, sn }) => {
+      const tracks = describeTracks(media, IS_CHROMIUM);
+      const hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
+      const isDiscontinuity = cc > previous?.cc;
+      const startsDecoder = !previous || isDiscontinuity;
+      const replacement = startsDecoder || adaptsKeyframes ? this.#adaptKeyframe(media, startsDecoder) : null;
+      firstTracks ||= tracks;
+      adaptsKeyframes ||= replacement !== null;
       hlsConfig.forceKeyFrameOnDiscontinuity = !adaptsKeyframes; // hls.js takes no recovery point for a keyframe.
-      startsDecoder = false;
-      return replacement ?? media;
+      // Without a discontinuity, a new instance could search backward for a keyframe, and find the old tracks.
+      if (isDiscontinuity && tracks && tracks !== firstTracks) return null;
+      const isContinuation = !startsDecoder && sn === previous.sn + 1;
+      previous = { cc, sn };
+      this.hiddenCodec = hiddenCodec;
+      this.restartSequenceNumber = isDiscontinuity ? sn : undefined;
+      return joiner.joinFrames(replacement ?? media, isContinuation);
     };
     hlsConfig.fLoader = class extends Hls.DefaultConfig.loader {
       load(context, config, callbacks) {
         const onSuccess = (response, ...rest) => {
-          const media = new Uint8Array(response.data);
-          const tracks = describeTracks(media, IS_CHROMIUM);
-          firstTracks ||= tracks;
-          // Without a discontinuity, a new instance could search backward for a keyframe, and find the old tracks.
-          const { cc, sn } = context.frag;
-          const isDiscontinuity = cc > discontinuityCount;
-          if (isDiscontinuity && tracks && tracks !== firstTracks) return handleTrackChange(sn);
-          setRestartNumber(isDiscontinuity ? sn : undefined);
-          discontinuityCount = cc;
-          callbacks.onSuccess({ ...response, data: adaptSegment(media).buffer }, ...rest);
+          const media = adaptSegment(new Uint8Array(response.data), context.frag);
+          if (media) callbacks.onSuccess({ ...response, data: media.buffer }, ...rest);
+          else requestRestart(context.frag.sn);
         };
         super.load(context, config, { ...callbacks, onSuccess });
       }

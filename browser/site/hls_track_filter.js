@@ -7,14 +7,18 @@ const H264_TYPE = 0x1B;
 const EAC3_TYPE = 0x87;
 const UNKNOWN_TYPE = 0xFF;
 
-const readPid = (bytes, offset) => ((bytes[offset] & 0x1F) << 8) | bytes[offset + 1];
+export const readPid = (bytes, offset) => ((bytes[offset] & 0x1F) << 8) | bytes[offset + 1];
 const readLength = (bytes, offset) => ((bytes[offset] & 0x0F) << 8) | bytes[offset + 1];
+
+export function listPackets(media) {
+  const length = Math.floor(media.length / PACKET_SIZE);
+  return Array.from({ length }, (_, index) => media.subarray(index * PACKET_SIZE, (index + 1) * PACKET_SIZE));
+}
 
 // Returns, by PID, the payloads of the packets that start a section or a PES packet.
 function collectUnitStarts(media) {
   const starts = new Map();
-  for (let offset = 0; offset + PACKET_SIZE <= media.length; offset += PACKET_SIZE) {
-    const packet = media.subarray(offset, offset + PACKET_SIZE);
+  for (const packet of listPackets(media)) {
     if (!(packet[1] & 0x40)) continue;
     const pid = readPid(packet, 1);
     if (!starts.has(pid)) starts.set(pid, []);

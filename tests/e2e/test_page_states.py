@@ -24,6 +24,7 @@ RECORD_LABELS_SCRIPT = """
     const element = document.querySelector('#state');
     window.labels = [element.textContent];
     new MutationObserver(() => labels.push(element.textContent)).observe(element, { childList: true });"""
+PLAYLIST_HEADER = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
 PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
 
 
@@ -51,14 +52,14 @@ def open_hls_fallback(site, browser, state="Live"):
     browser.wait_for_state(state)
 
 
-def write_media_segments(site, frame_counts, *audio_options):
+def write_media_segments(site, frame_counts, *output_options):
     """Cuts a clip without remuxing it, as an origin does. Returns the playlist."""
     media = subprocess.check_output([
         *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:v",
-        "libx264", "-preset", "ultrafast", "-g", "51", *audio_options, "-f", "mpegts", "-"])
+        "libx264", "-preset", "ultrafast", "-g", "51", *output_options, "-f", "mpegts", "-"])
     frame_offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
     frame_offsets[0] = 0
-    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+    playlist = PLAYLIST_HEADER
     for index, (start, end) in enumerate(itertools.pairwise(itertools.accumulate([0, *frame_counts]))):
         (site.directory / f"{index}.ts").write_bytes(media[frame_offsets[start]:frame_offsets[end]])
         playlist += f"#EXTINF:{(end - start) / 25},\n{index}.ts\n"
@@ -79,6 +80,13 @@ def play_fixed_playlist(site, browser, playlist):
         return "/0.ts" in "".join(site.request_log)
 
     wait_until(change_playlist, "a request for the first media segment")
+
+
+def assert_error_free_playback(site, browser, playlist):
+    play_fixed_playlist(site, browser, playlist)
+    browser.execute_script("document.querySelector('video').addEventListener('error', () => window.hasFailed = true)")
+    wait_until(lambda: browser.read_video_property("currentTime > 7 || window.hasFailed"), "7 s of playback")
+    assert not browser.execute_script("return window.hasFailed")
 
 
 def test_blocked_page_reports_what_it_missed_and_a_stopped_player_uncovers_the_video(
@@ -199,7 +207,7 @@ def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, brow
     audio_options = {"aac": ["-c:a", "aac"], "mp3": ["-c:a", "mp3"], "none": ["-an"],
                      "empty": ["-bsf:a", "noise=drop=1"]}
     # The playlist does not advance, so the page's periodic checks would never restart the playback.
-    playlist = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+    playlist = PLAYLIST_HEADER
     for numbers, codec, width in zip(([0, 1, 2], [3, 4, 5]), audio_codecs, (128, 160)):
         subprocess.run([
             *FFMPEG, "-f", "lavfi", "-i", f"testsrc2=size={width}x72", "-f", "lavfi", "-i", "sine", "-t", "6", "-c:v",
@@ -213,13 +221,60 @@ def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, brow
     assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == (audio_codecs[1] in ("aac", "mp3"))
 
 
+def test_hls_fallback_restarts_when_the_audio_packets_end(site, long_sample_path, browser):
+    start_hls_stream(site, long_sample_path, 0, "-bsf:a", r"noise=drop=gt(pts*tb\,12)", "-max_interleave_delta", 1)
+    open_hls_fallback(site, browser)
+    wait_until(lambda: browser.read_texts("#state") != ["Live"], "the end of the audio")
+    wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
+
+
+@pytest.mark.xfail(strict=True, reason="without a discontinuity, only the checks of the playlist restart the playback")
+def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
+    first_media = (site.directory / "0.ts").read_bytes()
+    write_media_segments(site, [51] * 9, "-an")
+    (site.directory / "0.ts").write_bytes(first_media)
+    play_fixed_playlist(site, browser, playlist)
+    browser.wait_for_state("Live")
+    wait_until(lambda: browser.read_video_property("currentTime") > 4, "4 s of playback", timeout_s=6)
+
+
 def test_hls_fallback_buffers_mp3_without_holes(site, browser):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "mp3", "-b:a", "32k")
-    play_fixed_playlist(site, browser, "".join(playlist.partition("3.ts\n")[:2]))
+    # The audio of 4.ts ends 0.3 s before its video.
+    play_fixed_playlist(site, browser, "".join(playlist.partition("4.ts\n")[:2]))
     wait_until(lambda: browser.read_video_property("currentTime") > 1, "1 s of playback")
     replace_playlist(site, playlist)
     wait_until(lambda: browser.read_video_property("buffered.end(0)") > 17, "one buffered range", timeout_s=15)
     assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+
+
+def test_hls_fallback_joins_a_frame_that_two_media_segments_divide(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-an", "-qp", "1")
+    paths = [site.directory / f"{number}.ts" for number in (0, 1)]
+    first, second = (path.read_bytes() for path in paths)
+    paths[0].write_bytes(first + second[:4 * 188])
+    paths[1].write_bytes(first[:3 * 188] + second[4 * 188:])  # After the tables.
+    assert_error_free_playback(site, browser, playlist)
+
+
+@pytest.mark.parametrize("x264_parameters", ["open-gop=1:b-adapt=0", "intra-refresh=1"])
+def test_hls_fallback_resumes_after_a_gap_without_an_idr_picture(site, browser, x264_parameters):
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=320x180:duration=16", "-c:v", "libx264", "-preset",
+                    "veryfast", "-g", "50", "-x264-params", f"{x264_parameters}:repeat-headers=1", "-hls_time", "1",
+                    "-hls_segment_filename", "%d.ts", "unused.m3u8"], cwd=site.directory, check=True)
+    entries = [f"#EXTINF:2,\n{number}.ts\n" for number in (0, 2, 4, 6)]
+    assert_error_free_playback(site, browser, PLAYLIST_HEADER + "#EXT-X-DISCONTINUITY\n".join(entries))
+
+
+def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-an")
+    play_fixed_playlist(site, browser, "".join(playlist.partition("0.ts\n")[:2]))
+    browser.wait_for_state("Live")
+    wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
+    replace_playlist(site, playlist.replace("#EXT-X-START:TIME-OFFSET=0\n", ""))
+    wait_until(lambda: browser.read_video_property("currentTime") > 13, "playback near the end of the playlist")
+    assert browser.read_video_property("played.start(0)") > 10
 
 
 def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMinListedDuration = 3 * HlsPlaylist::kTargetDuration + 500ms;
 // An encoder that catches up delivers more than that at once. Players must still find each media segment at a reload.
 constexpr Duration kMinListedTime = 2 * HlsPlaylist::kTargetDuration;
+// However much is that recent, the search for a keyframe covers this much earlier media.
+constexpr Duration kMinSearchedDuration = HlsPlaylist::kMaxListedDuration - 3 * HlsPlaylist::kTargetDuration;
 constexpr std::size_t kMaxGroupCount = 256;
 // Section 4.3.3.1: each duration rounds to at most the target. Only a picture that stands for seconds is longer.
 constexpr Duration kMaxGroupDuration = HlsPlaylist::kTargetDuration + 499ms;
@@ -77,7 +79,18 @@ std::optional<std::string> HlsPlaylist::format_playlist(bool must_be_complete) c
       first->position.discontinuity_count - (first->position.follows_break ? 1 : 0));
   // A player would otherwise choose a media segment at which it cannot start.
   if (!std::all_of(first, groups_.end(), [&](const Group& group) { return group.is_entry_point(lists_references); })) {
-    text += "#EXT-X-START:TIME-OFFSET=0\n";
+    // The last entry point that leaves a player its buffer. It is not the first one after an encoder's catch-up.
+    Duration remaining_duration{};
+    for (auto group = first; group != groups_.end(); ++group) remaining_duration += group->duration;
+    Duration offset{};
+    Duration start_offset{};
+    for (auto group = first; remaining_duration >= kMinListedDuration; ++group) {
+      if (group->is_entry_point(lists_references)) start_offset = offset;
+      offset += std::chrono::ceil<std::chrono::milliseconds>(group->duration);
+      remaining_duration -= group->duration;
+    }
+    // A player's rounding error must not select the media segment before it.
+    text += fmt::format("#EXT-X-START:TIME-OFFSET={:g}\n", start_offset == 0s ? 0 : to_seconds(start_offset + 1ms));
   }
   for (auto group = first; group != groups_.end(); ++group) {
     if (group->position.follows_break) text += "#EXT-X-DISCONTINUITY\n";
@@ -140,14 +153,17 @@ void HlsPlaylist::remove_expired_groups() {
 
 std::size_t HlsPlaylist::count_listed_groups(bool must_be_complete, bool requires_references) const {
   Duration duration{};
+  Duration earlier_duration{};
   std::size_t size = 0;
   for (std::size_t count = 1; count <= consecutive_count_; ++count) {
     const Group& group = groups_[groups_.size() - count];
     duration += group.duration;
     size += group.size;
-    const Duration min_duration = group.is_entry_point(requires_references) ? kMinListedDuration : kMaxListedDuration;
-    const bool is_recent = ingest_time_ - group.ingest_time < kMinListedTime;
-    if (duration >= (is_recent ? kRetainedDuration : min_duration) || size >= kMaxSize) return count;
+    if (duration >= kRetainedDuration || size >= kMaxSize) return count;
+    if (ingest_time_ - group.ingest_time < kMinListedTime) continue;
+    earlier_duration += group.duration;
+    if (duration >= kMinListedDuration && group.is_entry_point(requires_references)) return count;
+    if (duration >= kMaxListedDuration && earlier_duration >= kMinSearchedDuration) return count;
   }
   if (!has_ended_ || consecutive_count_ == 0) return 0;
   return !must_be_complete || groups_[groups_.size() - consecutive_count_].starts_stream ? consecutive_count_ : 0;

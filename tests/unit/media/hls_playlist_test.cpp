@@ -87,6 +87,42 @@ TEST_F(HlsPlaylistTest, ListsEachSegmentOfAnEncoderBurstForTwoTargetDurations) {
   EXPECT_EQ(late_playlist.format_playlist(), playlist.format_playlist());
 }
 
+TEST_F(HlsPlaylistTest, StartsPlayersNearTheEndOfAnEncoderBurst) {
+  segment = make_segment({1});
+  for (int index = 0; index < 32; ++index) {
+    ++segment.number;
+    segment.ingest_time = StreamTime{index < 10 ? index * 1s : 32s};
+    segment.flags.starts_with_keyframe = index % 4 == 0;
+    position = advance_group(position, segment.flags.starts_with_keyframe, false);
+    playlist.append_segment(segment, position, nullptr);
+  }
+  // The list covers seconds 8 to 32, and second 24 is the last keyframe that is 6.5 s before its end.
+  EXPECT_THAT(playlist.format_playlist(), Optional(HasSubstr("#EXT-X-START:TIME-OFFSET=16.001\n")));
+}
+
+TEST_F(HlsPlaylistTest, BeginsWithAKeyframeAndOnlyAdvancesThroughAnEncoderBurst) {
+  segment = make_segment({1});
+  for (const int keyframe_interval : {4, 10, 12, 30}) {
+    for (int stall_index = 30; stall_index < 42; ++stall_index) {
+      playlist = HlsPlaylist{};
+      position = {};
+      int previous_start = 0;
+      for (int index = 0; index < 80; ++index) {
+        ++segment.number;
+        segment.ingest_time = StreamTime{(index < stall_index ? index : std::max(index, stall_index + 19)) * 1s};
+        segment.flags.starts_with_keyframe = index % keyframe_interval == 0;
+        position = advance_group(position, segment.flags.starts_with_keyframe, false);
+        playlist.append_segment(segment, position, nullptr);
+        if (index < 25) continue;
+        const std::string text = playlist.format_playlist().value();
+        const int start = 2 * (std::stoi(text.substr(text.find("hls/") + 4)) - 1);
+        EXPECT_GE(start, std::exchange(previous_start, start));
+        EXPECT_TRUE(start % keyframe_interval == 0 || keyframe_interval == 30) << text;
+      }
+    }
+  }
+}
+
 TEST_F(HlsPlaylistTest, StartsANewListAfterTheEndOfAStream) {
   publish_seconds("K");
   playlist.end_stream();
