@@ -107,6 +107,7 @@ Each row was added to those above it, on seeds 900001 to 900500 (simulated), of 
 Two rules stayed. The link's demand uses the stream's mean rate: with real sizes, a link at 1.27 times the mean would be
 exempt for every run of large segments, which is what the headroom is for. The 1 s for a new epoch is still this
 protocol's margin, since a restarted publisher could keep that segment; without it 10 more scenarios fail.
+Version 0.3.0 keeps it, and [the exemption is gone](weakened-tests.md#a-third-review).
 
 ### Media that a cut-off publisher ingests
 

@@ -7,9 +7,6 @@
 namespace braidcast {
 namespace {
 
-// After an outage, a publisher without an epoch must ask the seeders before it numbers a segment, and must discard the
-// media that began earlier, which another publisher may have published.
-constexpr RecordTime kEpochStartAllowance = 1s;
 // An outage explains nothing if the segment could have been published for this long before it began.
 constexpr RecordTime kPublicationAllowance = 500ms;
 
@@ -103,15 +100,14 @@ bool is_withheld_from_publishers(const RunTimeline& timeline, const StreamSegmen
 
 std::optional<RecordTime> find_outage_end_time(const RunTimeline& timeline, const StreamSegment& segment,
                                                std::span<const TimeInterval> outages) {
-  const RecordTime start_time = segment.ingest_time - (segment.segment == 0 ? kEpochStartAllowance : 0s);
   const RecordTime ingest_end_time = segment.ingest_time + kSourceSegmentDuration;
-  RecordTime end_time = start_time;
+  RecordTime end_time = segment.ingest_time;
   for (const TimeInterval outage : outages) {
     const RecordTime publishable_time = std::max(end_time, ingest_end_time) + kPublicationAllowance;
     if (outage.start_time >= std::min(publishable_time, segment.publish_time)) break;
     end_time = std::max(end_time, outage.end_time);
   }
-  if (end_time == start_time) return std::nullopt;
+  if (end_time == segment.ingest_time) return std::nullopt;
   if (is_lost_with_epoch(timeline, segment)) return kNoRecordTime;
   if (end_time <= ingest_end_time) return std::nullopt;
   return std::min(end_time, segment.publish_time);

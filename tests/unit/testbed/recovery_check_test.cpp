@@ -237,14 +237,15 @@ TEST_F(RecoveryCheckTest, OutageExplainsNothingIfItBeginsAfterTheSegmentWasPubli
   EXPECT_EQ(count_exempt_skips("publication_outage"), 1);
 }
 
-TEST_F(RecoveryCheckTest, OutageBeforeASegmentsIngestExemptsItOnlyWhileTheEpochBegins) {
+TEST_F(RecoveryCheckTest, OutageThatEndsBeforeASegmentsIngestDoesNotExemptIt) {
   skip_segment_published_at(12, kNoRecordTime);
   add_fault(NodeRole::kPublisher, 0, 10s, 11001ms);
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
   records.publishers[0].segments.erase(records.publishers[0].segments.begin() + 12);
-  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
-  records.faults.back().end_time = 11s;
+  records.faults.back().end_time = 12s;
   EXPECT_EQ(count_violations(Promise::kRecovery), 1);
+  records.faults.back().end_time = 12001ms;
+  EXPECT_EQ(count_violations(Promise::kRecovery), 0);
 }
 
 TEST_F(RecoveryCheckTest, OutageDoesNotExemptASegmentThatIsPublishedOnTime) {
