@@ -53,4 +53,5 @@ A takeover at a live delay of 2 s skips 15 to 125 segments instead of 165 to 198
 **Tests.** `BusyPoolTest`, `ShortLiveDelayTest`, `SpareCpuTest` (TwoRestarts), `CoreMonitorTest` and `CpuEstimatorTest`.
 `KnownIssueBusyPoolTest` and `KnownIssueSpareCpuTest` show what is open. The cases of `BusyPoolTest` permit no violation, and had none
 on seeds 1 to 12. On those seeds, the other stalls and the restart on a shared core had up to 8, and their expected failures permit 12.
+After later fixes, the stall on a shared core had none on seeds 1 to 18, and is an ordinary test. That restart still fails on seeds 14 and 15.
 `LongStall` has 80 and 136 on two seeds with 0.2.0. Restarts of seeders with 0.03 cores had up to 44 at 360 viewers, and 1,398 at 600.

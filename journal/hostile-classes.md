@@ -23,3 +23,6 @@ The first five classes have had attempts ([few rounds](bug-recovery-with-few-rou
 | `RestartOfAHalfIsolatedPool` | Three seeders remain, so viewers are refused and wait as new ones. For 2 s after the restart, half of the Welcomes offer nothing because their seeders are not ready, and after that 95% because they are full. Without the isolation, the skips fall from 291 to 63. | Waiting viewers probed seven seeders at once instead of one: 1,691 skips in six seeds, against 1,686. Not kept. |
 | `RestorationWithoutAPublisher` | The sole holder needs about 1.3 s of its link, after 0.34 s in which no other seeder runs. The last copy is 0.1 s late. | It is [tight restoration](bug-tight-restoration-is-late.md), whose attempts failed. A pool of three is outside the specified ranges. |
 | `QuorumWithACongestedSeeder` | The quorum falls from four to three. | None. One silent seeder lowers the quorum only in a pool of six or fewer, which is outside those ranges. |
+
+`RestartOfAHalfIsolatedPool` also breaks `replication` on three of seeds 1 to 4 (`RestorationInAHalfIsolatedPool`): a segment that is published while most seeders
+drain has one or two live holders after 2 s. That was not traced. `QuorumWithACongestedSeeder` fails on 5 of seeds 1 to 24.

@@ -70,3 +70,32 @@ Another model that wrote none of them reviewed the changes from ef2f06a to 199e8
 | `VaryingDelayOfTheDownlinkIsAQueue` became an expected failure. | Laxer, for a deliberate change that the known issues list. |
 | Two cases of the refusal alert, `StalledReaderResumesAtAKeyframe`, `ResumesEachOfSeveralPlayersAtItsOwnBreak` and `PesLengthShowsTheJoinedHalvesOfTwoPackets` expect other results. | Laxer, each after a deliberate change of the product, which other tests check exactly. |
 | The tests of a damaged revocation file and of a restart of all servers need saved state. | Laxer: so do the fixes. The cases without it are expected failures. |
+
+## A third review
+
+A third model that wrote none of them reviewed the changes from 199e80d to 27be5d7. No scenario file or checker of `sim` had changed.
+All that are not listed were as strict or stricter.
+
+| what had changed | verdict |
+| --- | --- |
+| `check_alerts.py` no longer requires `SeederUnreachable` for `abandoned`, and accepts either alert at the end. | Laxer in that, because viewers now retry the seeder, so the alert fired in only one of two runs. `unheard` still requires it. Stricter in that both must clear. The first of those runs failed for `lossy_to_viewers`, which also raised that alert. |
+| `BusyPoolTest` lost its bound of 1%, and four of its cases became expected failures. | Stricter: they permit 12 violations where they permitted 24 or 34, and the other cases none. |
+| `LongStallOnASharedCore` ran one seed, where its expected failure had eight. | Restored to eight. |
+| `CpuShortageTest` has a seed parameter. | Stricter: the same assertions on eight seeds. |
+| The audit's `corruption_verdict` applies only if two addresses got corrupt packets. | Stricter: there was no such check, that is the documented rule, and a mutation trips it. It is not among the checks that CI runs. |
+| `test_hls_fallback_continues_with_an_encoder_without_audio` was replaced by tests without a live change of the encoder. | Restored. It had required the stall that the fix removed, and now requires 50 frames without audio instead. |
+| `ForgetsTheLossOfALinkThatAllViewersHaveLeft` omitted probes that stop being lost. | Restored, beside the new case. |
+| The `network` fuzzer's segments have five packets instead of six. | Stricter: it has a takeover, and must play both epochs. |
+
+Every new test has an assertion that can fail. But an expected failure that is not strict also passes once it shows nothing:
+
+| test | finding |
+| --- | --- |
+| `QuorumWithACongestedSeeder`, `RestartOnASharedCore` | None of their seeds showed the bug any more, and later ones do. They now run those. |
+| `StallOnASharedCore` | No violation on seeds 1 to 18, so it is an ordinary test. |
+| `Restart` in `KnownIssueBusyPoolTest` | It failed on all of four seeds, so it is strict. |
+| `RestartOfAHalfIsolatedPool` | It stopped at its first seed, which hid violations of `replication` on the next three. They have their own expected failure, and each case permits the other's. |
+| Two expected failures of Chromium | They accepted any exception, also of their setup. They name one. |
+
+The `recovery` checker exempted a segment that began within 1 s of the only publisher's restart. The publisher now keeps that segment, so
+the exemption is removed. Of hostile seeds 8200001 to 8200400, 96 restart a publisher, and the same two break `recovery` with and without it.

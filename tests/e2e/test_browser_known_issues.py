@@ -9,22 +9,25 @@ from processes import allocate_address
 WATCH_RESUMPTION_TIME_S = 2.3  # The longest in journal/bug-browser-returns-late-after-link-outage.md.
 
 
-def has_played_within(browser, timeout_s):
+def require_playback(browser, timeout_s):
     deadline = time.monotonic() + timeout_s
     while not browser.read_events("played") and time.monotonic() < deadline:
         time.sleep(0.1)
-    return bool(browser.read_events("played"))
+    if not browser.read_events("played"):
+        pytest.fail(f"no played event within {timeout_s} s")
 
 
-@pytest.mark.xfail(reason="Chromium permits 12 failed handshakes in 30 s, and the order is random", strict=False)
+@pytest.mark.xfail(reason="Chromium permits 12 failed handshakes in 30 s, and the order is random", strict=False,
+                   raises=pytest.fail.Exception)
 def test_chromium_finds_the_only_live_seeder_of_sixty(deployment, site, publisher):
     site.write_config(",".join([deployment.seeders[0].address, *(allocate_address() for _ in range(59))]))
     browser = site.start_browser("chromium")
     browser.wait_for_events("status", timeout_s=60)
-    assert has_played_within(browser, 20)
+    require_playback(browser, 20)
 
 
-@pytest.mark.xfail(reason="Chromium's handshakes are about as far apart as the outage is long", strict=False)
+@pytest.mark.xfail(reason="Chromium's handshakes are about as far apart as the outage is long", strict=False,
+                   raises=pytest.fail.Exception)
 def test_chromium_returns_soon_after_a_long_outage_of_all_seeders(deployment, site, long_sample_path):
     addresses = [allocate_address() for _ in range(4)]
     site.write_config(",".join(addresses))
@@ -33,7 +36,7 @@ def test_chromium_returns_soon_after_a_long_outage_of_all_seeders(deployment, si
     for address in addresses:
         deployment.start_seeder(address=address)
     deployment.start_publisher(long_sample_path).wait_for_events("published")
-    assert has_played_within(browser, 6)
+    require_playback(browser, 6)
 
 
 @pytest.mark.xfail(reason="a new session takes three more round trips", raises=pytest.fail.Exception, strict=False)

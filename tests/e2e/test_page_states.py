@@ -221,6 +221,19 @@ def test_hls_fallback_continues_at_the_media_segment_with_other_audio(site, brow
     assert (browser.read_video_property("webkitAudioDecodedByteCount") > 0) == (audio_codecs[1] in ("aac", "mp3"))
 
 
+def test_hls_fallback_continues_with_an_encoder_without_audio(site, long_sample_path, browser):
+    encoder = start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
+    wait_until(lambda: browser.read_video_property("webkitAudioDecodedByteCount") > 0, "decoded audio")
+    encoder.kill()
+    encoder.wait()
+    start_hls_stream(site, long_sample_path, 0, "-an", "-hls_flags", "temp_file+append_list")
+    # The video element's counters start from 0 with the new tracks.
+    wait_until(lambda: browser.read_video_property("webkitAudioDecodedByteCount") == 0, "the end of the audio")
+    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 50
+               and browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
+
+
 def test_hls_fallback_restarts_when_the_audio_packets_end(site, long_sample_path, browser):
     start_hls_stream(site, long_sample_path, 0, "-bsf:a", r"noise=drop=gt(pts*tb\,12)", "-max_interleave_delta", 1)
     open_hls_fallback(site, browser)
@@ -228,7 +241,8 @@ def test_hls_fallback_restarts_when_the_audio_packets_end(site, long_sample_path
     wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
 
 
-@pytest.mark.xfail(strict=True, reason="without a discontinuity, only the checks of the playlist restart the playback")
+@pytest.mark.xfail(strict=True, reason="without a discontinuity, only the checks of the playlist restart the playback",
+                   raises=AssertionError)
 def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(site, browser):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
     first_media = (site.directory / "0.ts").read_bytes()

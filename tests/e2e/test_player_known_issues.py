@@ -1,5 +1,6 @@
 """Expected failures of players that get the source's exact bytes."""
 import subprocess
+import time
 
 import pytest
 
@@ -37,3 +38,13 @@ def test_player_that_joins_x265_intra_refresh_gets_a_picture(deployment, tmp_pat
     viewer.wait_for_events("played", 4, timeout_s=60)
     frames = subprocess.run([*FFMPEG, "-i", viewer.output_path, "-f", "rawvideo", "-"], capture_output=True).stdout
     assert frames
+
+
+@pytest.mark.xfail(reason="a queued segment is skipped only once the player is 2.5 s behind", strict=True,
+                   raises=pytest.fail.Exception)
+def test_skip_of_a_stalled_player_is_reported_within_a_second_of_its_deadline(deployment, publisher):
+    viewer = deployment.start_viewer("--output", "-", stdout=subprocess.PIPE)
+    due_time_ms = viewer.wait_for_events("skipped")[0]["time_ms"]
+    # A segment is due up to 200 ms before its deadline.
+    if (delay_ms := time.time() * 1000 - due_time_ms - 200) > 1000:
+        pytest.fail(f"the skip was reported {delay_ms:.0f} ms after its deadline; expected at most 1000 ms")

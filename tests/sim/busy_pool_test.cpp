@@ -9,6 +9,8 @@
 namespace braidcast {
 namespace {
 
+constexpr int kSeedCount = 8;
+
 struct PoolFaultCase {
   std::string_view name;
   std::string_view seeder_keys = "count = 8, cpu_cores = 0.03, receive_buffer_datagrams = 2000";
@@ -18,6 +20,11 @@ struct PoolFaultCase {
   // The violations up to which a failure is the known one. A viewer counts once for each of its four senders.
   int max_recovery_count = 3 * 4;
   int max_replication_count = 0;
+  int first_seed = 1;
+  int seed_count = kSeedCount;
+  bool is_strict = false;  // Whether an expected failure must occur with one of those seeds.
+
+  [[nodiscard]] auto list_seeds() const { return std::views::iota(first_seed, first_seed + seed_count); }
 };
 
 void PrintTo(const PoolFaultCase& test_case, std::ostream* stream) { *stream << test_case.name; }
@@ -39,28 +46,30 @@ constexpr std::string_view kSharedCoreKeys = "count = 6, cpu_cores = 0.3, cpu_sh
 constexpr std::string_view kStallKeys = R"(action = "pause", duration_s = 1)";
 constexpr std::string_view kLongStallKeys = R"(action = "pause", duration_s = 2)";
 constexpr std::string_view kRestartKeys = R"(action = "kill", duration_s = 0.2)";
-// An expected failure that is not strict tries this many seeds.
-constexpr int kSeedCount = 8;
 
 class BusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
 
 TEST_P(BusyPoolTest, FaultOfAllSeedersBreaksNoPromise) {
-  EXPECT_TRUE(check_report(simulate_pool_fault(GetParam(), 1)));
+  for (const int seed : GetParam().list_seeds())
+    EXPECT_TRUE(check_report(simulate_pool_fault(GetParam(), seed))) << "seed " << seed;
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Cases, BusyPoolTest,
-    testing::Values(PoolFaultCase{.name = "TwoStalls", .fault_keys = R"(action = "pause", duration_s = 1.2},
-            {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)"},
-                    PoolFaultCase{"LongStallOnASharedCore", "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67",
-                                  290, kLongStallKeys}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Cases, BusyPoolTest,
+                         testing::Values(PoolFaultCase{.name = "TwoStalls",
+                                                       .fault_keys = R"(action = "pause", duration_s = 1.2},
+            {at_s = 16.5, target = "edge", count = "all", action = "pause", duration_s = 1.2)",
+                                                       .seed_count = 1},
+                                         PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
+                                         PoolFaultCase{"LongStallOnASharedCore",
+                                                       "count = 6, cpu_cores = 0.15, cpu_share_percent = 16.67", 290,
+                                                       kLongStallKeys}),
+                         testing::PrintToStringParamName());
 
 class KnownIssueBusyPoolTest : public testing::TestWithParam<PoolFaultCase> {};
 
-// Expected failure, but not a strict one. More violations than the case permits, or others, fail the test.
+// Expected failure. More violations than the case permits, or others, fail the test.
 TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
-  for (int seed = 1; seed <= kSeedCount; ++seed) {
+  for (const int seed : GetParam().list_seeds()) {
     const Report report = simulate_pool_fault(GetParam(), seed);
     const std::string summary = format_report_summary(report);
     auto counts = report.violations.counts;
@@ -71,17 +80,22 @@ TEST_P(KnownIssueBusyPoolTest, FaultOfAllSeedersCanBreakAPromise) {
     ASSERT_EQ(counts, ViolationLog{}.counts) << summary;
     if (recovery_count + replication_count > 0) GTEST_SKIP() << "expected failure: " << summary;
   }
+  EXPECT_FALSE(GetParam().is_strict) << "no seed violates a promise";
 }
 
 INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueBusyPoolTest,
                          testing::Values(PoolFaultCase{.name = "Stall", .fault_keys = kStallKeys},
                                          PoolFaultCase{.name = "LongStall", .fault_keys = kLongStallKeys},
-                                         PoolFaultCase{"StallOnASharedCore", kSharedCoreKeys, 860, kStallKeys},
-                                         PoolFaultCase{"RestartOnASharedCore", kSharedCoreKeys, 860, kRestartKeys},
+                                         PoolFaultCase{.name = "RestartOnASharedCore",
+                                                       .seeder_keys = kSharedCoreKeys,
+                                                       .viewer_count = 860,
+                                                       .fault_keys = kRestartKeys,
+                                                       .first_seed = 9},
                                          PoolFaultCase{.name = "Restart",
                                                        .fault_keys = kRestartKeys,
                                                        .max_recovery_count = 450 * 4,
-                                                       .max_replication_count = 5},
+                                                       .max_replication_count = 5,
+                                                       .is_strict = true},
                                          PoolFaultCase{.name = "ReplicationAfterARestart",
                                                        .viewer_count = 360,
                                                        .fault_keys = kRestartKeys,

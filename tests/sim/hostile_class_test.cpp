@@ -9,6 +9,7 @@ struct HostileCase {
   std::string_view name;
   Promise promise = Promise::kRecovery;
   std::string_view toml_text;
+  std::optional<Promise> other_promise;  // Another case expects its violations in the same scenario.
 };
 
 void PrintTo(const HostileCase& hostile_case, std::ostream* stream) { *stream << hostile_case.name; }
@@ -17,22 +18,28 @@ class KnownIssueHostileTest : public testing::TestWithParam<HostileCase> {};
 
 // Expected failure, but not a strict one, because only some seeds show it.
 TEST_P(KnownIssueHostileTest, CombinedFaultsCanBreakAPromise) {
-  for (int seed = 1; seed <= 4; ++seed) {
+  for (int seed = 1; seed <= 10; ++seed) {
     const Report report = simulate_scenario(fmt::format("seed = {}\n{}", seed, GetParam().toml_text)).report;
     auto counts = report.violations.counts;
     const std::int64_t expected_count = std::exchange(counts.at(static_cast<std::size_t>(GetParam().promise)), 0);
+    if (const auto promise = GetParam().other_promise) counts.at(static_cast<std::size_t>(*promise)) = 0;
     ASSERT_EQ(counts, ViolationLog{}.counts) << format_report_summary(report);
     if (expected_count > 0) GTEST_SKIP() << "expected failure: " << format_report_summary(report);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(
-    Cases, KnownIssueHostileTest,
-    testing::Values(HostileCase{"RestartOfAHalfIsolatedPool", Promise::kRecovery, R"(duration_s = 24
+constexpr std::string_view kHalfIsolatedPoolScenario = R"(duration_s = 24
         seeders = [{name = "edge", count = 32, upload_cap_mbps = 14.37}]
         viewers = [{name = "home", count = 78}]
         faults = [{action = "isolate_from_publisher", target = "edge", count = 16, at_s = 7.1},
-                  {action = "stop", target = "edge", count = 29, at_s = 15.09, duration_s = 4.75}])"},
+                  {action = "stop", target = "edge", count = 29, at_s = 15.09, duration_s = 4.75}])";
+
+INSTANTIATE_TEST_SUITE_P(
+    Cases, KnownIssueHostileTest,
+    testing::Values(HostileCase{"RestartOfAHalfIsolatedPool", Promise::kRecovery, kHalfIsolatedPoolScenario,
+                                Promise::kReplication},
+                    HostileCase{"RestorationInAHalfIsolatedPool", Promise::kReplication, kHalfIsolatedPoolScenario,
+                                Promise::kRecovery},
                     HostileCase{"RestorationWithoutAPublisher", Promise::kReplication, R"(duration_s = 24
         seeders = [{name = "edge", count = 3, upload_cap_mbps = 23, loss_percent = [0, 3], rtt_ms = [0, 60]}]
         faults = [{action = "isolate_from_publisher", target = "edge", count = "all", at_s = 8.57},

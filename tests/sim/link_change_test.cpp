@@ -158,5 +158,21 @@ TEST(KnownIssueTest, NewViewersSkipBehindShortSeederQueues) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 
+// Expected failure: only a rise of the requests' loss shows that the downlink's is not that of other flows.
+TEST(KnownIssueTest, MoreDownlinkLossBehindShortSeederQueuesCostsSegments) {
+  std::int64_t skipped_count = 0;
+  for (Duration delay = 140ms; delay <= 230ms && skipped_count == 0; delay += 30ms) {
+    skipped_count =
+        simulate_downlink_change({.delay = delay, .loss = 0.1}, "queue_ms = 3", "count = 15").skipped_segments;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
+
+// Expected failure: a viewer needs 2 to 3 s to find that the paths are slow, and not its home link.
+TEST(KnownIssueTest, VerySlowPathsToAllSendersCostSegments) {
+  const std::int64_t skipped_count = simulate_downlink_change({.path_rate = DataRate::from_kbps(300)}).skipped_segments;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
+
 }  // namespace
 }  // namespace braidcast

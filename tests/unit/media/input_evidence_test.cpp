@@ -521,6 +521,13 @@ TEST_F(RestartedEncoderTest, KnownIssueRepeatedClipThatLacksItsStartPassesForACo
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(media_size, source_size), "media_size");
 }
 
+// Expected failure: these are the datagrams of the repeated clip in SenderThatRepeatsTheSecondClipIsNoCopy.
+TEST_F(RestartedEncoderTest, KnownIssueLateCopyThatStartsExactlyAtTheRestartRepeatsMedia) {
+  const std::size_t source_size = join_datagrams(send_from_two_senders(7s)).size();
+  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(media_size, source_size), "media_size");
+}
+
 class LoopedFeedTest : public InputEvidenceTest {
  protected:
   // Returns the first `duration` of an endless loop of an 8 s clip.

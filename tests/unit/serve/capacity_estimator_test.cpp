@@ -68,11 +68,12 @@ TEST(CapacityEstimatorTest, FindsTheRateOfAnOverstatedLinkAndRecovers) {
 }
 
 TEST(CapacityEstimatorTest, ForgetsTheLossOfALinkThatAllViewersHaveLeft) {
-  for (const bool loses_probes : {false, true}) {
+  for (const auto& [has_lost_probes, loses_probes] : {std::pair{false, false}, {true, false}, {true, true}}) {
     CapacityEstimator estimator;
-    estimator.set_loss_verified(loses_probes);
+    estimator.set_loss_verified(has_lost_probes);
     run_estimator(estimator, {.random_loss = 0.08});
     EXPECT_NEAR(estimator.get_reported_loss(), 0.08, 0.01);
+    estimator.set_loss_verified(loses_probes);
     for (TimePoint now{121s}; now <= TimePoint{160s}; now += 1s)
       estimator.update_estimate(now, {}, DataRate::from_mbps(300));
     EXPECT_LT(estimator.get_reported_loss(), 0.02);
