@@ -17,7 +17,6 @@ constexpr Duration kPauseJitter = 10ms;
 constexpr int kMaxScore = 32;
 constexpr int kMinTableScore = 4;
 constexpr int kTablePenalty = 16;
-constexpr Duration kMinOutageDuration = 100ms;
 // The timestamps of one encoder stay this close to the arrival times.
 constexpr Duration kMaxClockError = 1s;
 
@@ -122,8 +121,7 @@ void InputLossDetector::check_counter(PidState& state, TsPacket packet, Continui
   if (step != ContinuityCounter::Step::kJump && !repeats_tables) return;
   // A silence since the previous table is where that counter's loss lies, and confirms a counter that is still new.
   const auto outage = std::ranges::find_if(entries_, [&](const Entry& entry) {
-    return !is_media && state.window.contains_entry(entry) &&
-           entry.run.ingest_time - entry.previous_time > kMinOutageDuration;
+    return !is_media && state.window.contains_entry(entry) && entry.follows_outage();
   });
   if (outage != entries_.end()) state.window.confirmed_index = outage->index - 1;
   const bool is_reliable = score >= (is_media || outage != entries_.end() ? 0 : kMinTableScore);
@@ -217,6 +215,10 @@ void InputLossDetector::mark_window(const Window& window) {
 }
 
 void InputLossDetector::mark_entry(Entry& entry) {
+  // This loss will explain any failure of the checks that an earlier outage still awaits.
+  for (Entry& earlier : entries_) {
+    if (earlier.index < entry.index && earlier.follows_outage() && awaits_evidence(earlier)) record_loss(earlier);
+  }
   if (entry.index > entries_.front().index) {
     Entry& previous = entries_[entry.index - 1 - entries_.front().index];
     if (previous.may_fit_by_chance) record_loss(previous);

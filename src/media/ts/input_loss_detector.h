@@ -33,6 +33,7 @@ class InputLossDetector {
 
  private:
   static constexpr std::int64_t kNoIndex = INT64_MAX;
+  static constexpr Duration kMinOutageDuration = 100ms;
 
   // The kinds of frame that show that nothing is missing before a run.
   struct FrameCondition {
@@ -47,6 +48,8 @@ class InputLossDetector {
     bool equals_previous = false;
     bool may_fit_by_chance = false;           // Only the next run shows whether it is in sequence.
     std::optional<FrameCondition> condition;  // For the next frame.
+
+    [[nodiscard]] bool follows_outage() const { return run.ingest_time - previous_time > kMinOutageDuration; }
   };
 
   // The entries that one check, such as that of a PID's counter, has yet to confirm.
@@ -88,7 +91,7 @@ class InputLossDetector {
   template <typename Visitor>
   void visit_suspects(Window window, Visitor visit);
   void mark_window(const Window& window);
-  // Also marks its predecessor, if that may have fitted by chance.
+  // Also marks its predecessor, if that may have fitted by chance, and any held entry after an unconfirmed outage.
   void mark_entry(Entry& entry);
   void record_loss(Entry& entry);
   // Returns whether repeated datagrams in `window` account for `packet_count` packets in only one way.

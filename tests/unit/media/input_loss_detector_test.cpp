@@ -35,6 +35,20 @@ TEST_F(InputLossDetectorTest, OutageThatOnlyALaterPatShowsIsAGap) {
   EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
 }
 
+// The video's counter fits after the outage by chance. It jumps before the audio's counter can show that loss.
+TEST_F(InputLossDetectorTest, SecondLossDoesNotHideAnUnconfirmedOutage) {
+  for (Duration time{}; time < 3s; time += 40ms) {
+    Bytes packets = time % 200ms == 0s
+                        ? join_bytes({builder.build_pes(builder.audio_pid, time, Bytes(100)), builder.build_tables()})
+                        : Bytes{};
+    if (time >= 1200ms && time < 1640ms) continue;
+    if (time == 1760ms) builder.counters[builder.video_pid] += 5;
+    append_bytes(packets, builder.build_frame(time, time % 1s == 0s));
+    send_packets(time, packets);
+  }
+  EXPECT_THAT(recorder.gaps, ElementsAre(800ms));
+}
+
 TEST_F(InputLossDetectorTest, OutageBeforeAPipeIsAnnouncedAndAllBytesArePlayed) {
   plain_udp_gaps = {400ms};
   is_plain_udp = false;
