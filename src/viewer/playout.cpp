@@ -91,14 +91,23 @@ void Playout::process_timeouts(TimePoint now) {
     if (!first_segment) return;
     timeline_.start_timeline(now, *first_segment);
   }
-  if (!reporter_.has_begun() && !reporter_.is_between_streams()) {
-    if (const auto origin = start_selector_.find_awaited_origin(now, newest)) reporter_.begin_at_origin(*origin);
-  }
+  if (!reporter_.has_begun() && !reporter_.is_between_streams()) begin_awaited_stream(now);
   reporter_.detect_pause(now);
   timeline_.update_entries(now);
   update_downloads(now);
   release_guard_.record_delay(now, std::max(now - release_time_, Duration{}));
   next_timeout_ = release_time_ = release_entries(now);
+}
+
+// A viewer that has joined a running stream plays its rest first. One that has joined after its end prefers the next.
+void Playout::begin_awaited_stream(TimePoint now) {
+  const std::optional<StreamOrigin> origin = start_selector_.find_awaited_origin(now, timeline_.get_newest());
+  if (!origin) return;
+  if (const StreamEnd* end = timeline_.get_next_end(); end != nullptr && end->timeline < origin->timeline) {
+    if (!start_selector_.has_ended_before_start(end->timeline)) return;
+    timeline_.remove_next_end();
+  }
+  reporter_.begin_at_origin(*origin);
 }
 
 std::optional<Segment> Playout::find_preview_segment() {
@@ -200,6 +209,10 @@ TimePoint Playout::release_entries(TimePoint now) {
 }
 
 void Playout::end_stream() {
+  // It has joined too late for any of that stream, so it waits for the next.
+  if (!outlives_stream_ && !reporter_.has_begun() &&
+      start_selector_.has_ended_before_start(timeline_.get_next_end()->timeline))
+    return timeline_.remove_next_end();
   const bool is_new_end = reporter_.end_stream(*timeline_.get_next_end());
   if (!outlives_stream_) return;
   timeline_.remove_next_end();
@@ -231,11 +244,12 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
   if (reporter_.is_between_streams() && first.commit && first.commit->media_size == 0) return true;
   if (reporter_.has_passed(first)) return true;
   if (!reporter_.is_first_entry_redundant(entries)) return false;
-  // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed.
+  // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed. What follows an
+  // empty end marker has its position too, but is no copy.
   const auto extends_first = [&](const TimelineEntry& other) {
     const Commit& commit = first.commit.value();
     return other.commit && other.commit->descriptor.position == commit.descriptor.position &&
-           other.commit->media_size > commit.media_size;
+           other.commit->media_size > commit.media_size && !other.commit->continues_segment(commit);
   };
   // Entries leave in the order of their numbers, so the first would block one that is due before it.
   const auto precedes_first = [&](const TimelineEntry& other) {

@@ -45,6 +45,7 @@ class Playout {
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
 
  private:
+  void begin_awaited_stream(TimePoint now);
   void update_downloads(TimePoint now);
   // Has the overdue segments after the newest known one fetched. Returns whether there are any.
   bool schedule_backlog(TimePoint now);

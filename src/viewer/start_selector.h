@@ -22,6 +22,10 @@ class StartSelector {
   // The stream's origin, if the viewer was connected before that was published. `newest` is the newest segment that is
   // known to exist.
   [[nodiscard]] std::optional<StreamOrigin> find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const;
+  // Whether that stream had ended before the first Welcome.
+  [[nodiscard]] bool has_ended_before_start(SegmentNumber timeline) const {
+    return timeline == ended_timeline_ && waiting_time_ == welcome_time_;
+  }
   // Returns std::nullopt if a later moment is better.
   std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
   // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kStepDuration = 10ms;  // Also the delay of each link.
 constexpr TimePoint kOrigin{1h};
 constexpr Duration kStartTime = -5s;
-constexpr std::size_t kSeederCount = 4;
 constexpr DataRate kUploadCap = DataRate::from_mbps(100);
 constexpr Duration kUnixTimeOffset{sample::kEpoch};
 constexpr Duration kSegmentTimeout = 1250ms;
@@ -101,7 +100,7 @@ class ScriptedInput {
 class SuccessionNetwork {
  public:
   explicit SuccessionNetwork(const SuccessionPlan& plan) : plan_(plan) {
-    while (hosts_.size() <= plan.publishers.size() + kSeederCount) hosts_.emplace_back(*this, hosts_.size());
+    while (hosts_.size() <= plan.publishers.size() + plan_.seeder_count) hosts_.emplace_back(*this, hosts_.size());
     hosts_.back().node =
         std::make_unique<Viewer>(ViewerConfig{.token = token_,
                                               .bootstrap_seeders = {make_endpoint(plan.publishers.size())},
@@ -114,8 +113,10 @@ class SuccessionNetwork {
   SuccessionResult run_plan() {
     for (; time_ < plan_.duration; time_ += kStepDuration) {
       const TimePoint now = kOrigin + time_;
+      hosts_.back().is_paused = time_ < plan_.viewer_start_time;
       for (std::size_t index = 0; index < plan_.publishers.size(); ++index) update_publisher(hosts_[index]);
-      for (std::size_t index = 0; index < kSeederCount; ++index) update_seeder(hosts_[plan_.publishers.size() + index]);
+      for (std::size_t index = 0; index < plan_.seeder_count; ++index)
+        update_seeder(hosts_[plan_.publishers.size() + index]);
       for (const Packet& packet : std::exchange(in_flight_, {})) {
         if (is_disconnected(packet.source) || is_disconnected(packet.destination)) continue;
         if (const Host& host = hosts_.at(packet.destination.port - 1); host.node && !host.is_paused)
@@ -220,8 +221,11 @@ class SuccessionNetwork {
     } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
       skipped_duration_ += skipped->duration;
       result_.skipped_duration += skipped->duration;
+      result_.log += fmt::format("{} ms, viewer: skipped {} ms of segment {}, reason {}\n", time_ / 1ms,
+                                 skipped->duration / 1ms, skipped->segment, static_cast<int>(skipped->reason));
     } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
       result_.commits.push_back(published->commit);
+      result_.commit_encoders.push_back(plan_.publishers.at(host.index).encoder);
     } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
       host.has_finished = true;
       result_.has_viewer_finished |= &host == &hosts_.back();

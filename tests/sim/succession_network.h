@@ -1,4 +1,4 @@
-// Publishers with any kind of input, four seeders and a viewer, on lossless links in virtual time. Each frame of the
+// Publishers with any kind of input, seeders and a viewer, on lossless links in virtual time. Each frame of the
 // source states its own index, so tests judge by the bytes.
 #pragma once
 
@@ -40,8 +40,10 @@ struct SuccessionPlan {
   Duration outage_start_time = kNoTime;  // All seeders are killed then, and restart at the next time.
   Duration outage_end_time = kNoTime;
   bool is_outage_pause = false;  // The seeders keep their state instead.
+  Duration viewer_start_time = -5s;
   Duration viewer_live_delay = 4s;
   bool viewer_outlives_stream = false;
+  std::size_t seeder_count = 4;
 };
 
 struct SourceFrame {
@@ -64,7 +66,8 @@ struct SuccessionResult {
   Duration skipped_duration{};
   bool has_viewer_finished = false;
   std::vector<Commit> commits;
-  std::map<std::size_t, Exit> exits;  // By the index of the publisher.
+  std::vector<std::uint32_t> commit_encoders;  // One for each commit.
+  std::map<std::size_t, Exit> exits;           // By the index of the publisher.
   std::string log;
 };
 

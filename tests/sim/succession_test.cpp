@@ -555,18 +555,16 @@ TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
   }
 }
 
-// The successor has encoder 1 in both histories. If its predecessor had a later copy of that, 4 s are missing. If it
-// had another encoder that started 3 s later, 1 s is. Only the digests of bytes that the successor lacks differ.
-TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservations) {
-  const auto collect_commits = [](std::uint32_t first_encoder) {
-    const PublisherPlan predecessor{.lag = 3s, .kill_time = 6400ms, .encoder = first_encoder};
-    const PublisherPlan successor{.start_time = 7s, .encoder = 1};
+// Only the digests of bytes that `successor` lacks show whether `predecessor` has had the same encoder.
+void expect_same_observations(PublisherPlan predecessor, const PublisherPlan& successor, std::size_t commit_count) {
+  const auto collect_commits = [&](std::uint32_t first_encoder) {
+    predecessor.encoder = first_encoder;
     const SuccessionResult result = simulate_succession({{predecessor, successor}, 14s});
     EXPECT_EQ(result.played_frames.at(0).frame.encoder, first_encoder);
     std::vector<Commit> commits;
     for (Commit commit : result.commits) {
       if (commit.descriptor.epoch != result.commits[0].descriptor.epoch) break;
-      EXPECT_LT(commit.get_end_position(), successor.start_time);
+      EXPECT_LT(commit.get_end_position(), successor.start_time - successor.lag);
       commit.digest = commit.previous_digest = 0;
       commit.signature = {};
       commits.push_back(commit);
@@ -574,8 +572,19 @@ TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservat
     return commits;
   };
   const std::vector<Commit> commits = collect_commits(0);
-  EXPECT_EQ(commits.size(), 3);
+  EXPECT_EQ(commits.size(), commit_count);
   EXPECT_EQ(commits, collect_commits(1));
+}
+
+// The successor has encoder 1 in both histories. If its predecessor had a later copy of that, 4 s are missing. If it
+// had another encoder that started 3 s later, 1 s is.
+TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservations) {
+  expect_same_observations({.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}, 3);
+}
+
+// A copy that lags by 5 s lacks 1 s. After another encoder, this one has started at 5 s, and 6 s are missing.
+TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations) {
+  expect_same_observations({.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s, .encoder = 1}, 2);
 }
 
 // Expected failure: the previous test shows that the successor cannot tell this from an earlier copy.
@@ -751,6 +760,29 @@ TEST(SuccessionTest, PublisherThatReturnsAfterTheEndReportsOnlyARealLoss) {
       EXPECT_EQ(result.exits.at(0).error.empty(), result.skipped_duration == 0s) << result.exits.at(0).error;
     }
   }
+}
+
+// The first stream ends at 12 s, and its last keyframe is at 8 s.
+SuccessionResult simulate_start_near_end(Duration viewer_start_time, Duration next_start_time) {
+  SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe},
+                      {.kind = kFile, .start_time = next_start_time, .input_duration = 6s, .encoder = 1}},
+       .duration = 38s,
+       .keyframe_interval = 4s,
+       .viewer_start_time = viewer_start_time,
+       .viewer_live_delay = 8s});
+  EXPECT_TRUE(result.has_viewer_finished);
+  EXPECT_EQ(result.skipped_duration, 0s);
+  return result;
+}
+
+TEST(SuccessionTest, ViewerThatStartsJustBeforeAnEndPlaysTheRestOfThatStream) {
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(11'800ms, 12'500ms), 0), 4s);
+}
+
+TEST(SuccessionTest, ViewerThatStartsJustAfterAnEndPlaysAllOfTheNextStream) {
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(12'300ms, 12'500ms), 1), 6s);
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(16'500ms, 21s), 1), 6s);
 }
 
 TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {
