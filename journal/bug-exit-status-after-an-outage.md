@@ -11,9 +11,7 @@ timeline on which the input was last found.
 
 **Cost.** At most 128 records are read every 50 ms.
 
-**Open.** The earlier commits come from the mirror of the window, so they are unavailable
-after 30 s and in a pool of over 128. The status then rests on the newest commit alone, as before
-(`PublisherReturnTest.KnownIssueGapOver30SecondsBeforeTheReturnIsNoError`). That commit shows no earlier gap under 2 s, and the size of none,
-so an exact status needs another signed field.
+The earlier commits come from the mirror of the window, so they are unavailable after 30 s and in a pool of over 128.
+[A later fix](bug-status-0-without-evidence.md) covers that.
 
 **Tests.** `PublisherReturnTest.GapDuringTheOutageIsAnError` and `InputThatTheStandbyHasPublishedIsNoError`.

@@ -1,4 +1,4 @@
-# A publisher that returns after a further stream has begun can repeat the ended one (open)
+# A publisher that returns after a further stream has begun can repeat the ended one
 
 Found by reading, and confirmed in the simulator. The publisher takes its input for another encoder's, and publishes it after the
 newer stream. A file that had matched the ended stream is [not affected](bug-missed-end-repeats-a-file.md).
@@ -11,5 +11,17 @@ stream, no fix exists with today's commits: `PublisherReturnTest.CommitsOfTheNex
 stream's length, as for a file. Nothing repeated, but the standby still took over, and viewers reported 5.6 s that were not missing.
 It would also discard the new media of a feed that had paused. Both attempts were reverted.
 
-**Expected failures.** `PublisherReturnTest.KnownIssueFileRepeatsAfterAWhollyMissedStreamAndAnother` and
-`KnownIssueLaterLiveCopyOfAnEndedStreamContinuesTheNext`.
+**Fix.** The first attempt failed because the search of a file ignores all commits before one that it has not found. `MissedStreamTracker`
+names the timeline whose end the publisher has missed, and the locator keeps searching for its commits. While the input keeps matching them,
+the publisher neither offers itself nor takes over, and it never resumes before the last match. Digests decide, so new media is kept.
+
+A random search found that a file which was longer than the ended stream repeated up to 6 s, even on the old timeline. Reading the file again
+had made its own commits seem recent. Their signed times now decide that.
+
+**Cost.** Such a publisher waits 1 s for the mirror before it publishes, and reads a wholly missed file in real time before it exits.
+
+**Tests.** `PublisherReturnTest.WhollyMissedFileIsNotRepeatedWhileTheSeedersHaveIt`, `LaterLiveCopyAddsOnlyWhatTheEndedStreamLacks` and
+`LongerFileAddsOnlyWhatTheEndedStreamLacks`.
+
+**Open.** The commits come from the mirror. It lacks them after 30 s (`KnownIssueFileRepeatsAfterAWhollyMissedStreamAndAnother`), and in a
+pool of over 128 seeders (`KnownIssueLaterLiveCopyRepeatsMediaInALargePool`), where it is off because registrations need the processor.

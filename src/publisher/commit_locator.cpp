@@ -53,7 +53,8 @@ void CommitLocator::locate_commits() {
     const bool is_contiguous = previous != nullptr && commit.continues_segment(*previous);
     const Location* previous_location = is_contiguous ? find_location(previous->descriptor.segment) : nullptr;
     previous = &commit;
-    if (record.location || commit.media_size == 0 || segment < first_searched_segment_) continue;
+    const bool is_ignored = segment < first_searched_segment_ && commit.descriptor.timeline != missed_timeline_;
+    if (record.location || commit.media_size == 0 || is_ignored) continue;
     const InputSegment* next =
         previous_location != nullptr ? buffer_.find_segment(previous_location->end_offset) : nullptr;
     if (next != nullptr && match_from_cut(record, *next)) continue;
@@ -230,6 +231,14 @@ const CommitLocator::Record* CommitLocator::find_compared_record(SegmentNumber t
     return record.commit.descriptor.timeline == timeline && (record.location || record.is_different);
   });
   return entry == records_.rend() ? nullptr : &entry->second;
+}
+
+const Commit* CommitLocator::find_next_commit(const Commit& commit) const {
+  const auto entry = std::find_if(records_.rbegin(), records_.rend(), [&](const auto& each) {
+    const Commit& next = each.second.commit;
+    return next.descriptor.timeline == commit.descriptor.timeline && next.continues_segment(commit);
+  });
+  return entry == records_.rend() ? nullptr : &entry->second.commit;
 }
 
 const CommitLocator::Location* CommitLocator::find_location(SegmentNumber segment) const {

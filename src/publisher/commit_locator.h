@@ -38,6 +38,8 @@ class CommitLocator {
   void set_required_offset(std::optional<Duration> position_offset) { required_offset_ = position_offset; }
   // Earlier commits are no longer searched for.
   void ignore_commits_before(SegmentNumber segment) { first_searched_segment_ = segment; }
+  // The commits of this timeline are searched for nevertheless. See MissedStreamTracker.
+  void set_missed_timeline(SegmentNumber timeline) { missed_timeline_ = timeline; }
   // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
   // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
   void confirm_newest_commit(SegmentNumber highest_epoch, bool follows_process_start);
@@ -50,6 +52,9 @@ class CommitLocator {
   [[nodiscard]] const Commit* get_newest_commit() const {
     return records_.empty() ? nullptr : &records_.rbegin()->second.commit;
   }
+  [[nodiscard]] SegmentNumber get_missed_timeline() const { return missed_timeline_; }
+  // The newest commit that continues the bytes of `commit`, or null.
+  [[nodiscard]] const Commit* find_next_commit(const Commit& commit) const;
   // Null unless the segment ends within the buffer.
   [[nodiscard]] const Location* find_location(SegmentNumber segment) const;
   // The newest record on `timeline` with such a location, or null. Null too if the feeds have diverged since.
@@ -70,7 +75,8 @@ class CommitLocator {
   [[nodiscard]] bool may_be_earlier_copy() const;
   // Whether the newest commit's stream, or an earlier one, was running after this publisher had started. Requires a
   // commit.
-  [[nodiscard]] bool has_joined_stream() const { return get_newest_commit()->descriptor.timeline >= joined_timeline_; }
+  [[nodiscard]] bool has_joined_stream() const { return has_joined_timeline(get_newest_commit()->descriptor.timeline); }
+  [[nodiscard]] bool has_joined_timeline(SegmentNumber timeline) const { return timeline >= joined_timeline_; }
   // An input that begins after the end of a stream is the next stream, whatever its bytes. Requires a commit.
   [[nodiscard]] bool follows_ended_stream() const;
 
@@ -90,6 +96,7 @@ class CommitLocator {
   MacKey digest_key_;
   std::optional<Duration> required_offset_;
   SegmentNumber first_searched_segment_ = 0;
+  SegmentNumber missed_timeline_ = 0;
   SegmentNumber joined_timeline_ = UINT64_MAX;
   std::map<SegmentNumber, Record> records_;
   std::map<std::pair<InputOffset, std::size_t>, MediaDigest> digests_;  // Of whole segments, by offset and size.

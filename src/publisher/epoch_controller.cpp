@@ -120,7 +120,7 @@ bool EpochController::awaits_primary(TimePoint now, const InputState& input) con
 bool EpochController::has_awaited_primary(TimePoint now) const { return now - primary_wait_time_ < kPrimaryInputDelay; }
 
 bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
-  if (now - contact_start_time_ < kLearningDelay) return false;
+  if (now - contact_start_time_ < kLearningDelay || input.is_in_missed_stream) return false;
   const auto is_named = [&](StandbyId flags) {
     return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
   };

@@ -28,6 +28,7 @@ struct InputState {
   bool is_behind_stream = false;      // It is the same feed, and has yet to reach the end of the newest one.
   bool has_further_media = false;     // It continues after the newest one.
   bool can_continue_stream = false;   // It is the same feed, and the stream's next byte can still meet its deadline.
+  bool is_in_missed_stream = false;   // All of it so far belongs to a stream that another has followed.
   SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.
 
   void record_arrival(TimePoint time) {

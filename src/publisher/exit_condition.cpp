@@ -10,12 +10,17 @@ namespace {
 constexpr Duration kConfirmationTimeout = 2s;
 // The rest of the open segment, its commit and the successor's takeover.
 constexpr Duration kShutdownTimeout = 2500ms;
+// An encoder that gets the same signal has flushed its frames and closed the pipe by then.
+constexpr Duration kPipeCloseTimeout = 500ms;
 // From the end of the input, whatever remains to be done.
 constexpr Duration kEndOfInputTimeout = 30s;
 
 }  // namespace
 
-void ExitCondition::begin_shutdown(TimePoint now) { deadline_ = std::min(deadline_, now + kShutdownTimeout); }
+void ExitCondition::begin_shutdown(TimePoint now) {
+  shutdown_time_ = std::min(shutdown_time_, now);
+  deadline_ = std::min(deadline_, now + kShutdownTimeout);
+}
 
 void ExitCondition::record_input_end(TimePoint now) { input_deadline_ = now + kEndOfInputTimeout; }
 
@@ -35,9 +40,10 @@ bool ExitCondition::check_exit(TimePoint now, const RemainingWork& work) {
     deadline_ = std::min(deadline_, now + kConfirmationTimeout);
     // Seeders that are still fetching the window may have no other source.
     const bool is_idle = std::exchange(burst_count_, work.burst_count) == work.burst_count;
-    const bool is_complete = work.last_commit == nullptr ? !has_awaited_holders_ && !work.has_discarded_input
+    const bool is_complete = work.last_commit == nullptr ? !has_awaited_holders_ && !work.has_unconfirmed_input
                                                          : confirmation_count == registry_.get_live_count();
-    if (is_idle && is_complete) deadline_ = now;
+    const bool may_input_end = work.awaits_input_end && now - shutdown_time_ < kPipeCloseTimeout;
+    if (is_idle && is_complete && !may_input_end) deadline_ = now;
   }
   return now >= std::min(deadline_, input_deadline_) && !std::exchange(has_exited_, true);
 }

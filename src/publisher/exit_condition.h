@@ -10,7 +10,8 @@ struct RemainingWork {
   bool holds_segments = false;
   const Commit* last_commit = nullptr;  // Null unless it is active and has published.
   std::uint64_t burst_count = 0;
-  bool has_discarded_input = false;  // Without `last_commit`, it waits for the commits of its successor.
+  bool has_unconfirmed_input = false;  // Without `last_commit`, it waits for the commits of the active publisher.
+  bool awaits_input_end = false;  // A pipe's writer may have got the same signal, and all of its output then counts.
 };
 
 // Decides when a publisher whose input has ended, or that is shutting down, exits.
@@ -29,6 +30,7 @@ class ExitCondition {
  private:
   const SeederRegistry& registry_;
   TimePoint deadline_ = kNever;
+  TimePoint shutdown_time_ = kNever;
   TimePoint input_deadline_ = kNever;
   std::uint64_t burst_count_ = 0;  // At the last check.
   bool has_awaited_holders_ = false;

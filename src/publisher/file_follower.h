@@ -31,7 +31,9 @@ class FileFollower {
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
   // The file up to this position belongs to a stream that has ended, and that another has followed.
   [[nodiscard]] Duration get_ended_position() const { return ended_position_; }
-  // At the end of the file: whether its rest is omitted, although the ended stream's length does not match.
+  // Whether the file has ended, and its rest is omitted.
+  [[nodiscard]] bool omits_end() const { return has_input_ended_ && matched_position_; }
+  // The same, although the ended stream's length does not match.
   [[nodiscard]] bool is_omission_unconfirmed() const;
 
  private:

@@ -52,8 +52,10 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
 
 const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
   const auto is_recent = [&](const Commit& commit) {
-    const CommitLocator::Location* location = locator_.find_location(commit.descriptor.segment);
-    return location != nullptr && location->ingest_time + commit.duration >= get_min_ingest_time(now);
+    // The time of the location is later if a file has been read again.
+    const TimePoint ingest_time = make_predecessor(now, commit, std::nullopt).wall_clock_ingest_time;
+    return locator_.find_location(commit.descriptor.segment) != nullptr &&
+           ingest_time + commit.duration >= get_min_ingest_time(now);
   };
   const auto commit = std::ranges::find_if(own_commits_, is_recent);
   return commit == own_commits_.end() ? nullptr : &*commit;
@@ -67,6 +69,7 @@ void InputSequencer::end_epoch() {
 }
 
 void InputSequencer::locate_commits(TimePoint now) {
+  missed_stream_.update_timeline(now);
   if (has_resumed()) return;
   if (config_.can_pause_input) follower_.update_search(now);
   locator_.locate_commits();
@@ -81,7 +84,11 @@ void InputSequencer::restart_input() {
 
 void InputSequencer::record_input_end() {
   follower_.record_input_end();
-  if (follower_.is_omission_unconfirmed()) discard_input();
+  if (follower_.is_omission_unconfirmed()) {
+    discard_input();
+  } else if (follower_.omits_end()) {
+    coverage_.record_omission(buffer_.get_end_offset());
+  }
 }
 
 void InputSequencer::feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream) {
@@ -113,8 +120,7 @@ void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
   });
   own_commits_.push_back(commit);
   follower_.record_own_timeline(timeline_, position_offset_);
-  coverage_.record_commit(commit.descriptor, location.end_offset - commit.media_size, location.end_offset,
-                          now - location.ingest_time > config_.max_segment_age);
+  coverage_.record_commit(commit, location.end_offset, now - location.ingest_time > config_.max_segment_age);
   delivery_monitor_.record_commit(now, commit, location.offer_time, std::exchange(is_next_commit_late_, false));
   predecessor_ = make_predecessor(now, commit, std::nullopt);
   is_retrying_ = false;
@@ -138,7 +144,7 @@ void InputSequencer::withdraw_stale_segments(TimePoint now) {
 bool InputSequencer::has_unfed_input() const {
   if (offset_) return buffer_.find_segment(*offset_) != nullptr;
   // An input that ends within an ended stream has nothing to add.
-  return !predecessor_ || !predecessor_->commit.flags.is_end_of_stream;
+  return !is_within_missed_stream() && (!predecessor_ || !predecessor_->commit.flags.is_end_of_stream);
 }
 
 bool InputSequencer::has_publishable_input(TimePoint now) const {
@@ -167,9 +173,10 @@ Predecessor InputSequencer::make_predecessor(TimePoint now, const Commit& commit
 
 bool InputSequencer::resume_stream(TimePoint now) {
   locate_commits(now);
-  if (is_seeking()) return false;
-  const std::optional<ResumePoint> point = find_resume_point(
-      {buffer_, locator_, config_.can_pause_input, now, follower_.get_ended_position()}, predecessor_);
+  if (is_seeking() || missed_stream_.awaits_comparison(now)) return false;
+  const Duration ended_position = std::max(follower_.get_ended_position(), missed_stream_.get_matched_position());
+  const std::optional<ResumePoint> point =
+      find_resume_point({buffer_, locator_, config_.can_pause_input, now, ended_position}, predecessor_);
   if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   // The input has ended with nothing to add, and the viewers must still learn of the end.
@@ -196,8 +203,10 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
   set_backlog_delay(now, *point);
-  // Viewers play in order, so they would skip a segment that is due before its predecessor.
-  if (predecessor_ && predecessor_->ingest_time && point->input_lag < -kMaxInputLag)
+  // Viewers play in order, so they would skip a segment that is due before its predecessor. An empty end marker has
+  // the time of its publication.
+  const bool follows_marker = continues_timeline && commit->media_size == 0;
+  if (predecessor_ && predecessor_->ingest_time && (point->input_lag < -kMaxInputLag || follows_marker))
     ingest_time_ = std::max(ingest_time_, std::min(*predecessor_->ingest_time, now));
   const bool has_previous = commit != nullptr && (point->position || commit->flags.is_end_of_stream);
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);

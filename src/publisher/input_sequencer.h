@@ -5,6 +5,7 @@
 #include "publisher/delivery_monitor.h"
 #include "publisher/file_follower.h"
 #include "publisher/input_coverage.h"
+#include "publisher/missed_stream_tracker.h"
 #include "publisher/resume_point.h"
 #include "publisher/segment_pipeline.h"
 
@@ -66,6 +67,14 @@ class InputSequencer {
   }
   // The input bytes that the stream lacks.
   [[nodiscard]] std::uint64_t get_discarded_size() const { return coverage_.get_missing_size(); }
+  // Those that it may lack. The bytes after the last published one count only with `includes_end`.
+  [[nodiscard]] std::uint64_t get_unconfirmed_size(bool includes_end) const {
+    return coverage_.get_unconfirmed_size(includes_end ? buffer_.get_end_offset() : 0);
+  }
+  // Whether all of the input so far belongs to a stream that another has followed.
+  [[nodiscard]] bool is_within_missed_stream() const {
+    return missed_stream_.contains_input() || follower_.omits_end();
+  }
 
  private:
   struct PendingLocation : CommitLocator::Location {
@@ -93,6 +102,7 @@ class InputSequencer {
   InputBuffer buffer_;
   CommitLocator locator_;
   FileFollower follower_{buffer_, locator_};
+  MissedStreamTracker missed_stream_{buffer_, locator_, config_.can_pause_input};
   InputCoverage coverage_;
   DeliveryMonitor delivery_monitor_{config_.max_segment_age};
   TimePoint start_time_ = kNever;  // Of the input.

@@ -112,6 +112,8 @@ class Publisher : public Node {
   [[nodiscard]] SegmentNumber get_newest_held_segment() const;
   [[nodiscard]] ClockReading read_clock(TimePoint now) const;
   [[nodiscard]] SegmentNumber get_epoch() const;
+  // Whether the seeders report a publisher with input, and the stream has not ended.
+  [[nodiscard]] bool is_stream_running() const;
   [[nodiscard]] bool awaits_publication(TimePoint now) const;
 
   SequencerConfig input_config_;

@@ -78,6 +78,7 @@ void Publisher::update_input_state(TimePoint now) {
   const CommitLocator& locator = sequencer_.get_locator();
   input_.has_same_feed = locator.has_same_feed();
   input_.is_behind_stream = input_.has_same_feed && !locator.has_reached_stream();
+  input_.is_in_missed_stream = sequencer_.is_within_missed_stream();
   input_.can_continue_stream =
       input_.has_same_feed && sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.
@@ -107,7 +108,7 @@ void Publisher::update_input_state(TimePoint now) {
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
   const CommitLocator& locator = sequencer_.get_locator();
   const bool has_input = locator.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
-  if (!has_input || handover_.is_shutting_down()) return 0;
+  if (!has_input || input_.is_in_missed_stream || handover_.is_shutting_down()) return 0;
   const bool is_exact = locator.has_same_feed() && !input_.has_recent_loss(now);
   // The active publisher holds its last segment back while a standby is on offer, so only it can compare the two ends.
   const bool is_at_last_segment =
@@ -144,12 +145,20 @@ void Publisher::finish_if_done(TimePoint now) {
   DeliveryMonitor& delivery_monitor = sequencer_.get_delivery_monitor();
   delivery_monitor.check_confirmations(now, registry_);
   if (!handover_.is_leaving()) return;
-  const RemainingWork work{awaits_publication(now), get_newest_held_segment() != 0,
+  sequencer_.locate_commits(now);
+  // A stop passes the rest of the input to the successor that it has named.
+  const bool needs_confirmation =
+      input_config_.is_input_finite && (!handover_.is_shutting_down() || handover_.get_successor_id() == 0);
+  const bool is_pipe_standby =
+      needs_confirmation && !input_config_.can_pause_input && get_epoch() == 0 && input_.has_same_feed;
+  const RemainingWork work{awaits_publication(now),
+                           get_newest_held_segment() != 0,
                            get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
                            server_.get_statistics().burst_count,
-                           input_.has_ended && sequencer_.get_discarded_size() > 0};
+                           input_.has_ended && (sequencer_.get_discarded_size() > 0 ||
+                                                sequencer_.get_unconfirmed_size(needs_confirmation) > 0),
+                           is_pipe_standby && !input_.has_ended};
   if (!exit_condition_.check_exit(now, work)) return;
-  sequencer_.locate_commits(now);
   FinishedEvent event;
   if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
     event.error = "the end of the stream could not be published";
@@ -165,8 +174,18 @@ void Publisher::finish_if_done(TimePoint now) {
     event.error =
         fmt::format("at least {} bytes of the input reached the seeders too late for viewers to fetch them reliably",
                     delivery_monitor.get_late_size());
+  } else if (const std::uint64_t size = sequencer_.get_unconfirmed_size(true);
+             size > 0 && needs_confirmation && input_.has_ended && event.error.empty() &&
+             !(handover_.is_shutting_down() && is_stream_running())) {
+    event.error = fmt::format("no published segment confirms that the stream has {} bytes of the input", size);
   }
   output_.emit_event(std::move(event));
+}
+
+bool Publisher::is_stream_running() const {
+  const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
+  return commit && !commit->flags.is_end_of_stream &&
+         registry_.count_activity_reports(PublisherActivity::kIngesting) >= kMinHolderCount;
 }
 
 bool Publisher::awaits_publication(TimePoint now) const {

@@ -13,6 +13,8 @@ constexpr Duration kCutTolerance = 10ms;
 constexpr Duration kMinSwitchGap = 1ms;
 // With the default live delay, viewers play the last segment after this time.
 constexpr Duration kMaxEndWithdrawalDelay = 3s;
+// An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
+constexpr Duration kMaxStartOverlap = 1s;
 
 struct FeedRelation {
   enum class Kind : std::uint8_t {
@@ -132,7 +134,8 @@ std::optional<ResumePoint> find_cut_after_end(const ResumeContext& context, cons
     return point;
   }
   for (const InputSegment& segment : context.buffer.get_segments()) {
-    if (segment.offset >= get_concurrent_size(context) || segment.get_ingest_time() >= end_time)
+    const Duration max_overlap = segment.offset == 0 && !context.buffer.has_ended() ? kMaxStartOverlap : 0s;
+    if (segment.offset >= get_concurrent_size(context) || segment.get_ingest_time() + max_overlap >= end_time)
       return ResumePoint{segment.offset};
   }
   return std::nullopt;
@@ -166,9 +169,7 @@ std::optional<ResumePoint> find_resume_point(const ResumeContext& context,
     if (segment.offset >= point->offset && segment.position > context.ended_position - kCutTolerance)
       return ResumePoint{segment.offset, point->position};
   }
-  // An unfinished stream still needs its end marker.
-  if (!point->position || !context.buffer.has_ended()) return std::nullopt;
-  return ResumePoint{context.buffer.get_end_offset(), predecessor.value().commit.get_end_position()};
+  return std::nullopt;
 }
 
 }  // namespace braidcast

@@ -26,11 +26,11 @@ struct ResumeContext {
   const CommitLocator& locator;
   bool is_file = false;  // A FileFollower has searched it, and it is a copy at any lag.
   TimePoint now{};
-  Duration ended_position{};  // See FileFollower::get_ended_position.
+  Duration ended_position{};  // The input up to this position belongs to a stream that another has followed.
 };
 
 // Returns std::nullopt until the input has passed the end of `predecessor`. If the input has ended without that and the
-// stream has not, the point is at the end of the input.
+// stream has not, the point is at the end of the input, unless that belongs to an earlier stream.
 std::optional<ResumePoint> find_resume_point(const ResumeContext& context,
                                              const std::optional<Predecessor>& predecessor);
 

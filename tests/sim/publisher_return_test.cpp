@@ -3,6 +3,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
+#include "common/random.h"
+#include "sim/simulation_fixture.h"
 #include "sim/succession_network.h"
 
 namespace braidcast {
@@ -38,14 +42,55 @@ TEST(PublisherReturnTest, InputThatTheStandbyHasPublishedIsNoError) {
   }
 }
 
-// Expected failure: the seeders have evicted the commit that signs the gap.
-TEST(PublisherReturnTest, KnownIssueGapOver30SecondsBeforeTheReturnIsNoError) {
+// The seeders have evicted the commit that signs the gap.
+TEST(PublisherReturnTest, ReturnAfterOver30SecondsIsAnErrorOnlyAfterAGap) {
+  for (const Duration start_time : {-2000ms, 4500ms}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kPipe, .disconnect_time = 3500ms, .reconnect_time = 42s, .input_duration = 45s},
+                              {.start_time = start_time, .input_duration = 45s}},
+                             50s});
+    ASSERT_EQ(result.skipped_duration, start_time > 0s ? 2s : 0s);
+    EXPECT_EQ(result.exits.at(0).error.empty(), start_time < 0s) << result.exits.at(0).error;
+  }
+}
+
+TEST(PublisherReturnTest, CommitThatReachedNoSeederIsAnError) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kPipe, .disconnect_time = 4030ms, .reconnect_time = 6s}, {.kind = kPipe, .start_time = 3800ms}}});
+  ASSERT_EQ(sum_published_duration(result), 12s);
+  ASSERT_EQ(result.skipped_duration, 1s);
+  EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("4700 bytes"));
+}
+
+TEST(PublisherReturnTest, SegmentWithoutAKeyframeAfterAGapIsAnError) {
   const SuccessionResult result =
-      simulate_succession({{{.kind = kPipe, .disconnect_time = 3500ms, .reconnect_time = 42s, .input_duration = 45s},
-                            {.start_time = 4500ms, .input_duration = 45s}},
-                           50s});
-  ASSERT_EQ(result.skipped_duration, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exits.at(0).error, ""), "error");
+      simulate_succession({.publishers = {{.kind = kPipe, .disconnect_time = 3600ms, .reconnect_time = 6s},
+                                          {.kind = kPipe, .start_time = 3s, .input_duration = 4s}},
+                           .keyframe_interval = 2s});
+  ASSERT_EQ(result.skipped_duration, 1s) << result.log;
+  EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("4700 bytes"));
+}
+
+TEST(PublisherReturnTest, InputThatAnotherEncoderHasReplacedIsAnError) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kPipe, .disconnect_time = 3500ms, .reconnect_time = 5s}, {.encoder = 1, .is_standby = true}}});
+  EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("42300 bytes"));
+}
+
+TEST(PublisherReturnTest, PartOfAFileThatAFallbackHasReplacedIsAnError) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kFile, .start_time = -400ms, .disconnect_time = 3500ms, .reconnect_time = 5s},
+        {.kind = kFile, .start_time = 0s, .input_duration = 8s, .encoder = 1, .is_standby = true}}});
+  ASSERT_EQ(result.commit_encoders.back(), 0);
+  EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("no published segment confirms"));
+}
+
+TEST(PublisherReturnTest, StandbyWhoseInputEndsWithinASegmentHasNoError) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    const SuccessionResult result =
+        simulate_succession({{{}, {.kind = kind, .start_time = 0s, .input_duration = 5480ms, .is_standby = true}}});
+    EXPECT_EQ(result.exits.at(1).error, "");
+  }
 }
 
 // The second publisher reaches no seeder until 3 s after the end of the first stream.
@@ -122,12 +167,14 @@ TEST(PublisherReturnTest, NextPipeWithOverlappingTimestampsKeepsItsFirstKeyframe
   }
 }
 
-// The primary is cut off before its first commit, and returns when the seeders have evicted the standby's stream.
-SuccessionResult simulate_missed_stream(std::uint32_t standby_encoder) {
-  return simulate_succession({{{.kind = kFile, .start_time = -400ms, .disconnect_time = 600ms, .reconnect_time = 48s},
-                               {.kind = kFile, .start_time = -400ms, .encoder = standby_encoder, .is_standby = true},
-                               kNextStreamPublisher},
-                              62s});
+// The primary is cut off before its first commit, and by default returns when the seeders have evicted the standby's
+// stream.
+SuccessionResult simulate_missed_stream(std::uint32_t standby_encoder, Duration reconnect_time = 48s) {
+  return simulate_succession(
+      {{{.kind = kFile, .start_time = -400ms, .disconnect_time = 600ms, .reconnect_time = reconnect_time},
+        {.kind = kFile, .start_time = -400ms, .encoder = standby_encoder, .is_standby = true},
+        kNextStreamPublisher},
+       62s});
 }
 
 // A primary that omitted its file in the first history would lose it in the second.
@@ -147,37 +194,177 @@ TEST(PublisherReturnTest, KnownIssueFileRepeatsAfterAWhollyMissedStreamAndAnothe
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s + 2s), "published_duration");
 }
 
-// Expected failure: the standby takes its feed for another encoder of the next stream.
-TEST(PublisherReturnTest, KnownIssueLaterLiveCopyOfAnEndedStreamContinuesTheNext) {
+TEST(PublisherReturnTest, WhollyMissedFileIsNotRepeatedWhileTheSeedersHaveIt) {
+  for (const Duration reconnect_time : {15500ms, 17000ms, 21000ms}) {
+    SCOPED_TRACE(fmt::format("reconnect_time={}", reconnect_time / 1ms));
+    const SuccessionResult result = simulate_missed_stream(0, reconnect_time);
+    EXPECT_EQ(sum_published_duration(result), 12s + 2s) << result.log;
+    EXPECT_EQ(result.exits.at(0).error, "");
+  }
+  EXPECT_EQ(sum_published_duration(simulate_missed_stream(2, 21s)), 12s + 2s + 12s);
+}
+
+TEST(PublisherReturnTest, LaterLiveCopyAddsOnlyWhatTheEndedStreamLacks) {
+  for (const Duration input_duration : {12s, 15s}) {
+    const PublisherPlan standby{.kind = kPipe,
+                                .lag = 9s,
+                                .disconnect_time = 11s,
+                                .reconnect_time = 15s,
+                                .input_duration = input_duration,
+                                .is_standby = true};
+    const SuccessionResult result = simulate_succession({.publishers = {{.kind = kPipe}, standby, kNextStreamPublisher},
+                                                         .duration = 30s,
+                                                         .viewer_outlives_stream = true});
+    EXPECT_EQ(sum_played_duration(result, 0), input_duration) << result.log;
+    EXPECT_EQ(result.skipped_duration, 0s);
+    EXPECT_EQ(result.exits.at(1).error, "");
+  }
+}
+
+// Expected failure: the standby of a large pool has no mirror, from which it would get the ended stream's commits.
+TEST(PublisherReturnTest, KnownIssueLaterLiveCopyRepeatsMediaInALargePool) {
   const PublisherPlan standby{
-      .kind = kPipe, .lag = 9s, .disconnect_time = 11s, .reconnect_time = 15s, .is_standby = true};
-  const Duration published_duration =
-      sum_published_duration(simulate_succession({{{.kind = kPipe}, standby, kNextStreamPublisher}, 24s}));
+      .kind = kPipe, .lag = 9s, .disconnect_time = 11s, .reconnect_time = 16s, .is_standby = true};
+  const Duration published_duration = sum_published_duration(simulate_succession(
+      {.publishers = {{.kind = kPipe}, standby, kNextStreamPublisher}, .duration = 24s, .seeder_count = 140}));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s + 2s), "published_duration");
 }
 
-// The pipe of `standby` is 480 ms longer than that of `primary`. Its status is 0, although no viewer plays that media.
-void expect_unreported_remainder(PublisherPlan primary, PublisherPlan standby) {
+TEST(PublisherReturnTest, LongerFileAddsOnlyWhatTheEndedStreamLacks) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.kind = kFile,
+                                           .start_time = -400ms,
+                                           .disconnect_time = 7500ms,
+                                           .reconnect_time = 21s,
+                                           .input_duration = 14s},
+                                          {.kind = kFile, .start_time = -400ms, .is_standby = true},
+                                          kNextStreamPublisher},
+                           .duration = 36s,
+                           .viewer_outlives_stream = true});
+  EXPECT_EQ(sum_played_duration(result, 0), 14s) << result.log;
+  EXPECT_EQ(result.skipped_duration, 0s);
+  EXPECT_EQ(result.exits.at(0).error, "");
+}
+
+TEST(PublisherReturnTest, PublisherOfAnEndedStreamDoesNotEndTheNext) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (const Duration kill_time : {16'500ms, 18'500ms}) {
+      SCOPED_TRACE(fmt::format("kind={} kill_time={}", static_cast<int>(kind), kill_time / 1ms));
+      const SuccessionResult result = simulate_succession(
+          {.publishers = {{.kind = kind, .start_time = -400ms, .disconnect_time = 4500ms, .reconnect_time = 17s},
+                          {.kind = kind, .start_time = -400ms, .is_standby = true},
+                          {.kind = kFile, .start_time = 14s, .kill_time = kill_time, .encoder = 1},
+                          {.kind = kFile, .start_time = 20s, .encoder = 1}},
+           .duration = 36s,
+           .viewer_outlives_stream = true});
+      EXPECT_EQ(sum_published_duration(result), 24s) << result.log;
+      EXPECT_EQ(std::ranges::count_if(result.commits, [](const Commit& each) { return each.flags.is_end_of_stream; }),
+                2);
+      EXPECT_EQ(result.exits.at(0).error, "");
+    }
+  }
+}
+
+TEST(PublisherReturnTest, PipeThatBeginsJustBeforeTheEndKeepsItsStart) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .input_duration = 6s},
+                            {.kind = kPipe, .start_time = 2s, .lag = 5900ms, .input_duration = 6s, .encoder = 1}}});
+  EXPECT_EQ(sum_published_duration(result), 12s) << result.log;
+}
+
+// The pipe of `standby` is 480 ms longer than that of `primary`.
+SuccessionResult simulate_remainder(PublisherPlan primary, PublisherPlan standby) {
   primary.kind = standby.kind = kPipe;
   primary.input_duration = 5240ms;
   standby.input_duration = 5720ms;
   standby.is_standby = true;
-  const SuccessionResult result =
-      simulate_succession({.publishers = {primary, standby}, .duration = 14s, .viewer_outlives_stream = true});
-  const Duration played_duration = sum_played_duration(result, 0);
-  ASSERT_GE(played_duration, primary.input_duration);
-  const bool has_error = !result.exits.at(1).error.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_error || played_duration == standby.input_duration), "played_duration");
+  return simulate_succession({.publishers = {primary, standby}, .duration = 14s, .viewer_outlives_stream = true});
 }
 
-// Expected failure: a standby exits at once on SIGTERM, before its pipe ends.
-TEST(PublisherReturnTest, KnownIssueStoppedStandbyExitsWithoutItsRemainder) {
-  expect_unreported_remainder({.shutdown_time = 5200ms}, {.shutdown_time = 5680ms});
+TEST(PublisherReturnTest, RemainderOfAStoppedStandbyIsAnError) {
+  const SuccessionResult result = simulate_remainder({.shutdown_time = 5200ms}, {.shutdown_time = 5680ms});
+  EXPECT_EQ(sum_played_duration(result, 0), 5240ms);
+  EXPECT_THAT(result.exits.at(1).error, testing::HasSubstr("2256 bytes"));
 }
 
-// Expected failure: the remainder becomes a stream without a keyframe.
-TEST(PublisherReturnTest, KnownIssueStandbyThatMissesTheEndPublishesAnUnplayableRemainder) {
-  expect_unreported_remainder({}, {.disconnect_time = 4500ms, .reconnect_time = 8500ms});
+TEST(PublisherReturnTest, RemainderThatBeginsAStreamWithoutAKeyframeIsAnError) {
+  const SuccessionResult result = simulate_remainder({}, {.disconnect_time = 4500ms, .reconnect_time = 8500ms});
+  EXPECT_EQ(sum_played_duration(result, 0), 5240ms);
+  EXPECT_THAT(result.exits.at(1).error, testing::HasSubstr("lacks 2256 bytes"));
+}
+
+TEST(PublisherReturnTest, RemainderAfterAnEmptyEndMarkerIsPlayed) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kPipe, .input_duration = 10'480ms},
+        {.kind = kPipe, .lag = 260ms, .disconnect_time = 11'200ms, .reconnect_time = 11'950ms, .is_standby = true}}});
+  ASSERT_EQ(result.commits.at(11).media_size, 0);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+}
+
+TEST(PublisherReturnTest, StopOfAStandbyBesideARunningStreamIsNoError) {
+  for (const Duration primary_lag : {0s, 3s}) {
+    for (const Duration input_duration : {8400ms, 12'000ms}) {
+      const SuccessionResult result = simulate_succession({{{.lag = primary_lag},
+                                                            {.kind = kPipe,
+                                                             .start_time = 3500ms,
+                                                             .shutdown_time = 8200ms,
+                                                             .input_duration = input_duration,
+                                                             .is_standby = true}}});
+      EXPECT_EQ(result.exits.at(1).error, "");
+      EXPECT_LE(result.exits.at(1).time, input_duration == 12s ? 8750ms : 10'300ms);
+      EXPECT_THAT(result.log, testing::Not(testing::HasSubstr("taking over")));
+    }
+  }
+}
+
+// Two pipes or files of one source, whose lengths may differ. One is cut off, and the other may fail and be replaced.
+SuccessionPlan draw_outage_plan(Random& random) {
+  SuccessionPlan plan{.duration = 75s, .keyframe_interval = 1s * (1 + random.draw_index(2))};
+  plan.viewer_outlives_stream = true;
+  const InputKind kind = random.draw_bernoulli(0.7) ? kPipe : kFile;
+  for (const bool is_standby : {false, true}) {
+    const int frame_count = random.draw_bernoulli(0.6) ? 300 : 240 + static_cast<int>(random.draw_index(120));
+    plan.publishers.push_back(
+        {.kind = kind,
+         .start_time = kind == kFile ? -400ms : -4s,
+         .lag = is_standby ? random.draw_between(0s, random.draw_bernoulli(0.7) ? 300ms : 9s) : 0s,
+         .input_duration = kFrameDuration * frame_count,
+         .is_standby = is_standby});
+  }
+  const std::size_t index = random.draw_index(2);
+  plan.publishers[index].disconnect_time = random.draw_between(3s, 13s);
+  plan.publishers[index].reconnect_time = plan.publishers[index].disconnect_time + random.draw_between(500ms, 15s);
+  if (random.draw_bernoulli(0.3)) {
+    const Duration kill_time = plan.publishers[1 - index].kill_time = random.draw_between(3s, 11s);
+    plan.publishers.push_back({.kind = kind, .start_time = kill_time + random.draw_between(0s, 900ms)});
+  }
+  if (random.draw_bernoulli(0.5)) {
+    plan.publishers.push_back(kNextStreamPublisher);
+    plan.publishers.back().start_time += random.draw_between(0s, 4s);
+  }
+  return plan;
+}
+
+TEST(PublisherReturnTest, RandomOutagesGiveStatus0OnlyIfTheWholeInputIsPublished) {
+  for (int seed = 1; seed <= get_seed_count(30); ++seed) {
+    Random random(seed);
+    const SuccessionPlan plan = draw_outage_plan(random);
+    const SuccessionResult result = simulate_succession(plan);
+    std::set<std::int64_t> frame_indexes;
+    for (std::size_t index = 0; index < result.commits.size(); ++index) {
+      if (result.commit_encoders[index] != 0) continue;
+      const Commit& commit = result.commits[index];
+      const Duration end_position = 1ms * (commit.end_timestamp / 90) - kFirstTimestamp;
+      for (Duration position = end_position - commit.duration; position < end_position; position += kFrameDuration)
+        frame_indexes.insert(position / kFrameDuration);
+    }
+    for (const std::size_t index : {0, 1}) {
+      const PublisherPlan& publisher = plan.publishers[index];
+      if (publisher.kill_time != kNoTime || !result.exits.at(index).error.empty()) continue;
+      for (int frame_index = 0; frame_index < publisher.input_duration / kFrameDuration; ++frame_index)
+        ASSERT_TRUE(frame_indexes.contains(frame_index)) << "seed=" << seed << " index=" << index << '\n' << result.log;
+    }
+  }
 }
 
 }  // namespace
