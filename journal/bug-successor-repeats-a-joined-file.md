@@ -27,3 +27,7 @@ in every file.
 **Tests.** `SuccessionTest.FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream`,
 `LoopedFileContinuesInTheSameIterationAfterAnEarlierStream`, `FileThatAnotherHasReplacedPlaysFromItsStart`, and
 `UnpacedInputTest.ReadsADeletedFileAgain`.
+
+**Open.** A search without the limit passes `FileFollowerTest.KnownIssueLargeFileIsNotFoundIfALiveFeedJoinedItBehindALateDiscontinuity`. After any
+unfinished stream, an unrelated file of 3.9 GB then published its first segment after 6.1 to 6.8 s instead of 2.0 to 2.1 s (real processes, from the
+page cache, three runs each). That delay has no bound and affects plain use, so the attempt was reverted.

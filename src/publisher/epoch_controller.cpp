@@ -70,6 +70,7 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
 
 std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time, const InputState& input,
                                                          bool has_sufficient_uplink) {
+  const bool is_restarting = std::exchange(is_restarting_, false);
   const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
   if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
@@ -97,10 +98,15 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
   if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
-  } else if (should_begin_epoch(now, input)) {
+  } else if (is_restarting || should_begin_epoch(now, input)) {
     begin_epoch(stream_time, get_newest_commit_segment());
   }
   return epoch_record_;
+}
+
+void EpochController::restart_epoch() {
+  epoch_record_.reset();
+  is_restarting_ = true;
 }
 
 // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
@@ -126,6 +132,8 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   };
   if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now))) return true;
   if (is_named(kEndOfInputFlag) && input.has_further_media) return true;
+  // It could only mark the end, which a failure of the active publisher must not cause.
+  if (input.is_short) return false;
   // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
   // precede the standby nor displace it while the seeders still report the new epoch as idle. Nor must a later copy.
   const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;

@@ -29,6 +29,7 @@ struct InputState {
   bool has_further_media = false;     // It continues after the newest one.
   bool can_continue_stream = false;   // It is the same feed, and the stream's next byte can still meet its deadline.
   bool is_in_missed_stream = false;   // All of it so far belongs to a stream that another has followed.
+  bool is_short = false;              // It has ended with nothing to add, and lacks the end of the stream.
   SegmentNumber own_predecessor = 0;  // If not 0, the own commit to continue from when it passes a stopped epoch.
 
   void record_arrival(TimePoint time) {
@@ -57,6 +58,8 @@ class EpochController {
   // Returns the record of an own epoch that began. Call it periodically while there is none.
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input,
                                           bool has_sufficient_uplink);
+  // Ends the own epoch. The next update_state begins another, which names the newest commit as its predecessor.
+  void restart_epoch();
   void record_commit(const Commit& commit);
   // For an own epoch that has just ended. One that only stalled delays the next takeover from a stalled publisher,
   // because the cause is then not that publisher's alone.
@@ -115,6 +118,7 @@ class EpochController {
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_rival_stopped_ = false;  // The epoch that has just ended its own does not publish.
   bool has_seen_stream_ = false;   // It or another publisher has been at work on a stream since its start.
+  bool is_restarting_ = false;
   bool is_start_delayed_ = false;
   bool is_on_standby_ = false;
 };

@@ -15,6 +15,8 @@ constexpr int kInverseLagDecay = 2000;
 constexpr Duration kMaxFileLead = 4s;
 // Input that has waited for the resume point is published at 1.5 times real time.
 constexpr int kInverseBacklogDecay = 3;
+// From the publication of a segment until a heartbeat has brought its commit to a distant publisher.
+constexpr Duration kMaxNewCommitAge = 1s;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   pipeline_.begin_epoch(now, record);
   epoch_ = record.epoch;
   epoch_start_time_ = now;
+  known_segment_ = locator_.get_records().empty() ? 0 : locator_.get_records().rbegin()->first;
   ingest_time_ = kDistantPast;
   wait_start_time_ = kNever;
   primary_wait_start_time_ = wait_start_time;
@@ -42,7 +45,11 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   }
   const std::optional<Commit> commit = locator_.select_predecessor(get_min_ingest_time(now), is_held);
   if (!commit) return;
-  const Predecessor newest = make_predecessor(now, *commit, clock_offset);
+  Predecessor newest = make_predecessor(now, *commit, clock_offset);
+  // The seeders have no clock for an epoch that was passed at once. Its commit is new, which confirms the wall clock.
+  const Duration commit_age = now - newest.wall_clock_ingest_time - commit->ingest_duration - commit->commit_delay;
+  if (!clock_offset && resume_offset_ != UINT64_MAX && abs(commit_age) < kMaxNewCommitAge)
+    newest.ingest_time = newest.wall_clock_ingest_time;
   const auto is_related = [&](const Predecessor& each) {
     return locator_.find_anchor(each.commit.descriptor.timeline) != nullptr || each.ingest_time;
   };
@@ -62,6 +69,7 @@ const Commit* InputSequencer::find_own_predecessor(TimePoint now) const {
 }
 
 void InputSequencer::end_epoch() {
+  if (!has_missed_timeline_start()) resume_offset_ = UINT64_MAX;
   withdraw_all_segments();
   epoch_ = 0;
   is_retrying_ = is_next_commit_late_ = false;
@@ -124,6 +132,7 @@ void InputSequencer::record_commit(TimePoint now, const Commit& commit) {
   delivery_monitor_.record_commit(now, commit, location.offer_time, std::exchange(is_next_commit_late_, false));
   predecessor_ = make_predecessor(now, commit, std::nullopt);
   is_retrying_ = false;
+  resume_offset_ = UINT64_MAX;
 }
 
 void InputSequencer::withdraw_stale_segments(TimePoint now) {
@@ -158,6 +167,19 @@ bool InputSequencer::can_keep_deadlines(TimePoint now, std::optional<Duration> c
   return newest.ingest_time && *newest.ingest_time + newest.commit.duration >= get_min_ingest_time(now);
 }
 
+bool InputSequencer::is_input_short(TimePoint now, std::optional<Duration> clock_offset) const {
+  const Commit* commit = locator_.get_newest_commit();
+  if (commit == nullptr || !buffer_.has_ended()) return false;
+  const std::optional<ResumePoint> point = find_resume_point({buffer_, locator_, config_.can_pause_input, now},
+                                                             make_predecessor(now, *commit, clock_offset));
+  return point && point->is_input_short;
+}
+
+bool InputSequencer::has_missed_timeline_start() const {
+  const Commit* commit = locator_.get_newest_commit();
+  return commit != nullptr && commit->descriptor.segment < epoch_ && commit->descriptor.timeline > known_segment_;
+}
+
 void InputSequencer::withdraw_all_segments() {
   pipeline_.discard_unpublished_segments();
   pending_locations_.clear();
@@ -175,8 +197,8 @@ bool InputSequencer::resume_stream(TimePoint now) {
   locate_commits(now);
   if (is_seeking() || missed_stream_.awaits_comparison(now)) return false;
   const Duration ended_position = std::max(follower_.get_ended_position(), missed_stream_.get_matched_position());
-  const std::optional<ResumePoint> point =
-      find_resume_point({buffer_, locator_, config_.can_pause_input, now, ended_position}, predecessor_);
+  const std::optional<ResumePoint> point = find_resume_point(
+      {buffer_, locator_, config_.can_pause_input, now, ended_position, resume_offset_}, predecessor_);
   if (!buffer_.get_segments().empty()) wait_start_time_ = std::min(wait_start_time_, now);
   if (!point) return false;
   // The input has ended with nothing to add, and the viewers must still learn of the end.
@@ -184,6 +206,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
 
   const Commit* commit = predecessor_ ? &predecessor_->commit : nullptr;
   const bool continues_timeline = commit != nullptr && point->position;
+  const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
   offset_ = point->offset;
   coverage_.record_resume_point(point->offset);
   timeline_ = continues_timeline ? commit->descriptor.timeline : epoch_;
@@ -206,7 +229,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   // Viewers play in order, so they would skip a segment that is due before its predecessor. An empty end marker has
   // the time of its publication.
   const bool follows_marker = continues_timeline && commit->media_size == 0;
-  if (predecessor_ && predecessor_->ingest_time && (point->input_lag < -kMaxInputLag || follows_marker))
+  if (predecessor_ && predecessor_->ingest_time && (point->input_lag < -kMaxInputLag || follows_marker || is_restart))
     ingest_time_ = std::max(ingest_time_, std::min(*predecessor_->ingest_time, now));
   const bool has_previous = commit != nullptr && (point->position || commit->flags.is_end_of_stream);
   pipeline_.set_previous_commit(has_previous ? std::optional(*commit) : std::nullopt);

@@ -60,6 +60,10 @@ class InputSequencer {
   // Whether the media after the newest commit could still meet the deadline that an earlier feed adopts from it.
   // Requires a commit. `clock_offset` is as for begin_epoch.
   [[nodiscard]] bool can_keep_deadlines(TimePoint now, std::optional<Duration> clock_offset) const;
+  // See ResumePoint::is_input_short. `clock_offset` is as for begin_epoch.
+  [[nodiscard]] bool is_input_short(TimePoint now, std::optional<Duration> clock_offset) const;
+  // Whether its epoch has published nothing, and a lower one has begun a timeline of which it had not heard.
+  [[nodiscard]] bool has_missed_timeline_start() const;
   // Whether a file is being read up to the end of the stream.
   [[nodiscard]] bool is_seeking() const { return config_.can_pause_input && !has_resumed() && follower_.is_seeking(); }
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const {
@@ -109,12 +113,14 @@ class InputSequencer {
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};
+  SegmentNumber known_segment_ = 0;  // The newest commit at that time.
   // Of a wait for the primary that preceded the epoch, until the resume point is found.
   TimePoint primary_wait_start_time_ = kNever;
   std::vector<Commit> own_commits_;         // The latest of its last epoch, oldest first.
   std::optional<Predecessor> predecessor_;  // The own newest commit, once there is one.
   std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.
   std::size_t fed_size_ = 0;                // Of that segment.
+  InputOffset resume_offset_ = UINT64_MAX;  // Until the first commit. A restart of the epoch keeps it.
   SegmentNumber timeline_ = 0;
   Duration position_offset_{};  // The signed position minus that of the input.
   bool is_contiguous_ = false;

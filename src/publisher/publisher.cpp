@@ -175,11 +175,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   const bool has_stepped_down = epoch_controller_.observe_heartbeat(now, heartbeat);
   if (has_stepped_down) {
     epoch_controller_.record_outcome(progress_.is_stalled(), progress_.has_kept_up());
-    progress_.set_epoch(now, 0);
-    uplink_.set_active(now, false);
-    sequencer_.end_epoch();
-    handover_.end_epoch();
-    update_content(now);
+    end_epoch(now);
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning, "another publisher has a higher epoch; this one steps down to standby"});
   }
@@ -189,6 +185,12 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (heartbeat.standby_id != 0) handover_.record_standby();
   HeartbeatReply reply = registry_.accept_heartbeat(now, source, heartbeat, is_relayed);
   if (has_stepped_down && heartbeat.is_epoch_stopped) update_epoch(now);
+  // Viewers cannot reliably relate two timelines that begin together, so it continues the other one.
+  if (sequencer_.has_missed_timeline_start() && !handover_.is_shutting_down()) {
+    epoch_controller_.restart_epoch();
+    end_epoch(now);
+    update_epoch(now);
+  }
   if (const auto segment = pipeline_.get_segment_awaiting_quorum();
       segment && reply.is_registered && heartbeat.acknowledgements.has_segment(*segment)) {
     commit_acknowledged_segments(now);
@@ -309,6 +311,14 @@ void Publisher::update_epoch(TimePoint now) {
         LogEvent{LogEvent::Level::kInfo,
                  "on standby: keeping the latest input, to continue the stream if the active publisher fails"});
   }
+}
+
+void Publisher::end_epoch(TimePoint now) {
+  progress_.set_epoch(now, 0);
+  uplink_.set_active(now, false);
+  sequencer_.end_epoch();
+  handover_.end_epoch();
+  update_content(now);
 }
 
 bool Publisher::has_started_before_newest_commit() const {

@@ -102,6 +102,7 @@ class Publisher : public Node {
   void keep_connections(TimePoint now);
   void send_notice(TimePoint now, const Notice& notice);
   void update_epoch(TimePoint now);
+  void end_epoch(TimePoint now);
   [[nodiscard]] bool has_started_before_newest_commit() const;
   void update_mirror(TimePoint now);
   void update_content(TimePoint now);

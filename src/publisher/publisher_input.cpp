@@ -79,6 +79,7 @@ void Publisher::update_input_state(TimePoint now) {
   input_.has_same_feed = locator.has_same_feed();
   input_.is_behind_stream = input_.has_same_feed && !locator.has_reached_stream();
   input_.is_in_missed_stream = sequencer_.is_within_missed_stream();
+  input_.is_short = sequencer_.is_input_short(now, epoch_controller_.estimate_commit_clock_offset());
   input_.can_continue_stream =
       input_.has_same_feed && sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.

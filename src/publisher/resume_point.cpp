@@ -107,7 +107,7 @@ std::optional<ResumePoint> find_next_cut(const ResumeContext& context, const Pre
   for (const InputSegment& segment : context.buffer.get_segments()) {
     const Duration gap = is_different ? segment.get_ingest_time() - predecessor.ingest_time.value() - commit.duration
                                       : segment.position + relation.position_offset - commit.get_end_position();
-    if (gap < -kCutTolerance) continue;
+    if (gap < -kCutTolerance && !(is_different && segment.offset >= context.withdrawn_offset)) continue;
     // Segments without a frame shift the positions by a millisecond each.
     const bool is_same_cut = !is_different && gap < kCutTolerance;
     // One path has lost data before this cut.
@@ -156,7 +156,10 @@ std::optional<ResumePoint> find_first_cut(const ResumeContext& context, const st
   }
   const std::optional<ResumePoint> point = find_next_cut(context, *predecessor, relation);
   if (point || !buffer.has_ended()) return point;
-  return ResumePoint{buffer.get_end_offset(), predecessor->commit.get_end_position()};
+  const Duration position = predecessor->commit.get_end_position();
+  const bool is_short = relation.kind == Kind::kDifferent ||
+                        buffer.get_finished_position() + relation.position_offset < position - kCutTolerance;
+  return ResumePoint{.offset = buffer.get_end_offset(), .position = position, .is_input_short = is_short};
 }
 
 }  // namespace

@@ -19,6 +19,7 @@ struct ResumePoint {
   std::optional<Duration> position;  // On the predecessor's timeline. Absent if a new timeline begins.
   bool is_contiguous = false;        // The predecessor ends at this cut.
   Duration input_lag{};              // How much later this input has the same bytes, if that is known.
+  bool is_input_short = false;       // The input has ended with nothing to add, and lacks the end of the stream.
 };
 
 struct ResumeContext {
@@ -27,6 +28,8 @@ struct ResumeContext {
   bool is_file = false;  // A FileFollower has searched it, and it is a copy at any lag.
   TimePoint now{};
   Duration ended_position{};  // The input up to this position belongs to a stream that another has followed.
+  InputOffset withdrawn_offset =
+      UINT64_MAX;  // A restarted epoch had resumed there, so no later input is omitted as concurrent.
 };
 
 // Returns std::nullopt until the input has passed the end of `predecessor`. If the input has ended without that and the

@@ -117,7 +117,11 @@ class SuccessionNetwork {
       for (std::size_t index = 0; index < plan_.publishers.size(); ++index) update_publisher(hosts_[index]);
       for (std::size_t index = 0; index < plan_.seeder_count; ++index)
         update_seeder(hosts_[plan_.publishers.size() + index]);
-      for (const Packet& packet : std::exchange(in_flight_, {})) {
+      for (Packet& packet : std::exchange(in_flight_, {})) {
+        if (time_ < packet.send_time + get_link_delay(packet.source) + get_link_delay(packet.destination)) {
+          in_flight_.push_back(std::move(packet));
+          continue;
+        }
         if (is_disconnected(packet.source) || is_disconnected(packet.destination)) continue;
         if (const Host& host = hosts_.at(packet.destination.port - 1); host.node && !host.is_paused)
           host.node->receive_datagram(now, {packet.source, packet.payload, nullptr, now});
@@ -135,6 +139,7 @@ class SuccessionNetwork {
     Endpoint source;
     Endpoint destination;
     Bytes payload;
+    Duration send_time{};
   };
 
   struct Host : NodeOutput {
@@ -142,7 +147,8 @@ class SuccessionNetwork {
 
     void send_burst(const Burst& burst) override {
       const auto send_payload = [&](ByteView payload) {
-        network.in_flight_.push_back({make_endpoint(index), burst.destination, {payload.begin(), payload.end()}});
+        network.in_flight_.push_back(
+            {make_endpoint(index), burst.destination, {payload.begin(), payload.end()}, network.time_});
       };
       for (const PacketSelection& selection : burst.selections) {
         for (PacketMask mask = selection.packets; mask != 0; mask &= mask - 1)
@@ -162,6 +168,9 @@ class SuccessionNetwork {
 
   static Endpoint make_endpoint(std::size_t index) { return Endpoint::from_ipv4(0x0A000001, index + 1); }
   [[nodiscard]] bool is_due(Duration time) const { return time_ >= time && time_ - kStepDuration < time; }
+  [[nodiscard]] Duration get_link_delay(const Endpoint& endpoint) const {
+    return endpoint.port > plan_.publishers.size() ? 0s : plan_.publishers[endpoint.port - 1].link_delay;
+  }
   [[nodiscard]] bool is_disconnected(const Endpoint& endpoint) const {
     if (endpoint.port > plan_.publishers.size()) return false;
     const PublisherPlan& plan = plan_.publishers[endpoint.port - 1];

@@ -532,6 +532,53 @@ TEST(SuccessionTest, StandbyPublishesAllInputThatWaitedForAFailedPrimary) {
   }
 }
 
+// The primary begins its epoch before it hears that the standby has ended its wait.
+TEST(SuccessionTest, SimultaneousFirstEpochsPlayEachFrameOnce) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (const Duration link_delay : {50ms, 140ms}) {
+      for (Duration start_time = 1200ms; start_time < 1900ms; start_time += 30ms) {
+        SCOPED_TRACE(fmt::format("kind={} link_delay={} start_time={}", static_cast<int>(kind), link_delay / 1ms,
+                                 start_time / 1ms));
+        const PublisherPlan primary{.kind = kind,
+                                    .start_time = start_time,
+                                    .lag = start_time + 300ms,
+                                    .input_duration = 6s,
+                                    .link_delay = link_delay};
+        const SuccessionResult result = simulate_succession(
+            {{primary, {.kind = kind, .start_time = 0s, .input_duration = 6s, .is_standby = true}}, 15s});
+        expect_whole_source(result, 6s);
+        expect_clean_end(result, 2);
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, PrimaryThatBeginsTogetherWithAFallbackPublishesAllOfItsInput) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (Duration start_time = 1410ms; start_time < 1550ms; start_time += 60ms) {
+      SCOPED_TRACE(fmt::format("kind={} start_time={}", static_cast<int>(kind), start_time / 1ms));
+      const PublisherPlan primary{
+          .kind = kind, .start_time = start_time, .lag = start_time + 300ms, .input_duration = 6s, .link_delay = 140ms};
+      const SuccessionResult result = simulate_succession(
+          {{primary, {.kind = kind, .start_time = 0s, .input_duration = 6s, .encoder = 1, .is_standby = true}}, 15s});
+      EXPECT_EQ(sum_played_duration(result, 0), 6s) << result.log;
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyWhoseInputHasEndedEarlierDoesNotEndTheStream) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (const std::uint32_t encoder : {0, 1}) {
+      const SuccessionResult result = simulate_succession(
+          {{{.kill_time = 6500ms},
+            {.kind = kind, .start_time = 0s, .input_duration = 5s, .encoder = encoder, .is_standby = true},
+            {.start_time = 7500ms}}});
+      EXPECT_FALSE(result.has_viewer_finished) << result.log;
+      EXPECT_EQ(result.exits.at(1).error, "");
+    }
+  }
+}
+
 TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
   const SuccessionResult result = simulate_succession(
       {{{.start_time = 0s, .lag = 500ms}, {.start_time = -1s, .lag = -1s, .encoder = 1, .is_standby = true}}});
