@@ -34,5 +34,5 @@ separate two encoders with the same settings, which a backup usually has.
 
 The converse is open for the same reason. A copy that lags by more than the stream's whole length passes for a restarted encoder, so seed
 2594 of the property test reports a gap of 2 s as 6.7 s (`SuccessionTest.KnownIssueRestartOnACopyThatLagsByTheWholeStreamOverstatesTheGap`).
-`CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations` runs both histories. Of seeds 10,000 to 13,599, four fail in this way.
+`CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations` runs both histories. Of seeds 10,000 to 15,399, six fail in this way.
 In one more, a successor reports a segment as too late for reliable delivery, which the viewer has still played.

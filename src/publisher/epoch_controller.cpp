@@ -19,6 +19,8 @@ constexpr Duration kStandbyConfirmationDelay = 1s;
 constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 // An open segment and the detection of a failure. With less input than this, a takeover loses media.
 constexpr Duration kSufficientInputDuration = 2s;
+// With the default live delay, the open segment of a silent publisher has expired by then.
+constexpr Duration kReturnTimeout = 3s;
 // A takeover loads the successor and the pool, whose delays must not cause the next one.
 constexpr Duration kMinEarlyTakeoverInterval = 5s;
 constexpr Duration kMinTakeoverRetryDelay = 30s;
@@ -154,6 +156,11 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   if (highest_epoch_ == 0) return true;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
   if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
+  // Without any input, it would only delay the return of a publisher whose stream is unfinished.
+  const bool is_stream_unfinished = newest_commit_ && !newest_commit_->flags.is_end_of_stream;
+  if (is_on_standby_ && input.first_arrival_time == kNever && is_stream_unfinished &&
+      now - other_active_time_ < kReturnTimeout)
+    return false;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
   const bool is_takeover_costly =
       !input.has_same_feed || input.is_behind_stream || now - step_down_time_ < kMinEarlyTakeoverInterval;

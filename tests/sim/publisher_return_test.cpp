@@ -265,6 +265,13 @@ TEST(PublisherReturnTest, PublisherOfAnEndedStreamDoesNotEndTheNext) {
   }
 }
 
+TEST(PublisherReturnTest, PublisherWithoutInputDoesNotDisplaceOneThatReturnsInTime) {
+  const SuccessionResult result = simulate_succession(
+      {{{.disconnect_time = 4500ms, .reconnect_time = 6300ms}, {.kind = kPipe, .start_time = 1s, .lag = 1h}}});
+  EXPECT_THAT(result.log, testing::Not(testing::HasSubstr("taking over")));
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+}
+
 TEST(PublisherReturnTest, PipeThatBeginsJustBeforeTheEndKeepsItsStart) {
   const SuccessionResult result =
       simulate_succession({{{.kind = kPipe, .input_duration = 6s},
