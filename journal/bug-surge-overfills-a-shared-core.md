@@ -3,6 +3,8 @@
 Found by an independent test on real processes, `cpu_overload.py`. Six seeders on one core carried 6,193 viewers, and a pause of 1 s cost
 70% of those no skip. At three times that demand, only 62% of the capacity played in the worst 5 s, where the script expects 85%.
 In further runs, viewers that had been watching skipped too. 0.2.0 reached 73% in one run.
+In three alternating runs on an idle machine, 0.2.0 reached 51, 113 and 119%, and 27be5d7 108, 158 and 89%. The measured capacity itself
+varied from 4,301 to 6,193 viewers, so the script passes or fails by chance, and shows no regression.
 
 **Cause**, from traces of the CPU estimates.
 

@@ -8,6 +8,8 @@ namespace {
 
 // A segment that completes late is played up to this long before its deadline: the time to decrypt and write it.
 constexpr Duration kFinalGuard = 15ms;
+// How long before the deadline of a playable segment an incomplete earlier one is skipped.
+constexpr Duration kBlockedSegmentGuard = 50ms;
 // Half of the longest supported round trip.
 constexpr Duration kMaxClockGain = 150ms;
 constexpr Duration kPollInterval = 10ms;  // For conditions that change without an event.
@@ -44,7 +46,8 @@ Duration compute_burst_lead(std::span<const TimelineEntry> entries) {
   Duration lead{};
   Duration read_duration{};
   for (const TimelineEntry& entry : entries) {
-    if (!entry.is_timed || !entry.commit || entry.is_replaced || entry.epoch != first.epoch) break;
+    if (entry.is_replaced || entry.epoch != first.epoch) break;
+    if (!entry.is_timed || !entry.commit) continue;
     lead = std::max(lead, read_duration - (entry.local_ingest_time - first.local_ingest_time));
     read_duration += entry.commit->duration / kMinReadSpeedFactor;
   }
@@ -103,9 +106,16 @@ void Playout::process_timeouts(TimePoint now) {
 void Playout::begin_awaited_stream(TimePoint now) {
   const std::optional<StreamOrigin> origin = start_selector_.find_awaited_origin(now, timeline_.get_newest());
   if (!origin) return;
+  const auto is_due_before_origin = [&](const TimelineEntry& entry) {
+    return entry.is_timed && entry.commit && !entry.is_replaced && now < entry.local_ingest_time + live_delay_ &&
+           std::pair(entry.commit->descriptor.timeline, entry.commit->descriptor.position) <
+               std::pair(origin->timeline, origin->position);
+  };
   if (const StreamEnd* end = timeline_.get_next_end(); end != nullptr && end->timeline < origin->timeline) {
     if (!start_selector_.has_ended_before_start(end->timeline)) return;
     timeline_.remove_next_end();
+  } else if (std::ranges::any_of(timeline_.get_entries(), is_due_before_origin)) {
+    return;
   }
   reporter_.begin_at_origin(*origin);
 }
@@ -189,9 +199,8 @@ TimePoint Playout::release_entries(TimePoint now) {
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
-    const Duration lead = std::max(compute_continuation_lead(timeline_.get_stream_entries()),
-                                   std::min(compute_burst_lead(timeline_.get_stream_entries()), live_delay_ / 2));
-    const TimePoint release_time = deadline - get_release_guard(now) - lead;
+    if (!entry.is_complete()) deadline = std::min(deadline, compute_blocking_deadline(now));
+    const TimePoint release_time = deadline - compute_release_lead(now, timeline_.get_stream_entries());
     if (now < release_time) return std::min(release_time, refresh_time);
     if (now >= deadline - kFinalGuard) {
       if (const TimePoint time = reporter_.compute_estimate_time(timeline_.get_stream_entries()) - kFinalGuard;
@@ -206,6 +215,24 @@ TimePoint Playout::release_entries(TimePoint now) {
     }
   }
   return std::min(refresh_time, reporter_.report_unreplaced_media(now, timeline_.get_entries().front()));
+}
+
+Duration Playout::compute_release_lead(TimePoint now, std::span<const TimelineEntry> entries) const {
+  return get_release_guard(now) +
+         std::max(compute_continuation_lead(entries), std::min(compute_burst_lead(entries), live_delay_ / 2));
+}
+
+// Entries leave in order, and those of a burst share a deadline.
+TimePoint Playout::compute_blocking_deadline(TimePoint now) const {
+  const std::span<const TimelineEntry> entries = timeline_.get_stream_entries();
+  const std::span<const TimelineEntry> later = entries.subspan(1);
+  if (is_unused_number(entries, timeline_.get_newest()) && later.front().is_timed && later.front().is_complete())
+    return later.front().local_ingest_time + live_delay_ - compute_release_lead(now, later);
+  const auto playable = std::ranges::find_if(later, [&](const TimelineEntry& entry) {
+    return entry.epoch == entries.front().epoch && entry.is_timed && !entry.is_replaced && entry.is_complete() &&
+           entry.commit.value().flags.starts_with_keyframe;
+  });
+  return playable == later.end() ? kNever : playable->local_ingest_time + live_delay_ - kBlockedSegmentGuard;
 }
 
 void Playout::end_stream() {

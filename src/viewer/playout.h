@@ -51,6 +51,10 @@ class Playout {
   bool schedule_backlog(TimePoint now);
   // Returns when the first entry must next be looked at.
   TimePoint release_entries(TimePoint now);
+  // How long before its deadline the first of `entries` is released.
+  [[nodiscard]] Duration compute_release_lead(TimePoint now, std::span<const TimelineEntry> entries) const;
+  // Until when an incomplete first entry can hold back the later ones without costing them.
+  [[nodiscard]] TimePoint compute_blocking_deadline(TimePoint now) const;
   void end_stream();
   [[nodiscard]] Duration get_release_guard(TimePoint now) const;
   // Whether it completes the download of a replaced entry.

@@ -1,0 +1,63 @@
+#include "unit/viewer/playout_fixture.h"
+
+namespace braidcast {
+namespace {
+
+using testing::ElementsAre;
+
+// Source segments 1 to 5 arrive in one burst, and so share a deadline. The viewer lacks segment 2.
+class BurstWithGapTest : public PlayoutTest {
+ protected:
+  static Segment seal_burst_segment(int index) {
+    SegmentDescriptor descriptor = describe_segment(index, kOldEpoch + index);
+    descriptor.ingest_time = describe_segment(std::min(index, 1), kOldEpoch).ingest_time;
+    return seal_segment(descriptor);
+  }
+  void deliver_segments(std::initializer_list<int> indices) {
+    for (const int index : indices) deliver_segment(seal_burst_segment(index));
+  }
+};
+
+TEST_F(BurstWithGapTest, UnusedNumberDoesNotDelayTheLaterSegments) {
+  deliver_segments({0, 1, 3, 4, 5});
+  EXPECT_THAT(list_reports_until(4650ms), ElementsAre(kOldEpoch + 2));
+  EXPECT_EQ(playout.get_played_count(), 3U);
+  EXPECT_EQ(sum_reports_until(5s), 1s);
+  EXPECT_EQ(playout.get_played_count(), 5U);
+}
+
+TEST_F(BurstWithGapTest, IncompleteSegmentDoesNotCostTheLaterOnes) {
+  deliver_segments({0, 1});
+  announce_commit(seal_burst_segment(2).commit);
+  Segment next = seal_burst_segment(3);
+  next.commit.previous_digest = seal_burst_segment(2).commit.digest;
+  deliver_segment(next);
+  deliver_segments({4, 5});
+  EXPECT_EQ(sum_reports_until(4900ms), 0s);
+  EXPECT_THAT(list_reports_until(5s), ElementsAre(kOldEpoch + 2));
+  EXPECT_EQ(playout.get_played_count(), 5U);
+}
+
+// The viewer joins after source segment 3, and the input lacks source segment 8.
+class JoinBeforeGapTest : public PlayoutTest {
+ protected:
+  // The senders of the fixture grant nothing, which keeps only a viewer that is not admitted from playing.
+  JoinBeforeGapTest() : PlayoutTest(20s) { fetcher.report_segment(true); }
+
+  static Segment seal_shifted_segment(int index) {
+    SegmentDescriptor descriptor = describe_segment(index, kOldEpoch + index);
+    descriptor.ingest_time -= 4s;
+    Segment segment = seal_segment(descriptor);
+    if (index > 8) segment.commit.history.resume_position = 9s;
+    return segment;
+  }
+};
+
+TEST_F(JoinBeforeGapTest, PlaysTheSegmentsThatItHasFromBeforeTheGap) {
+  for (const int index : {4, 5, 6, 7, 9, 10}) deliver_segment(seal_shifted_segment(index));
+  EXPECT_THAT(list_reports_until(26s), ElementsAre(kOldEpoch + 8));
+  EXPECT_EQ(playout.get_played_count(), 6U);
+}
+
+}  // namespace
+}  // namespace braidcast
