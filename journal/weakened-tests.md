@@ -73,12 +73,12 @@ Another model that wrote none of them reviewed the changes from ef2f06a to 199e8
 
 ## A third review
 
-A third model that wrote none of them reviewed the changes from 199e80d to 27be5d7. No scenario file or checker of `sim` had changed.
+A third model that wrote none of them reviewed the changes from 199e80d to efd33f8. No scenario file or checker of `sim` had changed.
 All that are not listed were as strict or stricter.
 
 | what had changed | verdict |
 | --- | --- |
-| `check_alerts.py` no longer requires `SeederUnreachable` for `abandoned`, and accepts either alert at the end. | Laxer in that, because viewers now retry the seeder, so the alert fired in only one of two runs. `unheard` still requires it. Stricter in that both must clear. The first of those runs failed for `lossy_to_viewers`, which also raised that alert. |
+| `check_alerts.py` no longer requires `SeederUnreachable` for `abandoned`, and accepts either alert at the end. | Laxer in that, because viewers now retry the seeder, so the alert fired in only one of two runs. `unheard` still requires it. Stricter in that both must clear. Both runs, at 27be5d7, failed because `lossy_to_viewers` also raised that alert. |
 | `BusyPoolTest` lost its bound of 1%, and four of its cases became expected failures. | Stricter: they permit 12 violations where they permitted 24 or 34, and the other cases none. |
 | `LongStallOnASharedCore` ran one seed, where its expected failure had eight. | Restored to eight. |
 | `CpuShortageTest` has a seed parameter. | Stricter: the same assertions on eight seeds. |
