@@ -281,8 +281,13 @@ void Seeder::update_currency(TimePoint now) {
     current_time_ = now;
   // Between streams no publisher is needed, and any server would tell of the next one.
   const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
-  const bool has_peer = monitor_.has_contacts() || now - publisher_client_.get_registration_time() < kStaleTimeout;
-  if (publisher_client_.get_owner_reply(now) != nullptr || (!is_stream_running && has_peer)) contact_time_ = now;
+  const bool is_registered = now - publisher_client_.get_registration_time() < kStaleTimeout;
+  const bool has_peer = monitor_.has_contacts() || is_registered;
+  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  if (owner_reply != nullptr) had_owner_input_ = owner_reply->activity != PublisherActivity::kIdle;
+  // In a pause of the input, a standby takes over only when the input returns.
+  if (owner_reply != nullptr || (!is_stream_running && has_peer) || (is_registered && !had_owner_input_))
+    contact_time_ = now;
   // What it holds stays available when the only publisher fails.
   const bool is_exhausted = is_cut_off(now) && is_stream_running && store_.get_stored_count() == 0;
   is_accepting_ = now - current_time_ < kStaleTimeout && revocations_.is_current() && !is_exhausted;

@@ -35,7 +35,7 @@ class SeederTest : public testing::Test {
   }
 
   // A `feeding_epoch` other than 0 makes the publisher this seeder's origin.
-  void answer_heartbeat(SegmentNumber feeding_epoch = 0) {
+  void answer_heartbeat(SegmentNumber feeding_epoch = 0, PublisherActivity activity = PublisherActivity::kNone) {
     const Heartbeat heartbeat = wait_for_heartbeat();
     deliver_message(HeartbeatReply{.session_id = heartbeat.session_id,
                                    .sequence = heartbeat.sequence,
@@ -43,7 +43,8 @@ class SeederTest : public testing::Test {
                                    .is_registered = true,
                                    .is_fed = feeding_epoch != 0,
                                    .heartbeat_interval = kFastHeartbeatInterval,
-                                   .clock = {feeding_epoch}},
+                                   .clock = {feeding_epoch},
+                                   .activity = activity},
                     control_key_);
     for (const Endpoint& server : {kPublisher, kMember}) report_no_revocations(server);
   }
@@ -171,6 +172,20 @@ TEST_F(SeederTest, TakesNoViewersWithoutAPublisherAndWithoutSegments) {
   answer_heartbeat(record.epoch);
   EXPECT_FALSE(seeder_.get_statistics().is_cut_off);
   EXPECT_TRUE(seeder_.get_statistics().is_accepting);
+}
+
+TEST_F(SeederTest, StandbyStandsInOnlyForAPublisherThatHadNoInput) {
+  EpochRecord record{sample::kEpoch};
+  sign_record(record, derive_signer(sample::kPublisherKey));
+  deliver_message(Notice{record}, control_key_);
+  for (const PublisherActivity activity : {PublisherActivity::kIngesting, PublisherActivity::kIdle}) {
+    answer_heartbeat(record.epoch, activity);
+    for (int count = 0; count < 20; ++count) answer_heartbeat();
+    EXPECT_EQ(seeder_.get_statistics().is_cut_off, activity != PublisherActivity::kIdle);
+    EXPECT_EQ(seeder_.get_statistics().is_accepting, activity == PublisherActivity::kIdle);
+  }
+  advance_time(10s);
+  EXPECT_TRUE(seeder_.get_statistics().is_cut_off);
 }
 
 }  // namespace
