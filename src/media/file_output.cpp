@@ -97,7 +97,7 @@ class FileOutput::Writer {
 
   // Takes the first segment of the queue, unless the target is not writable. Returns 0 or an errno value.
   int process_segment(const PlayerSegment& segment) {
-    const bool is_writable = target_->wait_until_writable(kPollTimeout);
+    const bool is_writable = target_->wait_until_writable(segment.media->size(), kPollTimeout);
     std::unique_lock lock(mutex_);
     const bool is_written = !is_first_segment_dropped_;
     if (is_written) {

@@ -19,7 +19,7 @@ class OutputTarget {
   [[nodiscard]] virtual RecordingEnd get_initial_end() const { return {}; }
 
   // Returns whether the target takes a first byte within `timeout`.
-  virtual bool wait_until_writable(Duration /*timeout*/) { return true; }
+  virtual bool wait_until_writable(std::size_t /*segment_size*/, Duration /*timeout*/) { return true; }
   // Returns when all of `segment` is written, or after an error.
   virtual int write_segment(const PlayerSegment& segment) = 0;
   // Undoes the last write_segment. Requires can_remove_segment.

@@ -1,6 +1,7 @@
 #include "media/outputs/reader_target.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <climits>
@@ -13,6 +14,7 @@ namespace {
 
 // No event tells that a FIFO has a reader, or that a pipe's content fits a smaller size.
 constexpr Duration kPollInterval = 20ms;
+constexpr int kDefaultPipeSize = 64 * 1024;
 
 }  // namespace
 
@@ -23,13 +25,14 @@ ReaderTarget::ReaderTarget(FileDescriptor file, bool awaits_reader)
   if (is_socket_) buffer_size_ /= 2;  // The kernel reports twice the size that was set (socket(7)).
 }
 
-bool ReaderTarget::wait_until_writable(Duration timeout) {
+bool ReaderTarget::wait_until_writable(std::size_t segment_size, Duration timeout) {
   is_expedited_ = false;
   const bool has_reader = !wait_for_descriptor(file_.get(), POLLERR, 0s);
   awaits_reader_ = awaits_reader_ && !has_reader;
   // A large buffer would hide the reader's lag from the queue.
   is_buffer_enlarged_ = is_buffer_enlarged_ && has_reader && resize_buffer(buffer_size_) == EBUSY;
-  if (!awaits_reader_ && !is_buffer_enlarged_) return wait_for_descriptor(file_.get(), POLLOUT, timeout);
+  if (!awaits_reader_ && !is_buffer_enlarged_ && !is_large_pipe_full(segment_size))
+    return wait_for_descriptor(file_.get(), POLLOUT, timeout);
   std::this_thread::sleep_for(std::min(timeout, kPollInterval));
   return false;
 }
@@ -55,12 +58,20 @@ int ReaderTarget::write_segment(const PlayerSegment& segment) {
   return wait_for_reader();
 }
 
+// A reader may have set the largest size that the kernel permits. Each write leaves up to a page of it unused.
+bool ReaderTarget::is_large_pipe_full(std::size_t segment_size) const {
+  const int size = fcntl(file_.get(), F_GETPIPE_SZ);
+  int unread_size = 0;
+  return size > 0 && ioctl(file_.get(), FIONREAD, &unread_size) == 0 && unread_size > kDefaultPipeSize &&
+         unread_size + static_cast<int>(segment_size) > size - kDefaultPipeSize;
+}
+
 bool ReaderTarget::enlarge_pipe(std::size_t additional_size) {
   const int size = fcntl(file_.get(), F_GETPIPE_SZ);  // The reader may have changed it.
   if (size < 0) return false;
   buffer_size_ = size;
   is_buffer_enlarged_ = resize_buffer(size + static_cast<int>(additional_size)) == 0;
-  return is_buffer_enlarged_;
+  return is_buffer_enlarged_ || static_cast<int>(additional_size) <= size - 2 * kDefaultPipeSize;
 }
 
 int ReaderTarget::wait_for_reader() {
@@ -74,7 +85,7 @@ int ReaderTarget::wait_for_reader() {
 }
 
 int ReaderTarget::close_target() {
-  while (is_buffer_enlarged_ && !is_canceled_) wait_until_writable(kPollInterval);
+  while (is_buffer_enlarged_ && !is_canceled_) wait_until_writable(0, kPollInterval);
   return 0;
 }
 

@@ -12,7 +12,7 @@ class ReaderTarget : public OutputTarget {
   // With `awaits_reader`, the lack of a reader is no error until the first write.
   ReaderTarget(FileDescriptor file, bool awaits_reader);
 
-  bool wait_until_writable(Duration timeout) override;
+  bool wait_until_writable(std::size_t segment_size, Duration timeout) override;
   int write_segment(const PlayerSegment& segment) override;
   // Waits for the reader of a pipe to take the segment at which it stalled.
   int close_target() override;
@@ -20,7 +20,8 @@ class ReaderTarget : public OutputTarget {
   void cancel_waits() override { is_canceled_ = true; }
 
  private:
-  // Returns false if the target is no pipe, or the kernel refuses.
+  [[nodiscard]] bool is_large_pipe_full(std::size_t segment_size) const;
+  // Returns whether the target is a pipe that now has room for `additional_size`.
   bool enlarge_pipe(std::size_t additional_size);
   // Waits until the unread bytes fit the original buffer, so that the queue sees the reader's lag. Returns 0 or EPIPE.
   int wait_for_reader();
