@@ -76,8 +76,9 @@ class Demo {
   [[nodiscard]] std::string format_instructions() const {
     return fmt::format(
         "Page, with a kill button for each seeder: {0}\n"
-        "Player: ffplay -analyzeduration 200000 -thread_type slice {0}stream.ts\n"
-        "    or: mpv --profile=low-latency --loop-playlist '{0}stream.ts?until=discontinuity'\n"
+        "Player: ffplay -analyzeduration 200000 -thread_type slice -recv_buffer_size 65536 {0}stream.ts\n"
+        "    or: mpv --profile=low-latency --cache=no --stream-lavf-o=recv_buffer_size=65536 --loop-playlist "
+        "'{0}stream.ts?until=discontinuity'\n"
         "{1}Press Ctrl-C to stop.\n",
         session_.get_url(),
         site_ ? fmt::format("A fan's link, which pulls from the seeders itself: {}#{}\n", site_->get_url(),

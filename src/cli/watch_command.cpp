@@ -69,6 +69,7 @@ CommandRunner configure_watch_command(CLI::App& parser) {
       "Without an output option, it writes to standard output, or serves the page on a free loopback port if\n"
       "standard output is a terminal.\n\nExample:\n"
       "  braidcast watch --token-file keys/viewer.token --seeders seeder1:7100 --output - | mpv --profile=low-latency "
+      "--cache=no "
       "-");
   return [options] { return run_watch_command(*options); };
 }

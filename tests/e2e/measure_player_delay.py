@@ -25,12 +25,13 @@ FRAME_RATE = 25
 SETTLING_TIME_S = 20
 MEASURING_TIME_S = 20
 COMMANDS = [
-    "mpv --profile=low-latency --loop-playlist URL/stream.ts?until=discontinuity",
+    "mpv --profile=low-latency --cache=no --stream-lavf-o=recv_buffer_size=65536 --loop-playlist "
+    "URL/stream.ts?until=discontinuity",
     "mpv URL/stream.ts",
     "mpv URL/stream.m3u8",
-    "ffplay -analyzeduration 200000 -thread_type slice URL/stream.ts",
+    "ffplay -analyzeduration 200000 -thread_type slice -recv_buffer_size 65536 URL/stream.ts",
     "ffplay URL/stream.ts",
-    "ffplay -thread_type slice URL/stream.m3u8",
+    "ffplay -thread_type slice -recv_buffer_size 65536 URL/stream.m3u8",
 ]
 PIPE_COMMAND = "ffplay -analyzeduration 200000 -thread_type slice -"
 CLOCK_OPTIONS = {

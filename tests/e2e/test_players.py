@@ -23,7 +23,8 @@ def test_players_join_mid_stream_and_continue_after_a_skip_and_an_encoder_restar
     for path in ("stream.ts", "stream.m3u8"):
         players[f"ffmpeg {path}"] = start_player(deployment, ["ffmpeg", "-analyzeduration", "200000", "-i",
                                                               viewer.url + path])
-    players["mpv"] = start_player(deployment, ["mpv", "--profile=low-latency", "--loop-playlist",
+    players["mpv"] = start_player(deployment, ["mpv", "--profile=low-latency", "--loop-playlist", "--cache=no",
+                                               "--stream-lavf-o=recv_buffer_size=65536",
                                                viewer.url + "stream.ts?until=discontinuity"])
     for name, read_checksums in players.items():
         wait_until(lambda: len(read_checksums()) >= 10, f"the first frames in {name}")
