@@ -9,6 +9,12 @@ groups:
         expr: >-
           rate(braidcast_publisher_published_segments_total[15s])
           or irate(braidcast_publisher_published_segments_total[5m]) and braidcast_publisher_published_segments_total
+      - record: instance:braidcast_publishing:timestamp_seconds
+        expr: >-
+          time() + 0 * braidcast_publisher_published_segments_total
+          and instance:braidcast_publisher_published_segments:rate15s > 0
+      - record: instance:braidcast_last_publishing:timestamp_seconds
+        expr: topk by (stream) (1, max_over_time(instance:braidcast_publishing:timestamp_seconds[150s]))
       - record: instance:braidcast_publisher_unpublished_segments:rate1m
         expr: >-
           rate(braidcast_publisher_unpublished_segments_total[1m])
@@ -68,7 +74,8 @@ groups:
         annotations:
           summary: "Publisher {{ $labels.instance }} has no input from the encoder"
       # A dead process has no metrics, so any target shows that a stream exists. Once one has been scraped twice, the
-      # publisher has been scraped too, but may have no rate yet.
+      # publisher has been scraped too, but may have no rate yet. Another publisher, or a target that was down, may have
+      # taken over until a later scrape of it shows otherwise. The 10 s cover one evaluation and the takeover.
       - alert: BraidcastNothingPublished
         expr: >-
           group by (stream) (count_over_time(up{job=~"braidcast.*"}[5m]) > 1 and up
@@ -76,6 +83,10 @@ groups:
                              or instance:braidcast_publisher_published_segments:rate15s)
           unless sum by (stream) (instance:braidcast_publisher_published_segments:rate15s
                                   or braidcast_publisher_published_segments_total) > 0
+          unless min by (stream) ((timestamp(braidcast_publisher_published_segments_total)
+                                   or timestamp(up{job=~"braidcast.*"}) and up == 0)
+                                  unless instance:braidcast_last_publishing:timestamp_seconds)
+                 < max by (stream) (instance:braidcast_last_publishing:timestamp_seconds) + 10
         for: 5s
         labels: {severity: critical}
         annotations:
@@ -158,9 +169,11 @@ groups:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
       # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos. So does one whose
       # replies are lost, which all viewers leave. A loss that its own probes see is BraidcastSeederLinkLossy's.
-      - alert: BraidcastSeederUnreachable
+      # The value is the time since which this holds.
+      - record: instance:braidcast_seeder_unreachable:timestamp_seconds
         expr: >-
-          instance:braidcast_persistent_connections:count < 0.1 * (instance:braidcast_expected_connections:count >= 5)
+          (instance:braidcast_seeder_unreachable:timestamp_seconds or time() + 0 * braidcast_healthy)
+          and instance:braidcast_persistent_connections:count < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
           and (30 * instance:braidcast_seeder_viewer_hellos:rate30s < 0.01 * instance:braidcast_expected_connections:count
                or instance:braidcast_persistent_connections:count == 0
@@ -169,7 +182,11 @@ groups:
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
                unless (max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02
                        and max_over_time(braidcast_seeder_probe_loss[10m]) == 1))
-        for: 20s
+      # Loss explains why viewers have left. Unlike `for`, the record lets this alert replace that one without a gap.
+      - alert: BraidcastSeederUnreachable
+        expr: >-
+          time() - instance:braidcast_seeder_unreachable:timestamp_seconds > 19
+          unless on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
         labels: {severity: warning}
         annotations:
           summary: "Seeder {{ $labels.instance }} is healthy, but viewers do not reach it or have all left it"

@@ -10,6 +10,7 @@ from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, ru
 ALERTS_PATH = REPOSITORY / "monitoring" / "alerts.yml"
 SCRAPE_INTERVALS_S = [5, 10, 15, 30, 60, 120]
 REFUSAL_ALERT = 'alertname="BraidcastViewersRefused"'
+PUBLICATION_ALERT = 'alertname="BraidcastNothingPublished"'
 
 
 def test_example_rules_and_configuration_pass_promtool():
@@ -23,7 +24,8 @@ def check_alert_states(directory, series, interval_s, alert_labels, is_firing_by
     test_path = directory / "test.yml"
     test_path.write_text(json.dumps({"rule_files": [str(ALERTS_PATH)], "evaluation_interval": "5s", "tests": [{
         "interval": f"{interval_s}s",
-        "input_series": [{"series": f"braidcast_{name}", "values": " ".join(str(get_value(each)) for each in times_s)}
+        "input_series": [{"series": name if name.startswith("up{") else f"braidcast_{name}",
+                          "values": " ".join(str(get_value(each)) for each in times_s)}
                          for name, get_value in series.items()],
         "promql_expr_test": [{"expr": f'group(ALERTS{{alertstate="firing", {alert_labels}}})',
                               "eval_time": f"{time_s}s", "exp_samples": [{"labels": "{}", "value": 1}] * is_firing}
@@ -61,6 +63,43 @@ def test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder(tmp_path, retr
 def test_alerts_of_a_lossy_seeder_end_when_its_viewers_stay(tmp_path, interval_s, end_time_s, has_probe_loss):
     series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 240), has_probe_loss)
     check_alert_states(tmp_path, series, interval_s, 'instance="lossy"', {235: True, end_time_s: False})
+
+
+def test_a_seeder_with_reported_loss_is_not_also_unreachable(tmp_path):
+    series = make_lossy_seeder_series(lambda time_s: 7 * (time_s % 15 > 0))
+    series['seeder_reported_excess_loss_ratio{instance="lossy"}'] = lambda time_s: 0.08 * (time_s >= 120)
+    states = dict.fromkeys(range(0, 400, 5), False)
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
+
+
+def make_takeover_series(interval_s, offset_s, takeover_time_s, standby_start_time_s=0, restarts=False):
+    """The primary stops just before its scrape at 360 s. The standby is scraped `offset_s` after the primary."""
+    def count_primary_segments(time_s):
+        return "_" if time_s % interval_s else time_s + 1 if time_s < 360 else 0 if restarts else "stale"
+
+    def count_standby_segments(time_s):
+        is_scraped = time_s % interval_s == offset_s and time_s >= standby_start_time_s
+        return max(time_s - takeover_time_s, 0) if is_scraped else "_"
+    return {'publisher_published_segments_total{job="braidcast", instance="primary"}': count_primary_segments,
+            'publisher_published_segments_total{job="braidcast", instance="standby"}': count_standby_segments,
+            'up{job="braidcast", instance="standby"}':
+                lambda time_s: int(time_s >= standby_start_time_s) if time_s % interval_s == offset_s else "_"}
+
+
+@pytest.mark.parametrize("options", [{}, {"restarts": True}, {"standby_start_time_s": 360}])
+@pytest.mark.parametrize("interval_s", SCRAPE_INTERVALS_S)
+def test_a_takeover_does_not_raise_the_publication_alert(tmp_path, interval_s, options):
+    for offset_s in 0, 3, interval_s - 1:
+        series = make_takeover_series(interval_s, offset_s, takeover_time_s=363, **options)
+        check_alert_states(tmp_path, series, 1, PUBLICATION_ALERT, dict.fromkeys(range(300, 700, 5), False))
+
+
+@pytest.mark.parametrize("standby_start_time_s", [0, 1000])
+@pytest.mark.parametrize("interval_s", SCRAPE_INTERVALS_S)
+def test_a_failed_takeover_raises_the_publication_alert(tmp_path, interval_s, standby_start_time_s):
+    for offset_s in 0, 3, interval_s - 1:
+        series = make_takeover_series(interval_s, offset_s, 1000, standby_start_time_s)
+        check_alert_states(tmp_path, series, 1, PUBLICATION_ALERT, dict.fromkeys(range(370 + interval_s, 900, 5), True))
 
 
 @pytest.mark.parametrize("refusal_count", [1, 3])
