@@ -59,11 +59,15 @@ void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
   schedule_timeout(now);
 }
 
-void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint, const ClientReport& last_report) {
+void Fetcher::remove_sender(TimePoint now, const Endpoint& endpoint, const std::optional<ClientReport>& exit_report) {
   Path* path = find_path(endpoint);
   if (path == nullptr) return;
   jobs_.release_jobs(*path);
-  former_senders_.add_sender(now, *path, last_report);
+  // Nothing is repeated after the exit. Copies have the same totals, so they count once.
+  constexpr int kExitReportCopyCount = 5;
+  const ClientReport report = exit_report.value_or(ClientReport{});
+  const bool has_counts = report.played_count + report.skipped_count > 0 || report_retransmitter_.has_report(*path);
+  former_senders_.add_sender(now, *path, report, exit_report && has_counts ? kExitReportCopyCount : 1);
   std::erase_if(state_.paths, [&](const auto& other) { return other.get() == path; });
   update_senders();
   schedule_timeout(now);

@@ -41,8 +41,8 @@ class Fetcher {
   void add_sender(TimePoint now, const Endpoint& endpoint, DataRate desired_rate, bool is_origin = false);
   // Skips the handshake.
   void add_sender(TimePoint now, const Ticket& ticket, DataRate desired_rate);
-  // Reassigns the sender's jobs.
-  void remove_sender(TimePoint now, const Endpoint& endpoint, const ClientReport& last_report = {});
+  // Reassigns the sender's jobs. An exiting viewer passes its unsent counts as `exit_report`.
+  void remove_sender(TimePoint now, const Endpoint& endpoint, const std::optional<ClientReport>& exit_report = {});
   [[nodiscard]] const Paths& get_paths() const { return state_.paths; }
   Paths& get_paths() { return state_.paths; }
   [[nodiscard]] const Path* find_path(const Endpoint& endpoint) const {

@@ -19,7 +19,7 @@ bool needs_close(const Path& path) {
 
 }  // namespace
 
-void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport report) {
+void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport report, int close_count) {
   report.has_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast;
   std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
   senders_.insert(senders_.begin(),
@@ -32,6 +32,10 @@ void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport rep
                    .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,
                    .report = report});
   send_closes(now);
+  for (int count = 1; count < close_count; ++count) {
+    senders_.front().close_time = path.has_connection() ? now : kNever;
+    send_closes(now);
+  }
 }
 
 RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {

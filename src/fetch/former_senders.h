@@ -9,8 +9,8 @@ class FormerSenders {
  public:
   explicit FormerSenders(NodeOutput& output) : output_(output) {}
 
-  // The closing request carries the segment counts of `report`.
-  void add_sender(TimePoint now, const Path& path, ClientReport report = {});
+  // The closing request carries the segment counts of `report`, and is sent `close_count` times at once.
+  void add_sender(TimePoint now, const Path& path, ClientReport report = {}, int close_count = 1);
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
   // That of the process of `ticket`, if it was last a sender at another address. Otherwise null.

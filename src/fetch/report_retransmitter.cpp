@@ -26,6 +26,11 @@ void ReportRetransmitter::record_status(const Path& path) {
   });
 }
 
+bool ReportRetransmitter::has_report(const Path& path) const {
+  return std::ranges::any_of(reports_,
+                             [&](const PendingReport& report) { return uses_connection(&path, report.connection); });
+}
+
 void ReportRetransmitter::resend_reports(TimePoint now, const Ticket& ticket, const Path* path, NodeOutput& output) {
   if (ticket.load.is_cpu_limited) return;
   for (auto& [connection, resend_count] : reports_) {

@@ -13,6 +13,8 @@ class ReportRetransmitter {
   // For a `path` whose last request had new counts.
   void record_report(const Path& path);
   void record_status(const Path& path);
+  // Whether the connection of `path` has unacknowledged counts.
+  [[nodiscard]] bool has_report(const Path& path) const;
   // For a Welcome. `path` is the viewer's path to its seeder, or null.
   void resend_reports(TimePoint now, const Ticket& ticket, const Path* path, NodeOutput& output);
 

@@ -117,7 +117,16 @@ TEST_F(AudienceMetricsTest, CountsAReportThatIsSentAsItsConnectionFailsOnce) {
   }
 }
 
-// Expected failure: a viewer that exits does not wait to repeat a lost report.
+TEST_F(AudienceMetricsTest, CountsTheLastSegmentsOfExitingViewersOnLossyLinks) {
+  const SimulationResult result = simulate_pool(R"(
+    duration_s = 8
+    stream = {bitrate_kbps = 300}
+    seeders = [{name = "edge", count = 5, upload_cap_mbps = 100}]
+    viewers = [{name = "home", count = 100, join_s = [0, 2], rtt_ms = [20, 100], loss_percent = 10}])");
+  EXPECT_EQ(sum_counters(&ServerStatistics::reported_played_count), count_events<PlayedEvent>(result));
+}
+
+// Expected failure: no message of a viewer arrives between its last segment and its exit.
 TEST_F(AudienceMetricsTest, KnownIssueLostReportOfAnExitingViewerIsNotCounted) {
   const SimulationResult result = simulate_pool(R"(
     duration_s = 6
