@@ -33,6 +33,11 @@ An independent test of that version found two more bugs:
   is first read now requires only the revocations up to its rewrite. As at the server that wrote it, a later cut that
   leaves a line of exactly that size passes.
 
+A further independent test found that another server still refused such a backup if the write had stopped within the 194
+digits that all lines share (`backup_with_short_interrupted_line_is_refused`). Accepting those would also accept a truncated
+file to which one new line was appended, which has the same form. A server now ends its next write with the incomplete line's
+repair marker, whichever revocation follows that line. Files that 0.2.0 completed have none, and still need the override.
+
 **No fix exists** for a file that version 0.2.0 created and that has no checkpoint. Cut within a line, it has exactly the
 bytes that an interrupted write of that version leaves, and those files must open
 (`KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete`). The same holds beside a checkpoint that is older than the

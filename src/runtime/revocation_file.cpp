@@ -24,8 +24,23 @@ constexpr std::string_view kFileStart = "\n\n";
 
 struct IncompleteLine {
   std::size_t size = 0;
-  bool is_rewritten = false;  // The next line has all of its revocation.
+  std::string marker;         // Empty if the line has zeros.
+  bool is_rewritten = false;  // The next line has all of its revocation, or `marker` follows.
 };
+
+IncompleteLine make_incomplete_line(const std::string& text) {
+  return {text.size(), text.find('\0') == std::string::npos ? format_repair_marker(text) : ""};
+}
+
+// Returns whether `text` is the marker of any of the earlier `lines`, which then count as rewritten.
+bool apply_marker(const std::string& text, std::span<IncompleteLine> lines) {
+  if (text.size() != kRepairMarkerSize) return false;
+  bool is_marker = false;
+  for (IncompleteLine& line : lines) {
+    if (line.marker == text) is_marker = line.is_rewritten = true;
+  }
+  return is_marker;
+}
 
 [[noreturn]] void throw_damage_error(const std::filesystem::path& path, const std::string& line) {
   constexpr std::size_t kQuotedSize = 16;
@@ -95,13 +110,17 @@ std::vector<RevocationPointer> RevocationFile::load_revocations() {
   // By signature. A copy of a backup leaves one if it overwrites what a server has appended meanwhile.
   std::multimap<std::string, std::string> line_ends;
   const auto parse_line = [&](const std::string& text) {
+    if (apply_marker(text, incomplete_lines)) {
+      has_incomplete_end = false;
+      return;
+    }
     const std::string line = text.substr(0, text.find('\0'));
     const auto revocation = parse_revocation_line(line);
     if (revocation) unrepaired_lines.merge(last_zeroed_lines);
     const bool has_zeros = line.size() < text.size();
     if (has_incomplete_end && revocation) incomplete_lines.back().is_rewritten = is_start_of_line(previous_text, line);
     has_incomplete_end = has_zeros || !revocation;
-    if (has_incomplete_end) incomplete_lines.push_back({text.size()});
+    if (has_incomplete_end) incomplete_lines.push_back(make_incomplete_line(text));
     previous_text = text;
     if (has_zeros) last_zeroed_lines.emplace(format_repair_marker(text), text);
     if (has_zeros && !text.ends_with('\0')) unrepaired_lines.merge(last_zeroed_lines);
@@ -195,11 +214,13 @@ bool RevocationFile::complete_file() {
   if (durable_count_ == entries_.size()) return true;
   absl::flat_hash_set<std::size_t> line_hashes;
   std::vector<std::string> repair_markers;
+  std::vector<IncompleteLine> incomplete_lines;
   if (durable_count_ == 0) {
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
     absl::flat_hash_set<std::size_t> unknown_hashes;
     std::ptrdiff_t inner_marker_count = 0;
     std::string new_incomplete_line;
+    std::map<std::string, std::size_t> new_sizes_by_marker;
     read_revocation_lines(path_, has_grown ? durable_version_.size : 0, [&](const std::string& line) {
       line_hashes.insert(std::hash<std::string>{}(line));
       if (line.find('\0') != std::string::npos) repair_markers.push_back(format_repair_marker(line));
@@ -208,8 +229,14 @@ bool RevocationFile::complete_file() {
         unknown_hashes.insert(std::hash<std::string>{}(line));
         inner_marker_count = std::ssize(repair_markers);
         if (is_start_of_line(previous_line, line)) max_required_counts_[previous_line.size()] = unknown_hashes.size();
-      } else if (max_required_counts_.try_emplace(line.size(), SIZE_MAX).second) {
+      } else if (apply_marker(line, incomplete_lines)) {
+        if (const auto size = new_sizes_by_marker.extract(line))
+          max_required_counts_[size.mapped()] = unknown_hashes.size();
+      } else {
+        incomplete_lines.push_back(make_incomplete_line(line));
+        if (!max_required_counts_.try_emplace(line.size(), SIZE_MAX).second) return;
         new_incomplete_line = line;
+        new_sizes_by_marker.emplace(incomplete_lines.back().marker, line.size());
       }
     });
     for (const Entry& entry : entries_) unknown_hashes.erase(entry.line_hash);
@@ -231,6 +258,10 @@ bool RevocationFile::complete_file() {
   // They go first, so that an interrupted write leaves no unmarked zeros. The checkpoint shows lines that it omits.
   for (const std::string& marker : repair_markers) {
     if (!line_hashes.contains(std::hash<std::string>{}(marker))) text.insert(0, '\n' + marker + '\n');
+  }
+  // These go last, so they show any server that the file has all that its writer knew.
+  for (const IncompleteLine& line : incomplete_lines) {
+    if (!text.empty() && !line.is_rewritten && apply_marker(line.marker, incomplete_lines)) text += line.marker + '\n';
   }
 
   create_directories(path_.parent_path());

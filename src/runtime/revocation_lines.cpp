@@ -84,8 +84,8 @@ bool is_start_of_line(const std::string& start, const std::string& line) {
   return start.size() > kHeaderDigitCount && line.starts_with(start);
 }
 
-std::string format_repair_marker(const std::string& zeroed_line) {
-  return format_hex(compute_sha256(view_bytes(zeroed_line)));
+std::string format_repair_marker(const std::string& incomplete_line) {
+  return format_hex(compute_sha256(view_bytes(incomplete_line)));
 }
 
 void read_revocation_lines(const std::filesystem::path& path, std::int64_t cached_size,

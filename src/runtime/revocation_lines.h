@@ -19,9 +19,9 @@ std::optional<Revocation> parse_revocation_line(const std::string& line);
 // Whether `line` begins with `start`, and that includes digits of a token ID. Those before are common to many lines.
 [[nodiscard]] bool is_start_of_line(const std::string& start, const std::string& line);
 
-// Nothing shows which lines a run of zeros has replaced. A server that has appended all lines that the file lacked adds
-// this marker, the SHA-256 of `zeroed_line` in hex digits.
-std::string format_repair_marker(const std::string& zeroed_line);
+// Nothing shows which lines a run of zeros has replaced, or a truncation has removed. A server that has appended all
+// lines that the file lacked adds this marker, the SHA-256 of `incomplete_line` in hex digits.
+std::string format_repair_marker(const std::string& incomplete_line);
 inline constexpr std::size_t kRepairMarkerSize = 64;
 
 // Calls `handle_line` for each line that is not empty, and with an empty one for a short run of zeros at a line's end.

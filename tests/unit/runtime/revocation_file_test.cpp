@@ -271,6 +271,30 @@ TEST_F(SavedRevocationFileTest, AcceptsABackupWithARewrittenLineAtItsSecondResto
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
 }
 
+TEST_F(SavedRevocationFileTest, AcceptsTheFileOfAnotherServerWithAnInterruptedWriteOfAnySize) {
+  const std::filesystem::path source_path = directory_ / "source" / path_.filename();
+  for (const std::size_t size : {1, 64, 150, 194, 250}) {
+    SCOPED_TRACE(size);
+    remove_all(source_path.parent_path());
+    create_directory(source_path.parent_path());
+    const std::string truncated_backup = format_line(1) + '\n' + format_line(3).substr(0, size);
+    std::ofstream(source_path) << truncated_backup;
+    {
+      RevocationFile source(source_path.parent_path(), key_);
+      EXPECT_EQ(source.load_revocations().size(), 1);
+      save_token(source, 2);
+    }
+    for (int restoration_index = 0; restoration_index < 2; ++restoration_index) {
+      write_file(text_);
+      EXPECT_EQ(load_token_ids(), expected_ids_);
+      write_file(truncated_backup);
+      EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+      copy_file(source_path, path_, std::filesystem::copy_options::overwrite_existing);
+      EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
+    }
+  }
+}
+
 // A copy of the state directory to a full volume leaves both.
 TEST_F(RevocationFileTest, RefusesATruncatedFileWithAnEmptyCheckpoint) {
   {
