@@ -9,4 +9,12 @@ therefore started the second alert.
 **Fix.** It does not fire while `BraidcastSeederLinkLossy` does. That condition within its `for` would leave 20 s without any
 alert once the reported loss has faded, so a record measures the duration instead.
 
-**Test.** `test_a_seeder_with_reported_loss_is_not_also_unreachable`.
+**That alone failed** on real processes. In two recordings, all viewers left for 36 and 42 s until their first retry, and the
+reported loss faded meanwhile. `BraidcastSeederLinkLossy` now continues while the seeder has no viewer, until a minute after
+its reported loss fell below the threshold.
+
+**Open.** None of five further runs raised the false alert, but one failed: the last viewers left as the link was repaired, and
+none retried within the 45 s in which the check expects `BraidcastSeederLinkLossy` to end.
+
+**Test.** `test_a_seeder_with_reported_loss_is_not_also_unreachable` and
+`test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry`.

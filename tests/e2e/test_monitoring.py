@@ -72,6 +72,12 @@ def test_a_seeder_with_reported_loss_is_not_also_unreachable(tmp_path):
     check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
 
 
+def test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry(tmp_path):
+    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 200))
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"',
+                       {time_s: time_s < 215 for time_s in range(140, 300, 5)})
+
+
 def make_takeover_series(interval_s, offset_s, takeover_time_s, standby_start_time_s=0, restarts=False):
     """The primary stops just before its scrape at 360 s. The standby is scraped `offset_s` after the primary."""
     def count_primary_segments(time_s):
