@@ -243,6 +243,18 @@ TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
   for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
 }
 
+// Expected failure: a recorder that restarts with the servers has no commit to pass to them.
+TEST(SuccessionTest, KnownIssueRestartOfAllServersAndViewersRepeatsAFile) {
+  const Duration published_duration = sum_published_duration(
+      simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                          {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
+                           .duration = 30s,
+                           .outage_start_time = 6500ms,
+                           .outage_end_time = 9s,
+                           .viewer_start_time = 9s}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s), "published_duration");
+}
+
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
   for (const Duration duration : {5s, 6s, 24s}) {
     const SuccessionResult result = simulate_succession(
