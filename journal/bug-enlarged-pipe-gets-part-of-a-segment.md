@@ -7,4 +7,7 @@ that was reported as played.
 
 **Fix.** A pipe that holds more than the default size is writable only if the whole segment fits.
 
-**Test.** `ReaderTargetTest.PipeThatItsReaderHasEnlargedNeedsRoomForAWholeSegment`.
+A second test (`watch_outlives_paused_player`) found that this first rule also held for a pipe without a reader, so `watch` never
+noticed that a paused player had been closed. It now applies only while there is a reader.
+
+**Tests.** `ReaderTargetTest`.

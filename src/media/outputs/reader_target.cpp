@@ -31,7 +31,7 @@ bool ReaderTarget::wait_until_writable(std::size_t segment_size, Duration timeou
   awaits_reader_ = awaits_reader_ && !has_reader;
   // A large buffer would hide the reader's lag from the queue.
   is_buffer_enlarged_ = is_buffer_enlarged_ && has_reader && resize_buffer(buffer_size_) == EBUSY;
-  if (!awaits_reader_ && !is_buffer_enlarged_ && !is_large_pipe_full(segment_size))
+  if (!awaits_reader_ && !is_buffer_enlarged_ && !(has_reader && is_large_pipe_full(segment_size)))
     return wait_for_descriptor(file_.get(), POLLOUT, timeout);
   std::this_thread::sleep_for(std::min(timeout, kPollInterval));
   return false;

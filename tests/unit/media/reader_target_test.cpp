@@ -25,5 +25,18 @@ TEST(ReaderTargetTest, PipeThatItsReaderHasEnlargedNeedsRoomForAWholeSegment) {
   EXPECT_TRUE(target.wait_until_writable(media.size(), 0s));
 }
 
+// Only a write reports the error.
+TEST(ReaderTargetTest, FullPipeIsWritableOnceItsReaderHasClosedIt) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  ReaderTarget target(FileDescriptor(descriptors[1]), false);
+  const Bytes media(400'000);
+  target.expedite_write();
+  ASSERT_EQ(target.write_segment(make_segment(media)), 0);
+  EXPECT_FALSE(target.wait_until_writable(media.size(), 0s));
+  close(descriptors[0]);
+  EXPECT_TRUE(target.wait_until_writable(media.size(), 0s));
+}
+
 }  // namespace
 }  // namespace braidcast
