@@ -56,7 +56,9 @@ Duration PathEstimates::add_one_way_delay(TimePoint now, std::uint32_t one_way_d
 }
 
 void PathEstimates::add_request_delay(TimePoint now, std::uint32_t delay_us) {
-  request_queue_delay_ = uplink_delay_.add_sample(now, delay_us);
+  const Duration previous_delay = std::exchange(request_queue_delay_, uplink_delay_.add_sample(now, delay_us));
+  const Duration difference = std::min(std::chrono::abs(request_queue_delay_ - previous_delay), kMaxJitterSpread);
+  request_delay_noise_ += (difference - request_delay_noise_) / 16;
   max_request_queue_delay_ = std::max(max_request_queue_delay_, request_queue_delay_);
 }
 

@@ -47,6 +47,9 @@ class PathEstimates {
   // The queueing delay of the last measured request, and the longest of any.
   [[nodiscard]] Duration get_request_queue_delay() const { return request_queue_delay_; }
   [[nodiscard]] Duration get_max_request_queue_delay() const { return max_request_queue_delay_; }
+  // The range of the requests' jitter, which no queue of the downlink disturbs. Successive samples of a uniform
+  // distribution differ by a third of its range.
+  [[nodiscard]] Duration get_request_jitter() const { return 3 * request_delay_noise_; }
   // Whether the home link drops the tails of bursts, as a full queue does.
   void set_tail_loss(bool has_tail_loss) { has_tail_loss_ = has_tail_loss; }
   // For a sender whose clock may have a new offset.
@@ -99,6 +102,7 @@ class PathEstimates {
   std::optional<RouteChange> route_change_;
   Duration queue_delay_{};
   Duration request_queue_delay_{};
+  Duration request_delay_noise_{};
   Duration max_request_queue_delay_{};
   LossEstimator recent_loss_{120};
   LossEstimator long_term_loss_{2000};

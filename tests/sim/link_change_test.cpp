@@ -10,12 +10,14 @@ namespace braidcast {
 namespace {
 
 constexpr TrueTime kChangeTime = 12s;
+constexpr TrueTime kRecoveryTime = 24s;
 
 // Affects only the packets to the viewer, which no fault of a scenario does.
 struct DownlinkChange {
   Duration delay{};
   double loss = 0;
-  std::optional<DataRate> path_rate;  // Of each path from a seeder that is a sender at kChangeTime.
+  std::optional<DataRate> path_rate;    // Of each path from a seeder that is a sender at kChangeTime.
+  std::optional<DataRate> shaper_rate;  // Of a token bucket with a queue, until kRecoveryTime. Then it is 25 Mbit/s.
 };
 
 class ChangedDownlink final : public WrappedNode {
@@ -40,6 +42,13 @@ class ChangedDownlink final : public WrappedNode {
       departure_time = std::max(path->second, now) + DataSize{std::ssize(datagram.payload)} / *change_.path_rate;
       path->second = departure_time;
     }
+    if (change_.shaper_rate) {
+      const DataRate rate = get_true_time() < kRecoveryTime ? *change_.shaper_rate : DataRate::from_mbps(25);
+      const TimePoint refill_time = std::max(refill_time_, now) + DataSize{std::ssize(datagram.payload)} / rate;
+      departure_time = std::max(now, refill_time - kBucketSize / rate);
+      if (departure_time > now + kShaperQueueDuration) return;
+      refill_time_ = refill_time;
+    }
     queue_.emplace(departure_time + change_.delay,
                    std::pair{datagram.source, Bytes(datagram.payload.begin(), datagram.payload.end())});
   }
@@ -58,16 +67,19 @@ class ChangedDownlink final : public WrappedNode {
 
  private:
   static constexpr int kQueuePacketCount = 30;
+  static constexpr DataSize kBucketSize{16'384};
+  static constexpr Duration kShaperQueueDuration = 100ms;
 
   DownlinkChange change_;
   Random random_;
+  TimePoint refill_time_ = kDistantPast;                 // When the shaper's bucket is full again.
   absl::flat_hash_map<Endpoint, TimePoint> idle_times_;  // Of the slow paths.
   std::multimap<TimePoint, std::pair<Endpoint, Bytes>> queue_;
 };
 
 // The viewers' links are clean and near at first.
-ViewerMetrics simulate_change(std::string_view seeder_keys, std::string_view viewer_keys, std::string_view fault_keys,
-                              const SimulationOptions& options = {}) {
+Report run_change_scenario(std::string_view seeder_keys, std::string_view viewer_keys, std::string_view fault_keys,
+                           const SimulationOptions& options = {}) {
   const std::string fault = fmt::format(R"({{action = "set_link", target = "home", count = "all", at_s = {}, {}}})",
                                         kChangeTime / 1s, fault_keys);
   const World world(parse_scenario(fmt::format(R"(duration_s = 40
@@ -77,7 +89,19 @@ ViewerMetrics simulate_change(std::string_view seeder_keys, std::string_view vie
                                                seeder_keys, viewer_keys, fault_keys.empty() ? "" : fault)));
   const Report report = run_simulation(world, options);
   EXPECT_TRUE(check_report(report));
-  return report.total;
+  return report;
+}
+
+ViewerMetrics simulate_change(std::string_view seeder_keys, std::string_view viewer_keys, std::string_view fault_keys,
+                              const SimulationOptions& options = {}) {
+  return run_change_scenario(seeder_keys, viewer_keys, fault_keys, options).total;
+}
+
+std::int64_t count_skips_since(const Report& report, TrueTime start_time) {
+  std::int64_t skipped_count = 0;
+  for (auto second = start_time / 1s; second < std::ssize(report.skips_by_second); ++second)
+    skipped_count += report.skips_by_second[second];
+  return skipped_count;
 }
 
 ViewerMetrics simulate_downlink_change(const DownlinkChange& change, std::string_view seeder_keys = "queue_ms = 20",
@@ -122,6 +146,24 @@ TEST(LinkChangeTest, LongerRouteWithMoreLossInOneDirectionIsNotCongestionUnderJi
   const ViewerMetrics metrics =
       simulate_downlink_change({.delay = 230ms, .loss = 0.1}, "queue_ms = 20", "count = 15, jitter_ms = 30");
   EXPECT_EQ(metrics.skipped_segments, 0);
+}
+
+TEST(LinkChangeTest, SkipsEndAfterASlowdownUnderJitter) {
+  for (const std::string_view queue_keys : {"queue_ms = 10", "queue_ms = 50, queue_type = 'codel'"}) {
+    const Report report = run_change_scenario(
+        "queue_ms = 20", fmt::format("count = 15, downlink_mbps = 25, jitter_ms = 30, {}", queue_keys),
+        fmt::format("downlink_mbps = [1, 3.5], duration_s = {}", (kRecoveryTime - kChangeTime) / 1s));
+    EXPECT_EQ(count_skips_since(report, kRecoveryTime + 7s), 0) << queue_keys;
+  }
+}
+
+TEST(LinkChangeTest, SkipsEndAfterASlowdownBehindAShaper) {
+  const World world(parse_scenario(R"(duration_s = 45
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 80}]
+      viewers = [{name = "home", count = 20, join_s = [0, 3], rtt_ms = 200, loss_percent = 4}])"));
+  const DownlinkChange change{.shaper_rate = DataRate::from_mbps(2)};
+  const Report report = run_simulation(world, {.wrap_node = wrap_group<ChangedDownlink>("home", change)});
+  EXPECT_EQ(count_skips_since(report, kRecoveryTime + 12s), 0);
 }
 
 // Their first bursts overflow the queues, so they fall behind before they play.

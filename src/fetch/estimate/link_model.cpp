@@ -76,9 +76,11 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
         std::min(get_demand() * PacingRate::kMinRateFactor, path.get_upload_cap()));
   }
   if (path.get_bottleneck_detector().has_bottleneck()) return;
-  // Bursts pass a policer without delay however many flows share it.
   const bool is_policer_shared = is_policed() && link_rate_ > stream_rate_ * kMinSaturatedRateFactor;
-  if (is_limited() && !is_policer_shared && recovery_detector_.add_burst(now, sample, stream_rate_)) clear_limits(now);
+  const Duration jitter = path.get_estimates().get_request_jitter();
+  if (is_limited() &&
+      recovery_detector_.add_burst(now, sample, {stream_rate_, get_random_loss(), jitter, is_policer_shared}))
+    clear_limits(now);
   // A probe may overflow a short queue that paced packets pass.
   if (sample.is_probe) return;
   activity_time_ = now;

@@ -1,6 +1,7 @@
 #include "fetch/estimate/link_recovery_detector.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -16,30 +17,52 @@ constexpr Duration kMaxQueueDelay = 10ms;      // Twice the target of CoDel.
 constexpr double kMaxQuietLoss = 0.17;         // A queue that is always full passes for the base delay, but drops more.
 constexpr int kMinJobSize = 4;                 // Random loss may take all of a smaller job.
 constexpr Duration kMaxBurstGap = 1s;
+constexpr Duration kJitterPerFastBurst = 15ms;  // Each multiple of this requires one more fast burst.
+constexpr Duration kWindowDuration = 2s;        // Several of the longest round trips.
 
-constexpr Duration kMinHoldDuration = 2s;
-constexpr Duration kMaxHoldDuration = 128s;
-constexpr int kHoldGrowth = 4;
+constexpr std::array<Duration, 5> kHoldDurations = {0s, 2s, 8s, 32s, 128s};  // By the number of wrong verdicts.
+// Probes also pass the token bucket of a slow link, so only fetching the stream shows whether that has recovered.
+constexpr Duration kWindowHoldStep = 1s;
+constexpr Duration kMaxWindowHoldDuration = 8s;
 constexpr Duration kConfirmationDuration = 8s;  // Without a limit for this long, the last verdict was right.
 
 }  // namespace
 
-bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, DataRate stream_rate) {
+bool LinkRecoveryDetector::finish_window(TimePoint now, double random_loss) {
+  if (now - run_.window_start_time < kWindowDuration) return false;
+  const bool is_clean = run_.window_loss.get_loss() <= random_loss + run_.window_loss.get_standard_error(random_loss);
+  run_.window_start_time = now;
+  run_.window_loss.clear_packets();
+  return is_clean;
+}
+
+bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, const Link& link) {
   const int packet_count = std::popcount(sample.requested);
-  const bool is_congested = sample.queue_delay.value_or(0ms) > kMaxQueueDelay ||
-                            (packet_count >= kMinJobSize && 2 * std::popcount(sample.received) < packet_count) ||
-                            sample.arrival_rate.value_or(stream_rate) < stream_rate * kSlowRateFactor;
-  if (now - last_burst_time_ > kConfirmationDuration) hold_duration_ = {};
+  const int received_count = std::popcount(sample.received);
+  const DataRate slow_rate = link.stream_rate * kSlowRateFactor;
+  const DataSize size = kMaxIpPacketSize * (received_count - 1);
+  const Duration excess_duration = sample.arrival_rate ? size / *sample.arrival_rate - size / slow_rate : 0us;
+  const bool is_congested = sample.queue_delay.value_or(0ms) > kMaxQueueDelay + link.jitter ||
+                            (packet_count >= kMinJobSize && 2 * received_count < packet_count) ||
+                            excess_duration > link.jitter;
+  if (now - last_burst_time_ > kConfirmationDuration) verdict_count_ = 0;
   if (now - std::exchange(last_burst_time_, now) > kMaxBurstGap || is_congested) run_ = {};
   if (is_congested) return false;
-  run_.start_time = std::min(run_.start_time, now);
-  run_.loss.add_packets(packet_count, packet_count - std::popcount(sample.received));
-  if (sample.arrival_rate > stream_rate * kFastRateFactor) ++run_.fast_burst_count;
-  if (run_.fast_burst_count < kMinFastBurstCount || now - run_.start_time < kMinQuietDuration ||
-      run_.loss.get_loss() > kMaxQuietLoss || now - recovery_time_ < hold_duration_) {
-    return false;
-  }
-  hold_duration_ = std::clamp(hold_duration_ * kHoldGrowth, kMinHoldDuration, kMaxHoldDuration);
+  if (run_.start_time == kNever) run_.start_time = run_.window_start_time = now;
+  for (LossEstimator* loss : {&run_.loss, &run_.window_loss})
+    loss->add_packets(packet_count, packet_count - received_count);
+  if (sample.arrival_rate > link.stream_rate * kFastRateFactor) ++run_.fast_burst_count;
+  // Jitter also compresses some bursts of a slow link.
+  if (excess_duration > 0us) run_.fast_burst_count = std::max(run_.fast_burst_count - 1, 0);
+  if (run_.fast_burst_count < kMinFastBurstCount + link.jitter / kJitterPerFastBurst) return false;
+  const Duration verdict_age = now - recovery_time_;
+  const bool has_quiet_run =
+      !link.is_policed && now - run_.start_time >= kMinQuietDuration && run_.loss.get_loss() <= kMaxQuietLoss &&
+      verdict_age >= kHoldDurations[std::min<std::size_t>(verdict_count_, kHoldDurations.size() - 1)];
+  const bool has_clean_window = finish_window(now, link.random_loss) &&
+                                verdict_age >= std::min(kWindowHoldStep * verdict_count_, kMaxWindowHoldDuration);
+  if (!has_quiet_run && !has_clean_window) return false;
+  ++verdict_count_;
   recovery_time_ = now;
   return true;
 }

@@ -13,10 +13,10 @@ const BurstSample kFastBurst{
 
 // Reports `sample` every 150 ms from `start_time` to `end_time`, and returns the times of the verdicts.
 std::vector<Duration> list_verdicts(LinkRecoveryDetector& detector, const BurstSample& sample, Duration start_time,
-                                    Duration end_time) {
+                                    Duration end_time, const LinkRecoveryDetector::Link& link = {kStreamRate}) {
   std::vector<Duration> times;
   for (Duration time = start_time; time < end_time; time += 150ms) {
-    if (detector.add_burst(TimePoint{time}, sample, kStreamRate)) times.push_back(time);
+    if (detector.add_burst(TimePoint{time}, sample, link)) times.push_back(time);
   }
   return times;
 }
@@ -34,7 +34,24 @@ TEST(LinkRecoveryDetectorTest, QueuedSlowOrLossyBurstsKeepTheLimits) {
 
 TEST(LinkRecoveryDetectorTest, EachWrongVerdictQuadruplesTheTimeUntilTheNext) {
   LinkRecoveryDetector detector;
-  EXPECT_EQ(list_verdicts(detector, kFastBurst, 0s, 40s), (std::vector<Duration>{300ms, 2400ms, 10'500ms}));
+  BurstSample lossy_burst = kFastBurst;
+  lossy_burst.requested = 0b1111111;
+  EXPECT_EQ(list_verdicts(detector, lossy_burst, 0s, 40s), (std::vector<Duration>{300ms, 2400ms, 10'500ms}));
+}
+
+TEST(LinkRecoveryDetectorTest, BackoffOfCleanWindowsIsBounded) {
+  LinkRecoveryDetector detector;
+  list_verdicts(detector, kFastBurst, 0s, 60s);
+  EXPECT_EQ(list_verdicts(detector, kFastBurst, 60s, 144s).size(), 10);
+}
+
+TEST(LinkRecoveryDetectorTest, OnlyRandomLossEndsTheLimitsBehindAPolicer) {
+  LinkRecoveryDetector detector;
+  BurstSample lossy_burst = kFastBurst;
+  lossy_burst.requested = 0x3ff;
+  lossy_burst.received = 0x1ff;
+  EXPECT_TRUE(list_verdicts(detector, lossy_burst, 0s, 9s, {kStreamRate, 0.05, 0ms, true}).empty());
+  EXPECT_FALSE(list_verdicts(detector, lossy_burst, 9s, 12s, {kStreamRate, 0.1, 0ms, true}).empty());
 }
 
 TEST(LinkRecoveryDetectorTest, LinkThatWasSlowGetsAFurtherVerdict) {
