@@ -35,6 +35,8 @@ which could be after the false verdict. And a path that the verdict starved had 
 
 **Open.** Without tail loss, a standing queue that varies as jitter does passes for a route. So does one that grows by 8 ms a second
 under 30 ms of jitter. `RouteChangeTest.KnownIssue*` show both in the estimator; the effect on other flows was not measured.
+Longer windows under jitter trade one error for the other, and were not kept. With 1.5, 3 and 4.5 s, the growing queue passes for a route
+in 185, 45 and 3 of 200 seeds, a route still passes for a queue after 5 s in 5, 45 and 66, and three simulated route changes cost 0, 1 and 7 skips.
 
 With mixed caps, `needs_trains` depends on the last burst's sender. Deciding by all senders gained nothing, with 4 skips of 12,516
 against 2, so that is unchanged.

@@ -16,6 +16,7 @@ adds a sender as a trial, with exponential backoff, and never in a saturated poo
 **Cost.** A viewer whose home link is really too slow changes one more sender about every 32 s.
 
 **Open.** Finding the cause takes 2 to 3 s. Paths of 300 kbit/s, or a simultaneous step to 10% loss and 270 ms, still cost up to
-three segments per viewer on average.
+three segments per viewer on average. Starting the trial at the first slow path, instead of at half of them, gave 12 skips against 20 in
+nine simulations at 200 to 500 kbit/s, and 7 if that path also resets the link model. Neither removes the skips, and neither was kept.
 
 **Tests.** `PathBottleneckDetectorTest`, `LinkChangeTest.SendersWithSlowPathsAreReplaced` and `TrialsOfOtherSeeders*`.

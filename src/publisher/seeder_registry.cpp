@@ -163,7 +163,13 @@ bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {
 
 int SeederRegistry::get_quorum() const {
   if (discovery_end_time_ != kDistantPast) return kMaxQuorum;
-  return std::clamp(std::max(live_count_, count_before_contact_) - lagging_count_ - 1, kMinHolderCount, kMaxQuorum);
+  // A seeder that is silent but still registered may only be congested, so it is the one that the quorum spares.
+  const bool has_silent_seeder =
+      live_count_ - lagging_count_ <= kMaxQuorum && std::ranges::any_of(registrations_, [](const auto& entry) {
+        return !entry.second.is_live && !entry.second.heartbeat.is_leaving;
+      });
+  return std::clamp(std::max(live_count_ + (has_silent_seeder ? 1 : 0), count_before_contact_) - lagging_count_ - 1,
+                    kMinHolderCount, kMaxQuorum);
 }
 
 int SeederRegistry::get_voter_count() const { return std::max(voter_count_, std::min(live_count_, kMinVoterCount)); }

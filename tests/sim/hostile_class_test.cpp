@@ -34,22 +34,29 @@ constexpr std::string_view kHalfIsolatedPoolScenario = R"(duration_s = 24
         faults = [{action = "isolate_from_publisher", target = "edge", count = 16, at_s = 7.1},
                   {action = "stop", target = "edge", count = 29, at_s = 15.09, duration_s = 4.75}])";
 
-INSTANTIATE_TEST_SUITE_P(
-    Cases, KnownIssueHostileTest,
-    testing::Values(HostileCase{"RestartOfAHalfIsolatedPool", Promise::kRecovery, kHalfIsolatedPoolScenario,
-                                Promise::kReplication},
-                    HostileCase{"RestorationInAHalfIsolatedPool", Promise::kReplication, kHalfIsolatedPoolScenario,
-                                Promise::kRecovery},
-                    HostileCase{"RestorationWithoutAPublisher", Promise::kReplication, R"(duration_s = 24
+INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueHostileTest,
+                         testing::Values(HostileCase{"RestartOfAHalfIsolatedPool", Promise::kRecovery,
+                                                     kHalfIsolatedPoolScenario, Promise::kReplication},
+                                         HostileCase{"RestorationInAHalfIsolatedPool", Promise::kReplication,
+                                                     kHalfIsolatedPoolScenario, Promise::kRecovery},
+                                         HostileCase{"RestorationWithoutAPublisher", Promise::kReplication,
+                                                     R"(duration_s = 24
         seeders = [{name = "edge", count = 3, upload_cap_mbps = 23, loss_percent = [0, 3], rtt_ms = [0, 60]}]
         faults = [{action = "isolate_from_publisher", target = "edge", count = "all", at_s = 8.57},
-                  {action = "kill", target = "edge", count = 2, at_s = 18.71, duration_s = 0.34}])"},
-                    HostileCase{"QuorumWithACongestedSeeder", Promise::kReplication, R"(duration_s = 30
+                  {action = "kill", target = "edge", count = 2, at_s = 18.71, duration_s = 0.34}])"}),
+                         testing::PrintToStringParamName());
+
+TEST(CongestedSeederTest, LostHeartbeatsDoNotLowerTheQuorum) {
+  constexpr std::string_view kScenario = R"(duration_s = 30
         seeders = [{name = "edge", count = 5, upload_cap_mbps = 1020, uplink_mbps = [110, 331], loss_percent = [0.75, 1.64]}]
         viewers = [{name = "home", count = 130}]
         faults = [{action = "corrupt", target = "edge", count = 2, corrupt_percent = 1.55, at_s = 4.03},
-                  {action = "set_link", target = "edge", select = "busiest", uplink_mbps = 0.52, at_s = 14.59}])"}),
-    testing::PrintToStringParamName());
+                  {action = "set_link", target = "edge", select = "busiest", uplink_mbps = 0.52, at_s = 14.59}])";
+  for (const int seed : {6, 9, 10}) {
+    const Report report = simulate_scenario(fmt::format("seed = {}\n{}", seed, kScenario)).report;
+    EXPECT_EQ(report.violations.counts, ViolationLog{}.counts) << format_report_summary(report);
+  }
+}
 
 }  // namespace
 }  // namespace braidcast

@@ -18,6 +18,8 @@ struct DownlinkChange {
   double loss = 0;
   std::optional<DataRate> path_rate;    // Of each path from a seeder that is a sender at kChangeTime.
   std::optional<DataRate> shaper_rate;  // Of a token bucket with a queue, until kRecoveryTime. Then it is 25 Mbit/s.
+  DataSize bucket_size{16'384};
+  Duration shaper_queue_duration = 100ms;
 };
 
 class ChangedDownlink final : public WrappedNode {
@@ -45,8 +47,8 @@ class ChangedDownlink final : public WrappedNode {
     if (change_.shaper_rate) {
       const DataRate rate = get_true_time() < kRecoveryTime ? *change_.shaper_rate : DataRate::from_mbps(25);
       const TimePoint refill_time = std::max(refill_time_, now) + DataSize{std::ssize(datagram.payload)} / rate;
-      departure_time = std::max(now, refill_time - kBucketSize / rate);
-      if (departure_time > now + kShaperQueueDuration) return;
+      departure_time = std::max(now, refill_time - change_.bucket_size / rate);
+      if (departure_time > now + change_.shaper_queue_duration) return;
       refill_time_ = refill_time;
     }
     queue_.emplace(departure_time + change_.delay,
@@ -67,8 +69,6 @@ class ChangedDownlink final : public WrappedNode {
 
  private:
   static constexpr int kQueuePacketCount = 30;
-  static constexpr DataSize kBucketSize{16'384};
-  static constexpr Duration kShaperQueueDuration = 100ms;
 
   DownlinkChange change_;
   Random random_;
@@ -87,7 +87,7 @@ Report run_change_scenario(std::string_view seeder_keys, std::string_view viewer
       viewers = [{{name = "home", join_s = [0, 3], rtt_ms = [20, 60], {}}}]
       faults = [{}])",
                                                seeder_keys, viewer_keys, fault_keys.empty() ? "" : fault)));
-  const Report report = run_simulation(world, options);
+  Report report = run_simulation(world, options);
   EXPECT_TRUE(check_report(report));
   return report;
 }
@@ -207,6 +207,17 @@ TEST(KnownIssueTest, MoreDownlinkLossBehindShortSeederQueuesCostsSegments) {
     skipped_count =
         simulate_downlink_change({.delay = delay, .loss = 0.1}, "queue_ms = 3", "count = 15").skipped_segments;
   }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
+}
+
+// Expected failure: the first bursts pass the token bucket at any rate, so the backlog is requested too fast.
+TEST(KnownIssueTest, NewViewersSkipBehindAShaperWithADeepQueue) {
+  const World world(parse_scenario(R"(duration_s = 24
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 80}]
+      viewers = [{name = "home", count = 20, join_s = [12, 14], rtt_ms = 280, loss_percent = 9}])"));
+  const DownlinkChange change{.shaper_rate = DataRate::from_mbps(8), .bucket_size{32'768}, .shaper_queue_duration = 1s};
+  const std::int64_t skipped_count =
+      run_simulation(world, {.wrap_node = wrap_group<ChangedDownlink>("home", change)}).total.skipped_segments;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipped_count, 0), "skipped_count");
 }
 

@@ -88,7 +88,7 @@ TEST(SplitTest, SameFeedOnTheTimelineOfARestartedSiteNeedsNoKeyframe) {
 // Expected failure: distant viewers skip over two segments when the site that they have just joined restarts.
 TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
   std::int64_t violation_count = 0;
-  for (int seed = 19; seed < 35 && violation_count == 0; ++seed) {
+  for (int seed = 19; seed < 57 && violation_count == 0; ++seed) {
     const SimulationResult result = simulate_scenario("seed = " + std::to_string(seed) + R"(
       duration_s = 36
       publisher = {standby = true, standby_offset_ms = [-300, 300], site = "east", standby_site = "west"}
