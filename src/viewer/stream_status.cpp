@@ -36,6 +36,7 @@ StreamStatus StreamStatusTracker::update_status(TimePoint now, const ViewerStati
     // The viewer has started after the end.
     if (std::exchange(newest_segment_, commit.descriptor.segment) == 0 && commit.flags.is_end_of_stream) record_end();
   }
+  if (std::exchange(skipped_count_, statistics.skipped_count) < statistics.skipped_count) skip_time_ = now;
   if (now - play_time_ <= kPlayTimeout) return {kPlaying};
   if (statistics.is_waiting) waiting_time_ = now;
   if (now - waiting_time_ <= kSilenceTimeout) return {kPoolFull};  // Also during a retry, which may fail.
@@ -59,10 +60,13 @@ StreamStatus StreamStatusTracker::diagnose_missing_segments(TimePoint now, const
   for (const SenderStatistics& sender : statistics.senders) rtt += sender.rtt / std::ssize(statistics.senders);
   const Duration publication_delay = statistics.newest_commit.ingest_duration + statistics.newest_commit.commit_delay;
   const Duration required_delay = publication_delay + kFetchRoundTripCount * rtt + kFetchMargin;
-  if (!statistics.senders.empty() && required_delay > live_delay_) {
+  // A segment that was due is played or skipped. None is due after an encoder stall, although commits arrive.
+  const bool is_source_late = has_played && skip_time_ <= play_time_;
+  if (!is_source_late && !statistics.senders.empty() && required_delay > live_delay_) {
     return {kDelayTooShort, publication_delay, rtt, (required_delay / kSuggestionStep + 1) * kSuggestionStep};
   }
   if (now - play_time_ <= kSilenceTimeout) return {kPlaying};  // A gap this short may come from the source.
+  if (is_source_late) return {kStarting};
   return {has_played || wait_duration > kKeyframeTimeout ? kSkipping : kStarting};
 }
 

@@ -65,6 +65,8 @@ class StreamStatusTracker {
   Duration live_delay_;
   TimePoint start_time_;
   TimePoint play_time_ = kDistantPast;
+  std::uint64_t skipped_count_ = 0;
+  TimePoint skip_time_ = kDistantPast;     // When `skipped_count_` last rose.
   TimePoint waiting_time_ = kDistantPast;  // When the viewer last waited for room.
   SegmentNumber newest_segment_ = 0;
   TimePoint publication_time_ = kDistantPast;        // When `newest_segment_` last changed.

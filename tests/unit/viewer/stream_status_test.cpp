@@ -18,6 +18,7 @@ class StreamStatusTest : public testing::Test {
       now += 1s;
       if (activity >= kContact) statistics.contact_time = now;
       if (activity >= kPublication) ++statistics.newest_commit.descriptor.segment;
+      if (activity == kPublication && !is_source_late) ++statistics.skipped_count;
       if (activity >= kPlayback) tracker.record_play(now);
       status = tracker.update_status(now, statistics);
     }
@@ -25,6 +26,7 @@ class StreamStatusTest : public testing::Test {
   }
 
   TimePoint now;
+  bool is_source_late = false;  // No published segment is due.
   ViewerStatistics statistics{.senders = {{.rtt = 100ms}}, .newest_commit = {.ingest_duration = 1020ms}};
   StreamStatusTracker tracker{now, 4s};
 };
@@ -47,6 +49,15 @@ TEST_F(StreamStatusTest, BlamesTheLiveDelayOnlyIfItIsTooShortForTheRoundTrip) {
   const StreamStatus status = run_seconds(6, kPublication);
   EXPECT_EQ(status.state, kDelayTooShort);
   EXPECT_EQ(status.suggested_live_delay, 2s);
+}
+
+// The publisher's timeouts publish the rest of the input during the stall, so the commits have no long pause.
+TEST_F(StreamStatusTest, DoesNotBlameTheConnectionForAnEncoderStall) {
+  run_seconds(10, kPlayback);
+  is_source_late = true;
+  EXPECT_EQ(run_seconds(4, kPublication).state, kStarting);
+  is_source_late = false;
+  EXPECT_EQ(run_seconds(1, kPublication).state, kSkipping);
 }
 
 TEST_F(StreamStatusTest, NamesAFullPoolBetweenRetries) {
