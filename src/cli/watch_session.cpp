@@ -21,9 +21,16 @@ constexpr Duration kOutputEndTimeout = 30s;
 constexpr Duration kHlsEndTimeout = 12s;
 // A later segment shows an output's lag sooner, unless the stream has paused or ended.
 constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
-// A takeover can shift the positions by a few milliseconds.
-constexpr Duration kMinRestartGap = 80ms;
 constexpr const char* kStalledReason = "player_stalled";
+
+// Locates a segment that would continue the stream at `statistics.reached_end`.
+Commit make_commit_after_end(const ViewerStatistics& statistics) {
+  Commit commit{.history = statistics.newest_commit.history};
+  commit.descriptor.segment = statistics.reached_end.last_segment + 1;
+  commit.descriptor.timeline = statistics.reached_end.timeline;
+  commit.descriptor.position = statistics.reached_end.position;
+  return commit;
+}
 
 }  // namespace
 
@@ -110,6 +117,7 @@ void WatchSession::handle_event(const Event& event) {
 }
 
 void WatchSession::end_stream() {
+  if (reported_end_) report_restart_gap(make_commit_after_end(get_statistics()));
   if (http_output_) http_output_->end_stream();
   if (cdn_origin_) cdn_origin_->end_stream();
   if (file_output_) file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
@@ -135,7 +143,8 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
-  report_restart_gap(commit);
+  if (reported_end_) report_restart_gap(commit);
+  reported_end_.reset();
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
     return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
   }
@@ -179,9 +188,10 @@ void WatchSession::report_skip(SegmentNumber segment, const std::string& reason,
 
 // The viewer's own reports begin at its start. This gap says nothing about its health.
 void WatchSession::report_restart_gap(const Commit& commit) {
-  const std::optional<RecordingEnd> end = std::exchange(reported_end_, std::nullopt);
-  const Duration gap = end ? end->measure_gap(commit, read_unix_time()) : 0s;
-  if (gap < kMinRestartGap) return;
+  RecordingEnd& end = reported_end_.value();
+  const Duration gap = end.measure_gap(commit, read_unix_time());
+  if (gap < RecordingEnd::kMinGap) return;
+  end.reports.skipped_duration += gap;
   const int segment_count = std::max(1, static_cast<int>((gap + 500ms) / 1s));
   reporter_.report_skip(commit.descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap, segment_count);
 }
@@ -208,6 +218,9 @@ void WatchSession::update_status() {
     return finish_output("");
   }
   const ViewerStatistics statistics = get_statistics();
+  // A viewer that has started after the end of the recorded stream waits for the next one.
+  if (reported_end_ && reported_end_->timeline == statistics.reached_end.timeline)
+    report_restart_gap(make_commit_after_end(statistics));
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);

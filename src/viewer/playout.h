@@ -40,6 +40,7 @@ class Playout {
 
   [[nodiscard]] bool has_begun() const { return reporter_.has_begun(); }
   [[nodiscard]] bool is_finished() const { return !outlives_stream_ && timeline_.has_reached_end(); }
+  [[nodiscard]] StreamEnd get_reached_end() const { return timeline_.get_reached_end(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }

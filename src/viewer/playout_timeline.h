@@ -70,6 +70,7 @@ class PlayoutTimeline {
   [[nodiscard]] bool has_reached_end() const { return has_started() && !ends_.empty() && get_stream_entries().empty(); }
   // Continues with the next stream. Requires has_reached_end().
   void remove_next_end();
+  [[nodiscard]] StreamEnd get_reached_end() const { return has_reached_end() ? *get_next_end() : removed_end_; }
 
  private:
   void add_end(const StreamEnd& end);

@@ -150,6 +150,7 @@ ViewerStatistics Viewer::get_statistics() const {
                               .playout_delay = playout_.get_playout_delay(),
                               .contact_time = selector_.get_contact_time(),
                               .newest_commit = newest_commit_,
+                              .reached_end = playout_.get_reached_end(),
                               .is_waiting = selector_.lacks_capacity(),
                               .has_stream_started = has_stream_started_};
   for (const auto& path : state.paths) {

@@ -51,6 +51,7 @@ struct ViewerStatistics {
   Duration playout_delay{};               // Of the last played segment, from the ingest of its first byte.
   TimePoint contact_time = kDistantPast;  // When a seeder last answered.
   Commit newest_commit;
+  StreamEnd reached_end;            // The last that the playout has reached, or all zeros.
   bool is_waiting = false;          // For room in a full pool.
   bool has_stream_started = false;  // According to a seeder, whose window may be empty by now.
 };

@@ -2,9 +2,12 @@
 import functools
 import re
 import resource
+import subprocess
 
-from processes import allocate_address, fetch_url
-from streams import assert_consistent_output
+import pytest
+
+from processes import allocate_address, fetch_url, wait_until
+from streams import FFMPEG, assert_consistent_output
 
 
 def fetch_playlist_numbers(address):
@@ -84,6 +87,26 @@ def test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers(deploym
     last, first = viewers[0].read_events("played")[-1], viewers[1].read_events("played")[0]
     missing_ms = first["time_ms"] - last["time_ms"] - 1000
     assert abs(sum_skipped_ms(viewers, range(last["segment"], first["segment"])) - missing_ms) < missing_ms / 2
+
+
+@pytest.mark.parametrize("restart_count", [10, 12], ids=["before_end_marker", "after_end_marker"])
+def test_restarted_viewer_reports_the_gap_before_the_end_of_the_stream(deployment, restart_count):
+    clip_path, path = deployment.directory / "clip.ts", deployment.directory / "match.ts"
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=12", "-c:v", "libx264", "-preset",
+                    "ultrafast", "-g", "500", clip_path], check=True)
+    deployment.start_seeders(3)
+    viewers = [deployment.start_viewer("--output", path)]
+    viewers[0].wait_for_log("no stream has started")
+    publisher = deployment.start_publisher(clip_path)
+    viewers[0].wait_for_events("played")
+    viewers[0].terminate()
+    assert viewers[0].wait(10) == 0
+    wait_until(lambda: len(publisher.read_events("published")) >= restart_count, f"{restart_count} segments")
+    viewers.append(deployment.start_viewer("--output", path))
+    wait_until(lambda: viewers[1].read_events("skipped"), "the report of the gap")
+    missing = publisher.read_events("published")[len(viewers[0].read_events("played")):]
+    reported_ms = sum_skipped_ms(viewers, [event["segment"] for event in missing])
+    assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
 
 
 def test_events_are_not_written_into_the_recording(deployment):

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <fstream>
+#include <sstream>
 
 #include "runtime/log.h"
 
@@ -13,8 +15,40 @@ constexpr std::string_view kSignature = "braidcast-position-2";
 constexpr off_t kFingerprintedSize = 64 << 10;
 // A killed process has written whole pages.
 constexpr std::size_t kFingerprintedStartSize = 4096;
+// No record crosses a sector boundary, so a power loss leaves each one whole.
+constexpr std::size_t kRecordSize = 256;
+// File systems commit the size of a file within about 30 s.
+constexpr std::size_t kRecordCount = 128;
+
+struct StoredRecord {
+  PositionFile::Record record;
+  std::string fingerprint;
+};
+
+std::optional<StoredRecord> parse_record(const std::string& text) {
+  std::istringstream stream(text);
+  std::string signature;
+  std::string fingerprint;
+  PositionFile::Record record;
+  std::int64_t position_us = 0;
+  std::int64_t unix_time_us = 0;
+  std::int64_t skipped_us = 0;
+  stream >> signature >> record.end.segment >> record.end.timeline >> position_us >> unix_time_us >> skipped_us >>
+      record.end.reports.has_stream_ended >> record.size >> record.pending_size >> fingerprint;
+  record.end.position = position_us * 1us;
+  record.end.unix_time = unix_time_us * 1us;
+  record.end.reports.skipped_duration = skipped_us * 1us;
+  if (!stream || signature != kSignature || record.size < 0) return std::nullopt;
+  return StoredRecord{record, fingerprint};
+}
 
 }  // namespace
+
+bool RecordingEnd::has_passed(const PlayerSegment& other) const {
+  const Duration reported_duration = position + reports.skipped_duration - other.position;
+  const bool is_reported = reported_duration > 0s && other.duration - reported_duration < kMinGap;
+  return other.timeline == timeline && (other.position < position || is_reported);
+}
 
 Duration RecordingEnd::measure_gap(const Commit& next, Duration next_unix_time) const {
   if (segment == 0) return 0s;
@@ -32,39 +66,45 @@ PositionFile::PositionFile(std::filesystem::path recording_path)
 
 std::optional<PositionFile::Record> PositionFile::read_record() const {
   if (!recording_.is_open()) return std::nullopt;
+  std::vector<StoredRecord> records;
   std::ifstream stream(get_path());
-  std::string signature;
-  std::string fingerprint;
-  Record record;
-  std::int64_t position_us = 0;
-  std::int64_t unix_time_us = 0;
-  std::int64_t skipped_us = 0;
-  stream >> signature >> record.end.segment >> record.end.timeline >> position_us >> unix_time_us >> skipped_us >>
-      record.end.reports.has_stream_ended >> record.size >> record.pending_size >> fingerprint;
-  record.end.position = position_us * 1us;
-  record.end.unix_time = unix_time_us * 1us;
-  record.end.reports.skipped_duration = skipped_us * 1us;
-  const bool is_valid =
-      stream && signature == kSignature && record.size >= 0 && fingerprint == compute_fingerprint(record.size);
-  return is_valid ? std::optional(record) : std::nullopt;
+  for (std::size_t index = 0; index < kRecordCount && stream; ++index) {
+    std::string text(kRecordSize, ' ');
+    stream.read(text.data(), kRecordSize);
+    if (const std::optional<StoredRecord> stored = parse_record(text)) records.push_back(*stored);
+  }
+  std::ranges::sort(records, std::greater{}, [](const StoredRecord& stored) {
+    return std::pair(stored.record.size, stored.record.end.unix_time);
+  });
+  for (const auto& [record, fingerprint] : records) {
+    if (fingerprint == compute_fingerprint(record.size)) return record;
+  }
+  return std::nullopt;
 }
 
 void PositionFile::write_record(const Record& record, ByteView pending_media) {
   if (!recording_.is_open()) return;
   // One write of a fixed size replaces the record, so a killed process leaves a whole one.
-  const std::string text =
-      fmt::format("{} {:20} {:20} {:20} {:20} {:20} {:d} {:20} {:20} {}\n", kSignature, record.end.segment,
-                  record.end.timeline, record.end.position / 1us, record.end.unix_time / 1us,
-                  record.end.reports.skipped_duration / 1us, record.end.reports.has_stream_ended, record.size,
-                  record.pending_size, compute_fingerprint(record.size, pending_media));
+  std::string text = fmt::format("{} {:20} {:20} {:20} {:20} {:20} {:d} {:20} {:20} {}", kSignature, record.end.segment,
+                                 record.end.timeline, record.end.position / 1us, record.end.unix_time / 1us,
+                                 record.end.reports.skipped_duration / 1us, record.end.reports.has_stream_ended,
+                                 record.size, record.pending_size, compute_fingerprint(record.size, pending_media));
+  text = fmt::format("{:{}}\n", text, kRecordSize - 1);
+  const auto offset = static_cast<off_t>(record.end.segment % kRecordCount * kRecordSize);
   if (!file_.is_open()) {
     file_ = FileDescriptor(open(get_path().c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
   }
-  if ((!file_.is_open() || pwrite(file_.get(), text.data(), text.size(), 0) < 0) && !std::exchange(has_failed_, true)) {
+  if ((!file_.is_open() || pwrite(file_.get(), text.data(), text.size(), offset) < 0) &&
+      !std::exchange(has_failed_, true)) {
     const std::string cause = format_errno();
     log_warning("cannot write {}: {}; a restart within the live delay can record segments twice", get_path().string(),
                 cause);
   }
+}
+
+FileDescriptor PositionFile::open_for_reading() const {
+  if (!recording_.is_open()) return FileDescriptor();
+  return FileDescriptor(open(get_path().c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
 }
 
 std::filesystem::path PositionFile::get_path() const {

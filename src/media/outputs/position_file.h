@@ -21,24 +21,27 @@ struct TrailingReports {
 
 // The last segment of a recording. All zeros stand for an unknown one.
 struct RecordingEnd {
+  // A takeover can shift the positions by a few milliseconds.
+  static constexpr Duration kMinGap = 80ms;
+
   SegmentNumber segment = 0;
   SegmentNumber timeline = 0;
   Duration position{};   // Of that segment's end.
   Duration unix_time{};  // When the next segment was due, by the viewer's clock.
   TrailingReports reports;
 
-  // Whether the recording has the start of `other`, or later media. A takeover can give it another number.
-  [[nodiscard]] bool has_passed(const PlayerSegment& other) const {
-    return other.timeline == timeline && other.position < position;
-  }
-  // The same for a segment of which only the number is known. A much lower number is that of another stream.
+  // Whether the recording has the start of `other` or later media, or `reports` cover all of it. A takeover can give it
+  // another number.
+  [[nodiscard]] bool has_passed(const PlayerSegment& other) const;
+  // Whether the recording has the number `other` or a later one. A much lower number is that of another stream.
   [[nodiscard]] bool has_passed(SegmentNumber other) const { return other <= segment && segment - other < 1000; }
   // Returns the unreported media between the recording and `next`, which is due at `next_unix_time`. May be negative.
   [[nodiscard]] Duration measure_gap(const Commit& next, Duration next_unix_time) const;
 };
 
 // The file ".NAME.position" beside the recording NAME, from which a restarted viewer learns what it has recorded.
-// Without it the viewer still records, so a failure is only logged.
+// Without it the viewer still records, so a failure is only logged. It is a ring of records, indexed by segment number,
+// because a power loss can truncate the recording to any recent size.
 class PositionFile {
  public:
   struct Record {
@@ -50,10 +53,12 @@ class PositionFile {
   // `recording_path` is empty if the recording has no name.
   explicit PositionFile(std::filesystem::path recording_path);
 
-  // Returns the record if it describes the recording's present content.
+  // Returns the last record that describes the recording's present content.
   [[nodiscard]] std::optional<Record> read_record() const;
   // `pending_media` is what the write that follows appends.
   void write_record(const Record& record, ByteView pending_media = {});
+  // For writeback, on any thread. The result is closed if the file does not exist.
+  [[nodiscard]] FileDescriptor open_for_reading() const;
 
  private:
   [[nodiscard]] std::filesystem::path get_path() const;

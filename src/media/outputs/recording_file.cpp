@@ -28,6 +28,12 @@ int synchronize_file(const FileDescriptor& file) {
   return !file.is_open() || fsync(file.get()) == 0 || errno == EINVAL ? 0 : errno;
 }
 
+// Returns 0 or an errno value. Unlike fsync, this does not block the appends on a FUSE file system.
+int write_back_file(const FileDescriptor& file) {
+  constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  return !file.is_open() || sync_file_range(file.get(), 0, 0, kFlags) == 0 || errno == ENOSYS ? 0 : errno;
+}
+
 }  // namespace
 
 void check_recording_format(const std::string& path, const std::string& name, off_t size) {
@@ -80,6 +86,7 @@ int RecordingFile::close_target() {
   synchronization_thread_ = {};
   if (writeback_error_ != 0) return writeback_error_;
   if (const int error = end_ ? 0 : remove_partial_segment()) return error;
+  synchronize_file(position_file_.open_for_reading());
   if (const int error = synchronize_file(file_)) return error;
   // Each close of a descriptor flushes a network file system, which may report an error only then.
   if (const int copy = fcntl(file_.get(), F_DUPFD_CLOEXEC, 0); copy >= 0 && close(copy) != 0) return errno;
@@ -115,9 +122,9 @@ void RecordingFile::synchronize_until_stopped(const std::stop_token& stop) {
   // The kernel reports an error once.
   while (writeback_error_ == 0 &&
          !stop_condition.wait_for(lock, stop, kSynchronizationInterval, [&] { return stop.stop_requested(); })) {
-    // Unlike fsync, this does not block the appends on a FUSE file system.
-    constexpr int kFlags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
-    if (sync_file_range(file_.get(), 0, 0, kFlags) != 0 && errno != ENOSYS) writeback_error_ = errno;
+    // First, so that the disk has a record for each size of the recording.
+    write_back_file(position_file_.open_for_reading());
+    writeback_error_ = write_back_file(file_);
   }
 }
 

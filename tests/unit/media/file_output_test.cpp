@@ -264,6 +264,30 @@ TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
   EXPECT_EQ(end.measure_gap(next, 160s), 0s);
 }
 
+TEST(RecordingEndTest, PassesTheSegmentsThatItsSkipsCoverInFull) {
+  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .reports = {2500ms}};
+  EXPECT_TRUE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 11s}));
+  EXPECT_FALSE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 12s}));
+  EXPECT_FALSE(end.has_passed(PlayerSegment{.duration = 1ms, .timeline = 1, .position = 12500ms}));
+}
+
+// A file system commits the size of the recording seconds after the writeback of the position file.
+TEST(RecordingFileTest, ContinuesAfterTheLastWholeSegmentThatAPowerLossLeft) {
+  for (const std::size_t partial_size : {0, 300}) {
+    const TemporaryPath file;
+    auto target = open_output_target(file.path, "");
+    for (int number = 1; number <= 300; ++number) target->write_segment(make_numbered_segment(number, 4));
+    target.reset();
+    std::filesystem::resize_file(file.path, kTsPacketSize * 4 * 250 + partial_size);
+    target = open_output_target(file.path, "");
+    EXPECT_EQ(target->get_initial_end().segment, 250);
+    EXPECT_EQ(target->write_segment(make_numbered_segment(310, 4)), 0);
+    EXPECT_EQ(std::filesystem::file_size(file.path), kTsPacketSize * 4 * 251);
+    target.reset();
+    EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().segment, 310);
+  }
+}
+
 // The process is killed by SIGXFSZ after `max_size` bytes.
 void write_until_killed(const std::string& path, rlim_t max_size, std::size_t packet_count) {
   const rlimit size_limit{max_size, max_size};
