@@ -17,7 +17,7 @@ constexpr double kWireOverheadFactor = 1.125;
 constexpr int kMaxSenderCount = 8;
 // Of the upload cap. It keeps an idle seeder with a very small cap from counting as full.
 constexpr double kMinUsableShare = 0.25;
-// Assumed while nothing is published.
+// Assumed while nothing is published, unless the last stream had a higher rate.
 constexpr DataRate kDefaultMediaRate = DataRate::from_mbps(4);
 
 struct StatusOptions {
@@ -42,8 +42,9 @@ const char* format_state(const SurveyedSeeder& seeder, bool has_capacity) {
 
 nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mbps) {
   const DataRate media_rate = survey.compute_media_rate();
-  if (viewer_mbps == 0)
-    viewer_mbps = (media_rate > DataRate{} ? media_rate : kDefaultMediaRate).to_mbps() * kWireOverheadFactor;
+  const DataRate min_media_rate =
+      survey.has_current_stream() && media_rate > DataRate{} ? DataRate{} : kDefaultMediaRate;
+  if (viewer_mbps == 0) viewer_mbps = std::max(media_rate, min_media_rate).to_mbps() * kWireOverheadFactor;
   nlohmann::ordered_json seeders = nlohmann::ordered_json::array();
   int live_count = 0;
   DataRate upload_cap;
@@ -68,7 +69,7 @@ nlohmann::ordered_json summarize_pool(const PoolSurvey& survey, double viewer_mb
   return {{"live_seeders", live_count},
           {"upload_cap_mbps", upload_cap.to_mbps()},
           {"available_mbps", available_rate.to_mbps()},
-          {"stream_mbps", media_rate.to_mbps()},
+          {"stream_mbps", survey.has_current_stream() ? media_rate.to_mbps() : 0},
           {"viewer_mbps", viewer_mbps},
           {"spare_viewers", spare_viewer_count},
           {"seeders", std::move(seeders)}};

@@ -55,11 +55,12 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   writer.write_u8(pack_flags(welcome.load.is_draining, welcome.newest_commit.has_value(), welcome.load.is_corrupting) |
                   static_cast<std::uint8_t>(retry_steps << kWelcomeFlagCount));
   writer.write_u16(static_cast<std::uint16_t>(std::clamp<Duration>(welcome.hello_age, 0ms, kMaxHelloAge) / 1ms));
-  writer.write_u8(pack_flags(welcome.load.is_cpu_limited, welcome.has_open_stream));
+  writer.write_u8(pack_flags(welcome.load.is_cpu_limited, welcome.has_open_stream, welcome.media_rate.has_value()));
   if (welcome.newest_commit) writer.write_commit(*welcome.newest_commit);
   write_count(writer, "member count", welcome.members.size(), kMaxWelcomeMemberCount);
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
   writer.write_u64(welcome.process_id);
+  if (welcome.media_rate) writer.write_rate(*welcome.media_rate);
   write_verdicts(writer, welcome.verdicts);
   return writer.append_mac(key);
 }
@@ -79,11 +80,13 @@ void read_message(WireReader& reader, Welcome& welcome) {
   welcome.retry_delay = (flags >> kWelcomeFlagCount) * kRetryDelayStep;
   welcome.hello_age = reader.read_u16() * 1ms;
   reader.require_condition(welcome.retry_delay <= kMaxRetryDelay && welcome.hello_age <= kMaxHelloAge);
-  reader.read_flags(welcome.load.is_cpu_limited, welcome.has_open_stream);
+  bool has_media_rate = false;
+  reader.read_flags(welcome.load.is_cpu_limited, welcome.has_open_stream, has_media_rate);
   if (has_commit) welcome.newest_commit = reader.read_commit();
   welcome.members.resize(reader.read_bounded(kMaxWelcomeMemberCount));
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
   welcome.process_id = reader.read_u64();
+  if (has_media_rate) welcome.media_rate = reader.read_rate();
   read_verdicts(reader, welcome.verdicts);
   reader.skip_mac();
 }

@@ -99,6 +99,7 @@ struct Welcome {
   ProcessId process_id = 0;
   // The newest commit that the server has seen does not end the stream. It may have left the window.
   bool has_open_stream = false;
+  std::optional<DataRate> media_rate;  // For a survey, in place of one member. See SegmentWindow::get_media_rate.
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.

@@ -13,8 +13,6 @@ constexpr int kMaxBatchSize = 50;
 constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
 // Each seeder dates its own copy, so an older segment may have left the window of a healthy one.
 constexpr Duration kMaxComparedAge = 28s;
-// The last segment before an encoder stop can be little more than its keyframe, which far exceeds the mean rate.
-constexpr Duration kMinKeyframeSampleDuration = 500ms;
 // More in a row are no random loss.
 constexpr int kMaxUnansweredCount = 7;
 
@@ -41,10 +39,7 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
   for (const auto& [endpoint, entry] : entries_) {
     if (!entry.seeder.is_live || listed_endpoints.at(entry.process_id) == endpoint) seeders.push_back(entry.seeder);
   }
-  if (commits_.empty() || commits_.rbegin()->second.flags.is_end_of_stream ||
-      commits_.rbegin()->first == expiring_segment_) {
-    return seeders;
-  }
+  if (!has_current_stream() || commits_.rbegin()->first == expiring_segment_) return seeders;
   for (SurveyedSeeder& seeder : seeders) {
     seeder.is_lagging = seeder.newest_segment + kMaxLagCount < commits_.rbegin()->first;
     if (seeder.is_lagging) seeder.available_rate = {};
@@ -53,16 +48,15 @@ std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
 }
 
 DataRate PoolSurvey::compute_media_rate() const {
-  DataSize size;
-  Duration duration{};
-  for (const auto& [segment, commit] : commits_) {
-    if (commit.flags.is_end_of_stream) continue;
-    size += DataSize{commit.media_size};
-    duration += commit.duration;
+  DataRate rate;
+  for (const SurveyedSeeder& seeder : get_seeders()) {
+    if (!seeder.is_lagging) rate = std::max(rate, seeder.media_rate);
   }
-  if (duration == Duration{}) return {};
-  const bool has_keyframe = commits_.begin()->second.flags.starts_with_keyframe;
-  return size / (has_keyframe ? std::max(duration, kMinKeyframeSampleDuration) : duration);
+  return rate;
+}
+
+bool PoolSurvey::has_current_stream() const {
+  return !commits_.empty() && !commits_.rbegin()->second.flags.is_end_of_stream;
 }
 
 void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
@@ -80,6 +74,7 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   const DataRate available_rate =
       std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
   entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
+  entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
   entry->second.process_id = welcome->process_id;
   entry->second.unanswered_count = 0;
   if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {

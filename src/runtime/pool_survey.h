@@ -21,6 +21,7 @@ struct SurveyedSeeder {
   ServerLoad load;
   SegmentNumber newest_segment = 0;
   bool is_lagging = false;  // It is several segments behind another seeder. `available_rate` is then 0.
+  DataRate media_rate;
 };
 
 // Finds the seeders by following the member samples of their Welcomes, until its shutdown. It opens no connection.
@@ -30,8 +31,10 @@ class PoolSurvey : public Node {
 
   // In address order. A process that answers at several addresses is listed once, by preference under a member's.
   [[nodiscard]] std::vector<SurveyedSeeder> get_seeders() const;
-  // The mean media rate of the segments that were the newest during the survey; 0 if there was none.
+  // The highest that a seeder which is not lagging reports for the current or the last stream; 0 if there was none.
   [[nodiscard]] DataRate compute_media_rate() const;
+  // Whether a seeder has a segment of a stream that has not ended.
+  [[nodiscard]] bool has_current_stream() const;
   [[nodiscard]] const std::optional<Refusal::Reason>& get_refusal_reason() const { return refusal_reason_; }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;

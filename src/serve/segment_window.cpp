@@ -7,6 +7,7 @@ namespace {
 
 // The open segment, and those that a viewer with the default live delay can play.
 constexpr int kNewestPartialCount = 4;
+constexpr Duration kMinRateDuration = 3s;  // A keyframe would dominate a shorter period.
 
 }  // namespace
 
@@ -28,6 +29,22 @@ void SegmentWindow::add_commit(const Commit& commit) {
   if (entry.part_count == 0) {
     entry.part_count = (compute_packet_count(commit.media_size) + kPacketsPerPart - 1) / kPacketsPerPart;
   }
+  if (!commit.flags.is_end_of_stream) update_media_rate();
+}
+
+void SegmentWindow::update_media_rate() {
+  const SegmentNumber timeline = get_newest_commit()->descriptor.timeline;
+  DataSize size;
+  Duration duration{};
+  DataRate max_rate;
+  for (const auto& [segment, entry] : slots_) {
+    const std::optional<Commit>& commit = entry->commit;
+    if (!commit || commit->descriptor.timeline != timeline) continue;
+    size += DataSize{commit->media_size};
+    duration += commit->duration;
+    if (duration >= kMinRateDuration) max_rate = std::max(max_rate, size / duration);
+  }
+  if (duration > Duration{}) media_rate_ = std::max(max_rate, size / duration);
 }
 
 void SegmentWindow::add_missing_segments(const SegmentWindow& other) {

@@ -25,6 +25,9 @@ class SegmentWindow {
   [[nodiscard]] const Commit* get_newest_commit() const;
   [[nodiscard]] Edge get_edge() const;
   [[nodiscard]] Holdings get_holdings() const;
+  // The highest mean rate of the last 3 s of media or of any longer period in the window, as of the last commit added.
+  // Those periods include one from each keyframe, so a stop within a group of pictures does not lower it.
+  [[nodiscard]] DataRate get_media_rate() const { return media_rate_; }
 
   // True for a copy, until either is modified.
   [[nodiscard]] bool shares_all_entries(const SegmentWindow& other) const { return slots_ == other.slots_; }
@@ -44,9 +47,11 @@ class SegmentWindow {
   [[nodiscard]] const Entry* find_entry(SegmentNumber segment) const;
   // Replaces the segment's entry, which snapshots may share, with a private copy or a new entry.
   Entry& detach_entry(SegmentNumber segment);
+  void update_media_rate();
 
   std::vector<Slot> slots_;  // Newest first.
   std::uint64_t added_part_count_ = 0;
+  DataRate media_rate_;
 };
 
 }  // namespace braidcast

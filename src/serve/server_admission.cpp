@@ -108,6 +108,9 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   // A viewer also waits after an outage of its own link, or while the seeders start.
   if (is_viewer && hello->is_waiting && ledger_.is_accepting() && is_below_stream_rate(available_rate, content.window))
     ++statistics_.refused_retry_count;
+  // A survey's sample is in list order, so removing its last member would hide the same seeder every time.
+  const bool has_media_rate = hello->is_survey && hello->member_count > 2;
+  const int omitted_count = !has_media_rate ? 0 : content.verdicts.empty() ? 1 : 2;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
@@ -115,7 +118,8 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
                   .load = get_load(now),
                   .clock = content.read_clock(now),
                   .members = member_sampler_.draw_members(
-                      content.members, std::min<int>(hello->member_count, kMaxWelcomeMemberCount), hello->is_survey)};
+                      content.members, std::min<int>(hello->member_count, kMaxWelcomeMemberCount) - omitted_count,
+                      hello->is_survey)};
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
@@ -130,7 +134,10 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   hello_filter_.record_welcome(now, datagram.source);
   if (is_budgeted) refusal_budget.add_event(now, max_rate);
   if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
-  if (!content.verdicts.empty() && welcome.members.size() > 1) {
+  if (has_media_rate) {
+    welcome.media_rate = content.window.get_media_rate();
+    welcome.verdicts = content.verdicts;
+  } else if (!content.verdicts.empty() && welcome.members.size() > 1) {
     welcome.members.pop_back();
     welcome.verdicts = content.verdicts;
   }

@@ -35,13 +35,14 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
     return survey_.get_seeders();
   }
 
-  void survey_single_frame(bool is_keyframe) {
+  void add_segment(std::uint32_t media_size, Duration duration, SegmentNumber timeline = 1) {
     Commit& commit = seeder_.segment.commit;
-    commit.duration = 40ms;
-    commit.flags.starts_with_keyframe = is_keyframe;
+    ++commit.descriptor.segment;
+    commit.descriptor.timeline = timeline;
+    commit.media_size = media_size;
+    commit.duration = duration;
     sign_record(commit, derive_signer(kPublisherKey));
     seeder_.add_commit();
-    run_survey();
   }
 
   [[nodiscard]] DataRate compute_media_rate() const { return survey_.compute_media_rate(); }
@@ -80,6 +81,18 @@ TEST_F(PoolSurveyTest, FindsMembersWithASmallCap) {
   EXPECT_EQ(run_survey().size(), members.size() + 1);
 }
 
+TEST_F(PoolSurveyTest, FindsTheLastMemberWhileAVerdictExists) {
+  std::vector<MemberRecord> members(12);
+  for (std::uint16_t port = 0; MemberRecord & member : members) {
+    member.endpoint = Endpoint::from_ipv4(3, ++port);
+    sign_record(member, derive_signer(kPublisherKey));
+  }
+  seeder_.content.members = std::make_shared<std::vector<MemberRecord>>(members);
+  seeder_.content.verdicts.resize(kMaxVerdictCount);
+  add_segment(1000, 1s);
+  EXPECT_EQ(run_survey().size(), members.size() + 1);
+}
+
 TEST_F(PoolSurveyTest, ReportsNoSpareRateThatOnlyDisplacementWouldFree) {
   for (int count = 0; count < 10; ++count) seeder_.connect_client(1, {.token_id = 5});
   EXPECT_EQ(run_survey().at(0).available_rate, DataRate{});
@@ -92,17 +105,41 @@ TEST_F(PoolSurveyTest, MediaRateExcludesTheWaitForAStoppedEncoder) {
   sign_record(commit, derive_signer(kPublisherKey));
   seeder_.add_commit();
   run_survey();
-  EXPECT_EQ(compute_media_rate(), DataSize{commit.media_size} / commit.duration);
+  EXPECT_NEAR(compute_media_rate().to_mbps(), (DataSize{commit.media_size} / commit.duration).to_mbps(), 0.001);
 }
 
-TEST_F(PoolSurveyTest, MediaRateIsNotThatOfASingleKeyframe) {
-  survey_single_frame(/*is_keyframe=*/true);
-  EXPECT_EQ(compute_media_rate(), DataSize{seeder_.segment.commit.media_size} / 500ms);
+TEST_F(PoolSurveyTest, MediaRateIsAtLeastTheMeanForAnyKeyframeSizeAndStopFrame) {
+  constexpr int kFrameSize = 10'000;
+  constexpr int kFramesPerSecond = 25;
+  for (const int keyframe_interval : {1, 25, 50, 250}) {
+    for (const int keyframe_size : {kFrameSize, 2 * kFrameSize, 12 * kFrameSize}) {
+      for (const int frame_count : {251, 252, 258, 275, 276, 290, 499}) {
+        SCOPED_TRACE(testing::PrintToString(std::tuple(keyframe_interval, keyframe_size, frame_count)));
+        SegmentDescriptor& descriptor = seeder_.segment.commit.descriptor;
+        descriptor.epoch = descriptor.segment + 1;
+        for (int start = 0; start < frame_count; start += kFramesPerSecond) {
+          const int end = std::min(start + kFramesPerSecond, frame_count);
+          int size = 0;
+          for (int frame = start; frame < end; ++frame)
+            size += frame % keyframe_interval == 0 ? keyframe_size : kFrameSize;
+          add_segment(size, (end - start) * 40ms, descriptor.epoch);
+        }
+        run_survey();
+        const DataRate mean_rate =
+            DataSize{keyframe_size + (keyframe_interval - 1) * kFrameSize} / (keyframe_interval * 40ms);
+        EXPECT_THAT(compute_media_rate() / mean_rate, testing::AllOf(testing::Gt(0.999), testing::Lt(1.15)));
+      }
+    }
+  }
 }
 
-TEST_F(PoolSurveyTest, MediaRateOfAShortSegmentWithoutAKeyframeUsesItsDuration) {
-  survey_single_frame(/*is_keyframe=*/false);
-  EXPECT_EQ(compute_media_rate(), DataSize{seeder_.segment.commit.media_size} / 40ms);
+TEST_F(PoolSurveyTest, MediaRateFollowsAnIncreaseWithinThreeSecondsAndOutlastsTheWindow) {
+  for (int index = 0; index < 30; ++index) add_segment(index < 27 ? 125'000 : 1'250'000, 1s);
+  while (const Commit* commit = seeder_.content.window.get_newest_commit())
+    seeder_.content.window.remove_segment(commit->descriptor.segment);
+  seeder_.publish_content();
+  run_survey();
+  EXPECT_EQ(compute_media_rate(), DataRate::from_mbps(10));
 }
 
 TEST_F(PoolSurveyTest, EmptySeederLagsOnlyUntilTheNewestSegmentIsAboutToExpire) {
