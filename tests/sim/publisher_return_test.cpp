@@ -374,5 +374,19 @@ TEST(PublisherReturnTest, RandomOutagesGiveStatus0OnlyIfTheWholeInputIsPublished
   }
 }
 
+// Expected failure: the publisher times a segment's confirmation, which an outage can delay by itself.
+TEST(PublisherReturnTest, KnownIssueStatusAfterAShortOutageDiffersFromWhatViewersPlay) {
+  for (Duration outage = 1s; outage <= 3s; outage += 250ms) {
+    for (Duration time = 11s; time < 13s; time += 250ms) {
+      const SuccessionResult result = simulate_succession(
+          {.publishers = {{.kind = InputKind::kPipe, .disconnect_time = time, .reconnect_time = time + outage}},
+           .duration = 30s});
+      if (result.exits.at(0).error.empty() != (sum_played_duration(result, 0) == 12s))
+        GTEST_SKIP() << "expected failure: an outage of " << outage / 1ms << " ms at " << time / 1ms
+                     << " ms: " << result.exits.at(0).error;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace braidcast

@@ -41,7 +41,8 @@ SourceStream make_source_stream(const World& world) {
   std::vector<std::int64_t> sizes(std::chrono::ceil<std::chrono::seconds>(world.get_stream_duration()).count());
   for (std::size_t index = 0; index < sizes.size(); ++index) {
     Random random(world.derive_seed(RandomPurpose::kStream, index));
-    const double factor = random.draw_between(1 - stream.size_variation, 1 + stream.size_variation);
+    const double factor = random.draw_between(1 - stream.size_variation, 1 + stream.size_variation) *
+                          (index < stream.size_factors.size() ? stream.size_factors[index] : 1);
     sizes[index] = std::max(SourceStream::kMinSegmentSize,
                             (DataRate::from_kbps(stream.bitrate_kbps * factor) * kSourceSegmentDuration).bytes);
   }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -57,6 +59,18 @@ TEST_F(JoinBeforeGapTest, PlaysTheSegmentsThatItHasFromBeforeTheGap) {
   for (const int index : {4, 5, 6, 7, 9, 10}) deliver_segment(seal_shifted_segment(index));
   EXPECT_THAT(list_reports_until(26s), ElementsAre(kOldEpoch + 8));
   EXPECT_EQ(playout.get_played_count(), 6U);
+}
+
+// Expected failure: the stream's start is dated from a later segment, which a stall has delayed.
+TEST_F(PlayoutTest, KnownIssueViewerThatJoinsInAnEncoderStallSeemsToHaveWaitedForTheStream) {
+  SegmentDescriptor before_stall = describe_segment(2, kOldEpoch + 2);
+  before_stall.ingest_time -= 4s;
+  SegmentDescriptor after_stall = describe_segment(3, kOldEpoch + 3);
+  after_stall.ingest_time += 2s;
+  StartSelector selector(4s, fetcher);
+  selector.add_welcome(now, seal_segment(before_stall).commit);
+  EXPECT_FALSE(selector.find_awaited_origin(now, before_stall));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(selector.find_awaited_origin(now + 6s, after_stall)), "find_awaited_origin");
 }
 
 }  // namespace

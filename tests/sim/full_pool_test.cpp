@@ -1,0 +1,88 @@
+// The admitted demand exceeds the upload caps. The earliest viewers must play, and the others must wait.
+#include <gtest/gtest-spi.h>
+
+#include "sim/pool_fixture.h"
+
+namespace braidcast {
+namespace {
+
+// The pool admits about 32 viewers.
+Scenario make_full_pool(int seed, int late_count) {
+  return parse_scenario(fmt::format(R"(seed = {}
+      duration_s = 70
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 26}}]
+      viewers = [{{name = "early", count = 14, join_s = [0, 4], rtt_ms = [20, 200], loss_percent = [0, 3]}},
+                 {{name = "late", count = {}, join_s = [6, 20], rtt_ms = [20, 200], loss_percent = [0, 3]}}])",
+                                    seed, late_count));
+}
+
+template <typename EventType>
+std::int64_t count_events(const SimulationResult& result, NodeIndex viewer, TrueTime start_time) {
+  const TrueTime end_time = result.world.get_stream_duration();
+  return std::ranges::count_if(result.find_events<EventType>(viewer),
+                               [&](const auto& event) { return event.first >= start_time && event.first < end_time; });
+}
+
+bool has_logged_refusal(const SimulationResult& result, NodeIndex viewer) {
+  return std::ranges::any_of(result.find_events<LogEvent>(viewer), [](const auto& event) {
+    return event.second.message.starts_with("the seeders have no capacity");
+  });
+}
+
+// The viewers that miss a segment from `start_time` on, apart from late ones that were refused.
+int count_skipping_viewers(const Scenario& scenario, TrueTime start_time) {
+  const SimulationResult result = simulate_scenario(scenario);
+  const std::int64_t segment_count = (result.world.get_stream_duration() - start_time) / 1s;
+  int count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    const bool may_wait = result.world.find_group("late").contains_node(viewer) && has_logged_refusal(result, viewer);
+    if (!may_wait && count_events<PlayedEvent>(result, viewer, start_time) < segment_count) ++count;
+  }
+  return count;
+}
+
+TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
+  EXPECT_EQ(count_skipping_viewers(make_full_pool(1, 34), 28s), 0);
+}
+
+TEST(FullPoolTest, KnownIssueViewersSkipInsteadOfWaitingAfterALossOfSeeders) {
+  Scenario scenario = make_full_pool(1, 14);
+  scenario.faults = {make_fault(35.3, FaultAction::kKill, "edge", std::nullopt, 2)};
+  const int skipping_count = count_skipping_viewers(scenario, 47s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+}
+
+TEST(FullPoolTest, KnownIssueDipOfTheBitrateOverfillsThePool) {
+  Scenario scenario = make_full_pool(1, 34);
+  scenario.stream.size_factors.resize(30, 1);
+  scenario.stream.size_factors.resize(36, 0.25);
+  const int skipping_count = count_skipping_viewers(scenario, 28s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+}
+
+TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
+  Scenario scenario = parse_scenario(R"(duration_s = 100
+      seeders = [{name = "edge", count = 20, upload_cap_mbps = 26}]
+      viewers = [{name = "early", count = 80, join_s = [0, 6]}, {name = "late", count = 80, join_s = [8, 14]}])");
+  for (int time_s = 20; time_s < 90; time_s += 10)
+    scenario.faults.push_back(make_fault(time_s, FaultAction::kKill, "edge", 7));
+  const SimulationResult result = simulate_scenario(scenario);
+  std::int64_t skip_count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.find_group("early").end; ++viewer)
+    skip_count += count_events<SkippedEvent>(result, viewer, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skip_count, 0), "skip_count");
+}
+
+TEST(FullPoolTest, KnownIssueWaitingViewerMissesTheEndOfTheStream) {
+  Scenario scenario = make_full_pool(1, 34);
+  scenario.duration_s = 25;
+  const SimulationResult result = simulate_scenario(scenario);
+  std::size_t finished_count = 0;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
+    finished_count += result.find_events<FinishedEvent>(viewer).size();
+  EXPECT_GE(finished_count, 28U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_count, 48U), "finished_count");
+}
+
+}  // namespace
+}  // namespace braidcast
