@@ -259,6 +259,20 @@ def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(
     wait_until(lambda: browser.read_video_property("currentTime") > 4, "4 s of playback", timeout_s=6)
 
 
+@pytest.mark.xfail(reason="the element stops at the end of its video buffer", strict=False, raises=AssertionError)
+def test_hls_fallback_plays_audio_while_the_video_packets_pause(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
+    video_pid = 0x100
+    for number in range(2, 9):
+        path = site.directory / f"{number}.ts"
+        media = path.read_bytes()
+        packets = (media[offset:offset + 188] for offset in range(0, len(media), 188))
+        path.write_bytes(b"".join(packet for packet in packets if (packet[1] & 0x1f) << 8 | packet[2] != video_pid))
+    play_fixed_playlist(site, browser, playlist)
+    wait_until(lambda: browser.read_video_property("currentTime") > 3, "playback of the 4 s with video")
+    wait_until(lambda: browser.read_video_property("currentTime") > 10, "6 s of audio without video", timeout_s=10)
+
+
 def test_hls_fallback_plays_through_a_change_of_the_channel_count(site, browser, tmp_path):
     (tmp_path / "audio.aac").write_bytes(b"".join(
         subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}", "-ac", channel_count,

@@ -2,10 +2,12 @@
 import functools
 import re
 import resource
+import signal
 import subprocess
 
 import pytest
 
+from players import start_encoder
 from processes import allocate_address, fetch_url, wait_until
 from streams import FFMPEG, assert_consistent_output
 
@@ -107,6 +109,34 @@ def test_restarted_viewer_reports_the_gap_before_the_end_of_the_stream(deploymen
     missing = publisher.read_events("published")[len(viewers[0].read_events("played")):]
     reported_ms = sum_skipped_ms(viewers, [event["segment"] for event in missing])
     assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
+
+
+@pytest.mark.xfail(reason="the restart gap always takes the number before the first played segment", strict=False,
+                   raises=pytest.fail.Exception)
+def test_restart_gap_has_its_own_segment_number_after_other_skips(deployment, long_sample_path):
+    path, address = deployment.directory / "match.ts", allocate_address()
+    deployment.start_seeders(3)
+    publisher = deployment.start_publisher(f"udp://{address}")
+    publisher.wait_for_log("publishing with")
+    viewer = deployment.start_viewer("--output", path)
+    encoder = start_encoder(deployment, long_sample_path, "-f", "mpegts", f"udp://{address}")
+    viewer.wait_for_events("played")
+    viewer.terminate()
+    assert viewer.wait(10) == 0
+    other_viewer = deployment.start_viewer()
+    other_viewer.wait_for_events("played")
+    encoder.kill()
+    other_viewer.wait_for_log("not playing")
+    viewer = deployment.start_viewer("--output", path)
+    viewer.wait_for_log("not playing")
+    viewer.send_signal(signal.SIGSTOP)  # It skips the first segments after the input pause.
+    start_encoder(deployment, long_sample_path, "-f", "mpegts", f"udp://{address}")
+    publisher.wait_for_events("published", 6)
+    viewer.send_signal(signal.SIGCONT)
+    viewer.wait_for_events("played")
+    segments = [event["segment"] for event in viewer.read_events("skipped")]
+    if segments != sorted(set(segments)):
+        pytest.fail(f"the skipped segment numbers do not increase: {segments}")
 
 
 def test_events_are_not_written_into_the_recording(deployment):

@@ -264,6 +264,16 @@ TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
   EXPECT_EQ(end.measure_gap(next, 160s), 0s);
 }
 
+// Expected failure: a file that starts over on a new timeline omits no media, but the downtime counts as a gap.
+TEST(RecordingEndTest, KnownIssueMeasuresAGapBeforeAFileThatStartsOver) {
+  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
+  Commit next;
+  next.descriptor.timeline = 500;
+  next.descriptor.position = 0s;
+  const Duration gap = end.measure_gap(next, 109s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, RecordingEnd::kMinGap), "gap");
+}
+
 TEST(RecordingEndTest, PassesTheSegmentsThatItsSkipsCoverInFull) {
   const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .reports = {2500ms}};
   EXPECT_TRUE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 11s}));
