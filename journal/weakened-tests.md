@@ -99,3 +99,14 @@ Every new test has an assertion that can fail. But an expected failure that is n
 
 The `recovery` checker exempted a segment that began within 1 s of the only publisher's restart. The publisher now keeps that segment, so
 the exemption is removed. Of hostile seeds 8200001 to 8200400, 96 restart a publisher, and the same two break `recovery` with and without it.
+
+## Changes from 27be5d7 to 4431ee0
+
+A further model judged these by reading. All that are not listed were as strict or stricter.
+
+| what had changed | verdict |
+| --- | --- |
+| `CongestedSeederTest` runs seeds 6, 9 and 10, and `RestartOnASharedCore` starts at seed 9. | Laxer, and not yet restored: the earlier seeds no longer run. |
+| `RestartOfAHalfIsolatedPool` permits any number of `replication` violations. | Laxer, and not yet restored. |
+| `EachWrongVerdictQuadruplesTheTimeUntilTheNext` uses lossy bursts, and `PoolSurveyTest` bounds the rate instead of fixing it. | Laxer, each after a deliberate change of the product. |
+| `SkipsEndAfterASlowdownBehindAShaper` is new. | It also passes without its fix, which only real processes have shown. |

@@ -11,11 +11,9 @@ const PROGRESS_TIMEOUT_MS = 1000;
 const MAX_PLAYLIST_AGE_MS = 6000;
 // A playlist that differs from an older one than this may have stopped long ago. A hidden tab's timers can be that late.
 const MAX_CHECK_AGE_MS = 8000;
-// Without a first picture although the playlist advances.
-const START_TIMEOUT_MS = 20_000;
-// Without progress since the playlist advanced. hls.js reloads that every 2 s.
-const STALL_TIMEOUT_MS = 3000;
-// In seconds behind the end of the playlist.
+// Without progress although the playlist advances.
+const RESTART_TIMEOUT_MS = 20_000;
+// In seconds behind the end of the playlist, for a player that has stalled.
 const MAX_LAG = 12;
 const HLS_CONFIG = {
   // In target durations. The maximum is above the longest playlist.
@@ -35,7 +33,7 @@ export class HlsFallback {
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
   #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
   #lacksAudio = false; // In the latest media segment, although hls.js has a buffer for it.
-  #advanceTime = -Infinity; // When the playlist first advanced during the latest stall.
+  #hasStalled = false; // Since the first picture of this instance of hls.js.
   #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
@@ -53,6 +51,7 @@ export class HlsFallback {
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
+    addListener('waiting', () => (this.#hasStalled ||= this.#progress.time > this.#startTime));
     addListener('waiting', () => this.#restartAtBufferEnd());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
@@ -139,7 +138,7 @@ export class HlsFallback {
       if (this.#isPlaying) {
         this.#playlistState = 'playing';
         this.#checkTime = performance.now();
-        if (this.#isFarBehind) this.#startPlayback();
+        if (this.#hasStalled && this.#isFarBehind) this.#startPlayback();
         continue;
       }
       const previousState = this.#playlistState;
@@ -149,10 +148,8 @@ export class HlsFallback {
       // A browser's own HLS player needs no CORS, unlike fetch.
       if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
       if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
-      if (this.#advanceTime < this.#progress.time) this.#advanceTime = performance.now();
-      const hasPlayed = this.#progress.time > this.#startTime;
-      const deadline = hasPlayed ? this.#advanceTime + STALL_TIMEOUT_MS : this.#startTime + START_TIMEOUT_MS;
-      const needsRestart = this.#haveTracksChanged || this.#lacksAudio || performance.now() > deadline;
+      const stallMs = performance.now() - Math.max(this.#startTime, this.#progress.time);
+      const needsRestart = this.#haveTracksChanged || this.#lacksAudio || stallMs > RESTART_TIMEOUT_MS;
       if (!this.#isActive || previousState !== 'playing' || needsRestart) this.#startPlayback();
     }
   }
@@ -182,6 +179,7 @@ export class HlsFallback {
     this.#isActive = true;
     this.#startTime = performance.now();
     this.#pauseTime = Infinity;
+    this.#hasStalled = false;
     this.#trackNames = null;
     this.#haveTracksChanged = this.#lacksAudio = false;
     this.#nextSequenceNumber = undefined;
