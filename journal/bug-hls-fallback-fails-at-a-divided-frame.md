@@ -7,7 +7,9 @@ Found by an independent test of the outputs (`hls_fallback_fails_after_stall_wit
 **Fix.** If the last video packet has no stuffing, the page moves its frame to the next media segment. An origin cannot do that, because
 one that lacks the previous media segment would serve other bytes.
 
-**Cost.** About 1 complete frame in 184 has no stuffing either, and is lost if a discontinuity follows. Other pages' hls.js still gets the divided frame,
-and so does this page in a media segment that it has [rewritten](bug-hls-fallback-needs-an-idr-picture.md).
+**Cost.** About 1 complete frame in 184 has no stuffing either, and is lost if a discontinuity follows. Other pages' hls.js still gets the divided frame.
 
-**Test.** `test_hls_fallback_joins_a_frame_that_two_media_segments_divide`.
+A later test (`hls_fallback_fails_at_divided_frame_with_intra_refresh`) found the error in media segments that the page had
+[rewritten](bug-hls-fallback-needs-an-idr-picture.md). It now joins the frames first.
+
+**Test.** `test_hls_fallback_joins_a_frame_that_two_media_segments_divide` and `test_hls_fallback_joins_a_divided_frame_in_a_stream_without_idr_pictures`.

@@ -13,9 +13,13 @@ const MAX_PLAYLIST_AGE_MS = 6000;
 const MAX_CHECK_AGE_MS = 8000;
 // Without progress although the playlist advances.
 const RESTART_TIMEOUT_MS = 20_000;
-// In seconds behind the end of the playlist, for a player that has stalled.
+// Without progress or a download since the playlist advanced. hls.js reloads that every 2 s.
+const STALL_TIMEOUT_MS = 3000;
+// In seconds behind the end of the playlist.
 const MAX_LAG = 12;
 const HLS_CONFIG = {
+  // A worker has a copy of the configuration, and would miss the changes that HlsSegmentAdapter makes.
+  enableWorker: false,
   // In target durations. The maximum is above the longest playlist.
   liveSyncDurationCount: 3,
   liveMaxLatencyDurationCount: 12,
@@ -33,7 +37,7 @@ export class HlsFallback {
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
   #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
   #lacksAudio = false; // In the latest media segment, although hls.js has a buffer for it.
-  #hasStalled = false; // Since the first picture of this instance of hls.js.
+  #advanceTime = -Infinity; // When the playlist first advanced during the latest stall.
   #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
@@ -51,7 +55,6 @@ export class HlsFallback {
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
     addListener('play', () => this.#handleResumption());
-    addListener('waiting', () => (this.#hasStalled ||= this.#progress.time > this.#startTime));
     addListener('waiting', () => this.#restartAtBufferEnd());
     for (const type of ['error', 'ended']) addListener(type, () => (this.#isActive = false));
     this.#controlPlayback();
@@ -99,6 +102,14 @@ export class HlsFallback {
     return details.edge - currentTime > MAX_LAG && startPosition > currentTime + details.targetduration;
   }
 
+  // A restart discards the current download, which a slow link would then never complete.
+  #computeRestartTime() {
+    const isLoading = ['FRAG_LOADING', 'PARSING', 'PARSED'].includes(this.#hls?.inFlightFragments.main.state);
+    const hasStopped = this.#hls && !isLoading && this.#progress.time > this.#startTime;
+    if (hasStopped) return this.#advanceTime + STALL_TIMEOUT_MS;
+    return Math.max(this.#startTime, this.#progress.time) + RESTART_TIMEOUT_MS;
+  }
+
   #handlePause() {
     this.#pauseTime = performance.now();
     // With this baseline, the next check shows whether the playlist advances. That check also reports errors.
@@ -138,7 +149,7 @@ export class HlsFallback {
       if (this.#isPlaying) {
         this.#playlistState = 'playing';
         this.#checkTime = performance.now();
-        if (this.#hasStalled && this.#isFarBehind) this.#startPlayback();
+        if (this.#isFarBehind) this.#startPlayback();
         continue;
       }
       const previousState = this.#playlistState;
@@ -148,8 +159,8 @@ export class HlsFallback {
       // A browser's own HLS player needs no CORS, unlike fetch.
       if (this.#playlistState === 'no_seeder' && !this.#isActive && !window.Hls?.isSupported()) this.#startPlayback();
       if (this.#playlistState !== 'playing' || this.#isPaused || this.#isPlaying) continue;
-      const stallMs = performance.now() - Math.max(this.#startTime, this.#progress.time);
-      const needsRestart = this.#haveTracksChanged || this.#lacksAudio || stallMs > RESTART_TIMEOUT_MS;
+      if (this.#advanceTime < this.#progress.time) this.#advanceTime = performance.now();
+      const needsRestart = this.#haveTracksChanged || this.#lacksAudio || performance.now() > this.#computeRestartTime();
       if (!this.#isActive || previousState !== 'playing' || needsRestart) this.#startPlayback();
     }
   }
@@ -179,7 +190,6 @@ export class HlsFallback {
     this.#isActive = true;
     this.#startTime = performance.now();
     this.#pauseTime = Infinity;
-    this.#hasStalled = false;
     this.#trackNames = null;
     this.#haveTracksChanged = this.#lacksAudio = false;
     this.#nextSequenceNumber = undefined;

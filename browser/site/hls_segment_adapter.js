@@ -1,7 +1,8 @@
 // Adapts the source's media segments to what hls.js and this browser can play.
 
+import { HlsAacFilter } from './hls_aac_filter.js';
 import { HlsFrameJoiner } from './hls_frame_joiner.js';
-import { describeTracks, findH264Pid, hideUnplayableAudio } from './hls_track_filter.js';
+import { describeTracks, findH264Pid, hideUnplayableAudio, startsWithKeyframe } from './hls_track_filter.js';
 import { ViewerCore } from './viewer_core.js';
 
 // It starts H.264 only at some keyframes, and fails at MPEG audio Layer II although it accepts the MIME type.
@@ -12,7 +13,7 @@ export class HlsSegmentAdapter {
   #core = null;
   #replacement = null;
   hiddenCodec = ''; // Of an audio track in the latest media segment.
-  restartSequenceNumber; // Of that media segment, if it follows a discontinuity.
+  restartSequenceNumber; // Of that media segment, if a new instance of hls.js can start there.
 
   // `loadModule` returns a promise of the WebAssembly module. Closed GOPs play without it.
   constructor(loadModule) {
@@ -22,9 +23,10 @@ export class HlsSegmentAdapter {
   }
 
   // Call with a new instance of hls.js. It has buffers only for the tracks of its first media segment. If a
-  // discontinuity brings others, it gets no more media, and `requestRestart` gets that media segment's number.
+  // discontinuity or a keyframe brings others, it gets no more media, and `requestRestart` gets that segment's number.
   installLoader({ config: hlsConfig }, requestRestart) {
     const joiner = new HlsFrameJoiner();
+    const aacFilter = new HlsAacFilter();
     let firstTracks = '';
     let previous = null;
     let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
@@ -32,19 +34,21 @@ export class HlsSegmentAdapter {
     const adaptSegment = (media, { cc, sn }) => {
       const tracks = describeTracks(media, IS_CHROMIUM);
       const hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
+      const hasAacChanged = aacFilter.hideOtherConfigurations(media);
       const isDiscontinuity = cc > previous?.cc;
-      const startsDecoder = !previous || isDiscontinuity;
-      const replacement = startsDecoder || adaptsKeyframes ? this.#adaptKeyframe(media, startsDecoder) : null;
+      // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
+      const canRestart = isDiscontinuity || startsWithKeyframe(media);
+      const startsDecoder = !previous || isDiscontinuity || sn !== previous.sn + 1;
+      const joined = joiner.joinFrames(media, !startsDecoder); // First: an adapted frame always looks complete.
+      const replacement = startsDecoder || adaptsKeyframes ? this.#adaptKeyframe(joined, startsDecoder) : null;
       firstTracks ||= tracks;
       adaptsKeyframes ||= replacement !== null;
       hlsConfig.forceKeyFrameOnDiscontinuity = !adaptsKeyframes; // hls.js takes no recovery point for a keyframe.
-      // Without a discontinuity, a new instance could search backward for a keyframe, and find the old tracks.
-      if (isDiscontinuity && tracks && tracks !== firstTracks) return null;
-      const isContinuation = !startsDecoder && sn === previous.sn + 1;
+      if (canRestart && (hasAacChanged || (tracks && tracks !== firstTracks))) return null;
       previous = { cc, sn };
       this.hiddenCodec = hiddenCodec;
       this.restartSequenceNumber = isDiscontinuity ? sn : undefined;
-      return joiner.joinFrames(replacement ?? media, isContinuation);
+      return replacement ?? joined;
     };
     hlsConfig.fLoader = class extends Hls.DefaultConfig.loader {
       load(context, config, callbacks) {

@@ -70,8 +70,18 @@ export function describeTracks(media, distinguishesAudioCodecs) {
   return (types.includes(H264_TYPE) ? 'video,' : '') + (audioType ? audioName : '');
 }
 
-// Returns undefined if `media` has no H.264.
-export function findH264Pid(media) {
-  const entry = [...listPmtEntries(collectUnitStarts(media))].find(([type]) => type === H264_TYPE);
+// Returns undefined if `media` has no track of `streamType`.
+function findPid(media, streamType) {
+  const entry = [...listPmtEntries(collectUnitStarts(media))].find(([type]) => type === streamType);
   return entry && readPid(entry, 1);
+}
+
+export const findAacPid = (media) => findPid(media, AAC_TYPE);
+export const findH264Pid = (media) => findPid(media, H264_TYPE);
+
+// Whether the first H.264 payload has the random_access_indicator.
+export function startsWithKeyframe(media) {
+  const pid = findH264Pid(media);
+  const packet = listPackets(media).find((each) => readPid(each, 1) === pid && each[3] & 0x10);
+  return Boolean(packet && packet[3] & 0x20 && packet[4] > 0 && packet[5] & 0x40);
 }

@@ -27,6 +27,7 @@ FIREFOX_PREFERENCES = {"network.dns.disabled": True, "network.trr.mode": 5, "net
 
 class SiteHandler(http.server.SimpleHTTPRequestHandler):
     def do_GET(self):
+        del self.headers["If-Modified-Since"]  # Its resolution of 1 s would hide a second change within that second.
         time.sleep(self.server.response_delay_s)
         super().do_GET()
 

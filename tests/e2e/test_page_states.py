@@ -52,10 +52,10 @@ def open_hls_fallback(site, browser, state="Live"):
     browser.wait_for_state(state)
 
 
-def write_media_segments(site, frame_counts, *output_options):
+def write_media_segments(site, frame_counts, *output_options, audio_input=("-f", "lavfi", "-i", "sine")):
     """Cuts a clip without remuxing it, as an origin does. Returns the playlist."""
     media = subprocess.check_output([
-        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "20", "-c:v",
+        *FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", *audio_input, "-t", "20", "-c:v",
         "libx264", "-preset", "ultrafast", "-g", "51", *output_options, "-f", "mpegts", "-"])
     frame_offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
     frame_offsets[0] = 0
@@ -241,12 +241,18 @@ def test_hls_fallback_restarts_when_the_audio_packets_end(site, long_sample_path
     wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback without audio", timeout_s=15)
 
 
-@pytest.mark.xfail(strict=True, reason="without a discontinuity, only the checks of the playlist restart the playback",
-                   raises=AssertionError)
-def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(site, browser):
+def mark_known_issue(reason):
+    return pytest.mark.xfail(strict=True, reason=reason, raises=AssertionError)
+
+
+@pytest.mark.parametrize("audio_options", [
+    pytest.param(["-an"], id="track"),
+    pytest.param(["-c:a", "aac", "-bsf:a", "noise=drop=1"], id="packets",
+                 marks=mark_known_issue("with an unchanged PMT, only the playlist checks restart the playback"))])
+def test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity(site, browser, audio_options):
     playlist = write_media_segments(site, [51] * 9, "-c:a", "aac")
     first_media = (site.directory / "0.ts").read_bytes()
-    write_media_segments(site, [51] * 9, "-an")
+    write_media_segments(site, [51] * 9, *audio_options)
     (site.directory / "0.ts").write_bytes(first_media)
     play_fixed_playlist(site, browser, playlist)
     browser.wait_for_state("Live")
@@ -265,6 +271,15 @@ def test_hls_fallback_plays_audio_while_the_video_packets_pause(site, browser):
     play_fixed_playlist(site, browser, playlist)
     wait_until(lambda: browser.read_video_property("currentTime") > 3, "playback of the 4 s with video")
     wait_until(lambda: browser.read_video_property("currentTime") > 10, "6 s of audio without video", timeout_s=10)
+
+
+def test_hls_fallback_plays_through_a_change_of_the_channel_count(site, browser, tmp_path):
+    (tmp_path / "audio.aac").write_bytes(b"".join(
+        subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}", "-ac", channel_count,
+                                 "-f", "adts", "-"]) for duration_s, channel_count in [(4.2, "2"), (16, "6")]))
+    playlist = write_media_segments(site, [51] * 9, "-c:a", "copy", audio_input=["-i", tmp_path / "audio.aac"])
+    assert_error_free_playback(site, browser, playlist)
+    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
 
 
 def test_hls_fallback_buffers_mp3_without_holes(site, browser):
@@ -286,13 +301,25 @@ def test_hls_fallback_joins_a_frame_that_two_media_segments_divide(site, browser
     assert_error_free_playback(site, browser, playlist)
 
 
+def test_hls_fallback_joins_a_divided_frame_in_a_stream_without_idr_pictures(site, browser):
+    write_media_segments(site, [51] * 9, "-an", "-qp", "1", "-x264-params", "intra-refresh=1:repeat-headers=1")
+    first, *rest = ((site.directory / f"{number}.ts").read_bytes() for number in range(9))
+    rest[:2] = rest[0] + rest[1][:4 * 188], rest[1][4 * 188:]
+    for number, media in enumerate(rest):
+        (site.directory / f"{number}.ts").write_bytes(first[:3 * 188] + media)  # After the tables.
+    entries = [f"#EXTINF:2.04,\n{number}.ts\n" for number in range(len(rest))]
+    assert_error_free_playback(site, browser, PLAYLIST_HEADER + "".join(entries))
+
+
 @pytest.mark.parametrize("x264_parameters", ["open-gop=1:b-adapt=0", "intra-refresh=1"])
-def test_hls_fallback_resumes_after_a_gap_without_an_idr_picture(site, browser, x264_parameters):
+@pytest.mark.parametrize("gap_tags", ["#EXT-X-DISCONTINUITY\n", "#EXT-X-GAP\n#EXTINF:2,\nmissing.ts\n"],
+                         ids=["discontinuity", "omission"])
+def test_hls_fallback_resumes_after_a_gap_without_an_idr_picture(site, browser, x264_parameters, gap_tags):
     subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=320x180:duration=16", "-c:v", "libx264", "-preset",
                     "veryfast", "-g", "50", "-x264-params", f"{x264_parameters}:repeat-headers=1", "-hls_time", "1",
                     "-hls_segment_filename", "%d.ts", "unused.m3u8"], cwd=site.directory, check=True)
     entries = [f"#EXTINF:2,\n{number}.ts\n" for number in (0, 2, 4, 6)]
-    assert_error_free_playback(site, browser, PLAYLIST_HEADER + "#EXT-X-DISCONTINUITY\n".join(entries))
+    assert_error_free_playback(site, browser, PLAYLIST_HEADER + gap_tags.join(entries))
 
 
 def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(site, browser):
@@ -303,6 +330,45 @@ def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(s
     replace_playlist(site, playlist.replace("#EXT-X-START:TIME-OFFSET=0\n", ""))
     wait_until(lambda: browser.read_video_property("currentTime") > 13, "playback near the end of the playlist")
     assert browser.read_video_property("played.start(0)") > 10
+
+
+def test_hls_fallback_returns_to_the_live_edge_after_a_burst_without_a_stall(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-an")
+    play_fixed_playlist(site, browser, "".join(playlist.partition("2.ts\n")[:2]))
+    browser.wait_for_state("Live")
+    browser.execute_script("document.querySelector('video').playbackRate = 0.1")  # Until the restart.
+    replace_playlist(site, playlist.replace("#EXT-X-START:TIME-OFFSET=0\n", ""))
+    wait_until(lambda: browser.read_video_property("currentTime") > 13, "playback near the end of the playlist")
+    assert browser.read_video_property("played.start(0)") > 10
+
+
+def test_hls_fallback_restarts_when_the_playlist_advances_without_playback(site, long_sample_path, browser):
+    start_hls_stream(site, long_sample_path, 0)
+    open_hls_fallback(site, browser)
+    browser.execute_script("""
+        const { trigger } = Hls.prototype;
+        Hls.prototype.trigger = function (...parameters) {
+          Hls.prototype.trigger = trigger;
+          setTimeout(() => this.stopLoad());
+          return trigger.apply(this, parameters);
+        };""")
+    wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
+    wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback", timeout_s=16)
+
+
+def test_hls_fallback_completes_a_slow_download_without_a_restart(site, browser):
+    playlist = write_media_segments(site, [51] * 9, "-an")
+    with open(site.directory / "1.ts", "ab") as media_file:
+        media_file.write(b"\x47\x1f\xff\x10".ljust(188, b"\xff") * 35_000)  # Null packets for a download of 13 s.
+    browser.set_network_conditions(latency=0, throughput=500_000)
+    play_fixed_playlist(site, browser, playlist)
+
+    def change_playlist():
+        replace_playlist(site, f"{playlist}# {len(site.request_log)}\n")
+        assert "".join(site.request_log).count("/1.ts") <= 1
+        return browser.read_video_property("currentTime") > 3
+
+    wait_until(change_playlist, "playback of 1.ts")
 
 
 def test_video_that_resumes_after_the_end_is_not_live(deployment, site, sample_path, browser):
