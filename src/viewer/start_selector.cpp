@@ -29,6 +29,7 @@ bool has_insufficient_grants(const FetchState& state) {
 }  // namespace
 
 void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newest_commit) {
+  if (welcome_time_ == kNever && newest_commit) published_before_start_ = newest_commit->descriptor;
   welcome_time_ = std::min(welcome_time_, now);
   if (waiting_time_ != kNever) return;
   if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
@@ -46,6 +47,9 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
   const auto find_origin = [&](const SegmentDescriptor& later, Duration position) -> std::optional<StreamOrigin> {
     const std::optional<Duration> offset = fetcher_.get_clock_offset(now, later.epoch);
     if (!offset || later.timeline == ended_timeline_) return std::nullopt;
+    // A stall of the encoder makes `time` too late, possibly later than the first Welcome.
+    if (later.timeline == published_before_start_.timeline && position <= published_before_start_.position)
+      return std::nullopt;
     const TimePoint time{later.ingest_time.time_since_epoch() - *offset - (later.position - position)};
     if (time + kMaxFirstCommitDelay < waiting_time_ && time < welcome_time_) return std::nullopt;
     return StreamOrigin{later.timeline, position, time};

@@ -37,6 +37,7 @@ class StartSelector {
   ViewerFetcher& fetcher_;
   SegmentDescriptor published_;                  // Of the newest commit.
   Duration resume_position_{};                   // Of the same.
+  SegmentDescriptor published_before_start_;     // Of the commit in the first Welcome.
   TimePoint welcome_time_ = kNever;              // Of the first Welcome.
   TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.

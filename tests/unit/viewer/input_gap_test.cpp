@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -61,8 +59,7 @@ TEST_F(JoinBeforeGapTest, PlaysTheSegmentsThatItHasFromBeforeTheGap) {
   EXPECT_EQ(playout.get_played_count(), 6U);
 }
 
-// Expected failure: the stream's start is dated from a later segment, which a stall has delayed.
-TEST_F(PlayoutTest, KnownIssueViewerThatJoinsInAnEncoderStallSeemsToHaveWaitedForTheStream) {
+TEST_F(PlayoutTest, ViewerThatJoinsInAnEncoderStallHasNotWaitedForTheStream) {
   SegmentDescriptor before_stall = describe_segment(2, kOldEpoch + 2);
   before_stall.ingest_time -= 4s;
   SegmentDescriptor after_stall = describe_segment(3, kOldEpoch + 3);
@@ -70,7 +67,7 @@ TEST_F(PlayoutTest, KnownIssueViewerThatJoinsInAnEncoderStallSeemsToHaveWaitedFo
   StartSelector selector(4s, fetcher);
   selector.add_welcome(now, seal_segment(before_stall).commit);
   EXPECT_FALSE(selector.find_awaited_origin(now, before_stall));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(selector.find_awaited_origin(now + 6s, after_stall)), "find_awaited_origin");
+  EXPECT_FALSE(selector.find_awaited_origin(now + 6s, after_stall));
 }
 
 }  // namespace
