@@ -23,5 +23,8 @@ had made its own commits seem recent. Their signed times now decide that.
 **Tests.** `PublisherReturnTest.WhollyMissedFileIsNotRepeatedWhileTheSeedersHaveIt`, `LaterLiveCopyAddsOnlyWhatTheEndedStreamLacks` and
 `LongerFileAddsOnlyWhatTheEndedStreamLacks`.
 
-**Open.** The commits come from the mirror. It lacks them after 30 s (`KnownIssueFileRepeatsAfterAWhollyMissedStreamAndAnother`), and in a
-pool of over 128 seeders (`KnownIssueLaterLiveCopyRepeatsMediaInALargePool`), where it is off because registrations need the processor.
+**Pools of over 128 seeders** still repeated media. The commits come from the mirror, which was off there because registrations need
+the processor. It now runs for 3 s after the publisher has learned of a missed stream, unless it has resumed. The cost was not measured.
+Tests: `LaterLiveCopyRepeatsNoMediaInALargePool` and `WhollyMissedFileIsNotRepeatedInALargePool`.
+
+**Open.** The mirror lacks the commits after 30 s (`KnownIssueFileRepeatsAfterAWhollyMissedStreamAndAnother`).

@@ -122,7 +122,9 @@ struct Heartbeat {
   // The signed evidence for `epoch` and `newest_commit_segment`. Omitted towards the publisher of `epoch`.
   std::optional<EpochRecord> epoch_record;
   std::optional<Commit> newest_commit;
-  std::optional<Duration> newest_commit_age;  // With `newest_commit`, if known: the time since its ingest began.
+  // With `newest_commit`, if known: the time since its ingest began. Without it: for how long the seeder has had the
+  // commit of `newest_commit_segment`, at least.
+  std::optional<Duration> newest_commit_age;
   // Towards the publisher of `epoch`: a standby that has input. Towards the others: the successor that it has named.
   StandbyId standby_id = 0;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.

@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace braidcast {
+namespace {
+
+// The latest time at which the seeder can have got its newest commit.
+TimePoint compute_commit_arrival_time(const Registration& registration) {
+  const Heartbeat& heartbeat = registration.heartbeat;
+  return registration.heartbeat_time - (heartbeat.newest_commit ? 0s : heartbeat.newest_commit_age.value_or(0s));
+}
+
+}  // namespace
 
 void DeliveryMonitor::record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late) {
   // After an outage, viewers need this time to reconnect and fetch. A shorter delay of a segment is no outage.
@@ -17,7 +26,12 @@ void DeliveryMonitor::check_confirmations(TimePoint now, const SeederRegistry& r
     const UnconfirmedCommit& commit = unconfirmed_commits_.front();
     const auto has_commit = [&](const Heartbeat& each) { return each.newest_commit_segment >= commit.segment; };
     if (registry.count_live_seeders(has_commit) < kMinHolderCount) return;
-    if (now > commit.deadline) late_size_ += commit.media_size;
+    const auto had_commit_in_time = [&](const auto& entry) {
+      return has_commit(entry.second.heartbeat) && compute_commit_arrival_time(entry.second) <= commit.deadline;
+    };
+    if (now > commit.deadline &&
+        std::ranges::count_if(registry.get_registrations(), had_commit_in_time) < kMinHolderCount)
+      late_size_ += commit.media_size;
   }
 }
 

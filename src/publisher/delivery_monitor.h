@@ -14,7 +14,7 @@ class DeliveryMonitor {
   // For an own commit, whose segment got its number at `offer_time`. With `is_late`, its media has missed a
   // deadline under an earlier number.
   void record_commit(TimePoint now, const Commit& commit, TimePoint offer_time, bool is_late);
-  // Call it periodically.
+  // Call it periodically, and before each commit, since a heartbeat dates only the newest.
   void check_confirmations(TimePoint now, const SeederRegistry& registry);
   void end_epoch();
 
@@ -24,7 +24,7 @@ class DeliveryMonitor {
   struct UnconfirmedCommit {
     SegmentNumber segment = 0;
     std::uint32_t media_size = 0;
-    TimePoint deadline{};  // For the confirmation by three seeders.
+    TimePoint deadline{};  // For its arrival at three seeders.
   };
 
   Duration max_segment_age_;

@@ -257,9 +257,10 @@ void InputSequencer::set_backlog_delay(TimePoint now, const ResumePoint& point) 
     wait_start_time_ = arrival_time;
   };
   // The wait for a primary must not shorten the viewers' time to fetch a segment. Input whose start had expired before
-  // that wait is joined at the live edge instead.
+  // that wait is joined at the live edge instead. A running stream keeps its deadlines unless that would lose media.
   if (const TimePoint start_time = std::exchange(primary_wait_start_time_, kNever);
-      start_time != kNever && segment.is_finished() && arrival_time >= get_min_ingest_time(start_time)) {
+      start_time != kNever && (!point.position || is_overdue) && segment.is_finished() &&
+      arrival_time >= get_min_ingest_time(start_time)) {
     raise_delay(now - std::max(start_time, segment.finish_time));
   }
   // A successor must not lose the media that its predecessor had yet to catch up with.

@@ -79,6 +79,7 @@ class InputSequencer {
   [[nodiscard]] bool is_within_missed_stream() const {
     return missed_stream_.contains_input() || follower_.omits_end();
   }
+  [[nodiscard]] bool needs_mirror(TimePoint now) const { return !has_resumed() && missed_stream_.needs_mirror(now); }
 
  private:
   struct PendingLocation : CommitLocator::Location {

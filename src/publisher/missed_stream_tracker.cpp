@@ -5,6 +5,8 @@ namespace {
 
 // The heartbeats have only the newest commit. The mirror has fetched the others within this time.
 constexpr Duration kMirrorDelay = 1s;
+// A large pool is mirrored only for this long, which includes the return of its seeders.
+constexpr Duration kMirrorDuration = 3s;
 
 }  // namespace
 
@@ -42,6 +44,8 @@ bool MissedStreamTracker::contains_input() const {
   return unmatched_size == 0 || (next != nullptr && unmatched_size < next->media_size &&
                                  buffer_.get_finished_position() <= get_matched_position() + next->duration);
 }
+
+bool MissedStreamTracker::needs_mirror(TimePoint now) const { return now < return_time_ + kMirrorDuration; }
 
 bool MissedStreamTracker::awaits_comparison(TimePoint now) const {
   if (locator_.has_same_feed() || (!is_file_ && find_anchor() == nullptr)) return false;

@@ -19,6 +19,8 @@ class MissedStreamTracker {
   [[nodiscard]] Duration get_matched_position() const;
   // Whether all of the input so far may belong to the missed stream, which has a segment of it.
   [[nodiscard]] bool contains_input() const;
+  // Whether the mirror must fetch the commits of a missed stream, whatever the size of the pool.
+  [[nodiscard]] bool needs_mirror(TimePoint now) const;
   // Whether further commits or input may yet raise the matched position.
   [[nodiscard]] bool awaits_comparison(TimePoint now) const;
 

@@ -233,6 +233,7 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
   while (const auto segment = pipeline_.get_segment_awaiting_quorum()) {
     const int holder_count = count_holders(*segment);
     if (holder_count < registry_.get_quorum()) return;
+    sequencer_.get_delivery_monitor().check_confirmations(now, registry_);
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;
     progress_.record_commit(now, commit);
@@ -336,7 +337,9 @@ void Publisher::update_mirror(TimePoint now) {
     newest_segment = has_live_predecessor ? record->previous_epoch_last_segment : 0;
   }
   // A large pool keeps three holders by itself, and its registrations need all of a new publisher's processor time.
-  if (registry_.get_live_count() > kDirectoryBucketCount) newest_segment = 0;
+  const bool allows_large_pool = sequencer_.needs_mirror(now);
+  mirror_.set_large_pool_allowed(allows_large_pool);
+  if (registry_.get_live_count() > kDirectoryBucketCount && !allows_large_pool) newest_segment = 0;
   mirror_.update_plan(now, registry_.get_registrations(), newest_segment, pipeline_.get_window());
   if (!mirror_.get_window().shares_all_entries(served_mirror_window_)) update_content(now);
 }

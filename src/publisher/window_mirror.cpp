@@ -17,10 +17,6 @@ constexpr DataRate kTargetTotalCap = DataRate::from_mbps(400);
 constexpr Duration kRotationInterval = 100ms;
 constexpr Duration kOriginTimeout = 1s;
 
-bool is_usable(const Registration& registration) {
-  return can_be_fed(registration) && !registration.heartbeat.is_pool_large;
-}
-
 // The active publisher, if most live seeders name the same one. It has the capacity that a full pool lacks.
 std::optional<Endpoint> find_origin(const Registrations& registrations) {
   return find_majority_report(registrations, [](const Heartbeat& heartbeat) { return heartbeat.origin; });
@@ -130,6 +126,10 @@ void WindowMirror::update_senders(TimePoint now, const Registrations& registrati
     if (is_usable(entry->second) && fetcher_.find_path(entry->first) == nullptr)
       add_sender(now, last_added_endpoint_ = entry->first, false);
   }
+}
+
+bool WindowMirror::is_usable(const Registration& registration) const {
+  return can_be_fed(registration) && (is_large_pool_allowed_ || !registration.heartbeat.is_pool_large);
 }
 
 bool WindowMirror::has_enough_senders(const Registrations& registrations) const {

@@ -16,6 +16,8 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   // It sends through `server` and passes commits to `locator`. Both must outlive it.
   WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, CommitLocator& locator);
 
+  // Whether seeders that report a full member table can be senders.
+  void set_large_pool_allowed(bool is_allowed) { is_large_pool_allowed_ = is_allowed; }
   // Chooses the senders, and fetches what they announce up to `newest_segment`, unless `own_window` has it. With
   // `newest_segment` 0 it only evicts. Call it periodically.
   void update_plan(TimePoint now, const Registrations& registrations, SegmentNumber newest_segment,
@@ -31,6 +33,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   void send_burst(const Burst& burst) override { server_.send_message(now_, burst.destination, burst.message); }
   void emit_event(Event /*event*/) override {}
   void update_senders(TimePoint now, const Registrations& registrations);
+  [[nodiscard]] bool is_usable(const Registration& registration) const;
   [[nodiscard]] bool has_enough_senders(const Registrations& registrations) const;
   void add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin);
   [[nodiscard]] bool is_under_replicated(TimePoint now, const Registrations& registrations,
@@ -43,6 +46,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   TimePoint now_ = kDistantPast;
   TimePoint rotation_time_ = kDistantPast;
   Endpoint last_added_endpoint_;
+  bool is_large_pool_allowed_ = false;
 };
 
 }  // namespace braidcast

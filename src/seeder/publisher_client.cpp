@@ -16,6 +16,8 @@ constexpr Duration kActivityTimeout = 500ms;
 constexpr Duration kDirectoryDelay = 3s;
 // Longer than a successor takes to its first commit.
 constexpr Duration kStoppedEpochTimeout = 2500ms;
+// A silence of this length may have delayed the confirmation of a commit, so heartbeats date it for as long afterwards.
+constexpr Duration kMinOutageDuration = 1s;
 constexpr Duration kSilenceWarningDelay = 2s;
 constexpr Duration kWarningInterval = 30s;
 // The peers that are tried at once, until one relays a reply.
@@ -291,6 +293,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   date_newest_commit(now);
   const SegmentNumber number = std::max(position_.epoch, heartbeat.newest_commit_segment);
   if (std::exchange(progress_number_, number) != number) progress_time_ = now;
+  if (route.session.get_silence(now) > kMinOutageDuration) route.outage_time = now;
   if (!is_owner(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
@@ -300,6 +303,8 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;
     heartbeat.is_relay = now - relayed_reply_time_ < kRelayReportDuration;
     if (is_origin_responsive(now)) heartbeat.origin = get_origin(now);
+  } else if (number == heartbeat.newest_commit_segment && now < route.outage_time + kMinOutageDuration) {
+    heartbeat.newest_commit_age = now - progress_time_;
   }
   MessageBuffer buffer;
   const ByteView message = encode_message(heartbeat, control_key_, buffer);

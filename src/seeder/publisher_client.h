@@ -77,7 +77,8 @@ class PublisherClient {
     std::string_view refusal_cause;  // Empty unless the publisher refuses this seeder.
     bool needs_hello = false;
     TimePoint next_warning_time = kDistantPast;
-    ProcessId process_id = 0;  // Of the publisher that answered last.
+    ProcessId process_id = 0;              // Of the publisher that answered last.
+    TimePoint outage_time = kDistantPast;  // Of the latest heartbeat in a long silence.
   };
 
   void record_refusal(TimePoint now, Route& route, std::string_view cause);

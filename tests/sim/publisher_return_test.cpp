@@ -221,13 +221,22 @@ TEST(PublisherReturnTest, LaterLiveCopyAddsOnlyWhatTheEndedStreamLacks) {
   }
 }
 
-// Expected failure: the standby of a large pool has no mirror, from which it would get the ended stream's commits.
-TEST(PublisherReturnTest, KnownIssueLaterLiveCopyRepeatsMediaInALargePool) {
+TEST(PublisherReturnTest, LaterLiveCopyRepeatsNoMediaInALargePool) {
   const PublisherPlan standby{
       .kind = kPipe, .lag = 9s, .disconnect_time = 11s, .reconnect_time = 16s, .is_standby = true};
-  const Duration published_duration = sum_published_duration(simulate_succession(
-      {.publishers = {{.kind = kPipe}, standby, kNextStreamPublisher}, .duration = 24s, .seeder_count = 140}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s + 2s), "published_duration");
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe}, standby, kNextStreamPublisher}, .duration = 24s, .seeder_count = 140});
+  EXPECT_EQ(sum_published_duration(result), 12s + 2s) << result.log;
+}
+
+TEST(PublisherReturnTest, WhollyMissedFileIsNotRepeatedInALargePool) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kFile, .start_time = -400ms, .disconnect_time = 600ms, .reconnect_time = 17s},
+                      {.kind = kFile, .start_time = -400ms, .is_standby = true},
+                      kNextStreamPublisher},
+       .duration = 32s,
+       .seeder_count = 140});
+  EXPECT_EQ(sum_published_duration(result), 12s + 2s) << result.log;
 }
 
 TEST(PublisherReturnTest, LongerFileAddsOnlyWhatTheEndedStreamLacks) {
@@ -374,7 +383,37 @@ TEST(PublisherReturnTest, RandomOutagesGiveStatus0OnlyIfTheWholeInputIsPublished
   }
 }
 
-// Expected failure: the publisher times a segment's confirmation, which an outage can delay by itself.
+TEST(PublisherReturnTest, OutageThatDelaysOnlyTheConfirmationOfACommitIsNoError) {
+  for (const auto& [time, outage] : {std::pair(10'050ms, 2200ms), {12'020ms, 2200ms}, {12'020ms, 5000ms}}) {
+    SCOPED_TRACE(fmt::format("time={} outage={}", time / 1ms, outage / 1ms));
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kPipe, .disconnect_time = time, .reconnect_time = time + outage}}});
+    EXPECT_EQ(sum_played_duration(result, 0), 12s);
+    EXPECT_EQ(result.exits.at(0).error, "");
+  }
+}
+
+// Expected failure: neither publisher knows that the viewer has skipped the primary's uncommitted segment.
+TEST(PublisherReturnTest, KnownIssueStatusIs0AfterALaterCopyPublishesASkippedSegment) {
+  Random random(3038);
+  const SuccessionResult result = simulate_succession(draw_outage_plan(random));
+  const bool has_error = !result.exits.at(0).error.empty() || !result.exits.at(1).error.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(has_error, result.skipped_duration > 0s), "has_error");
+}
+
+// No status agrees with both viewers.
+TEST(PublisherReturnTest, SameLateCommitIsPlayedOrSkippedDependingOnTheViewer) {
+  SuccessionPlan plan{{{.kind = kPipe, .disconnect_time = 11'500ms, .reconnect_time = 14'400ms}}};
+  const SuccessionResult played = simulate_succession(plan);
+  plan.viewer_live_delay = 3300ms;
+  const SuccessionResult skipped = simulate_succession(plan);
+  EXPECT_EQ(played.commits, skipped.commits);
+  EXPECT_EQ(sum_played_duration(played, 0), 12s);
+  EXPECT_EQ(sum_played_duration(skipped, 0), 11s);
+  EXPECT_THAT(skipped.exits.at(0).error, testing::HasSubstr("too late"));
+}
+
+// Expected failure: the previous test shows that the publisher cannot tell whether viewers played a late segment.
 TEST(PublisherReturnTest, KnownIssueStatusAfterAShortOutageDiffersFromWhatViewersPlay) {
   for (Duration outage = 1s; outage <= 3s; outage += 250ms) {
     for (Duration time = 11s; time < 13s; time += 250ms) {

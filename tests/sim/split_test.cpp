@@ -85,6 +85,18 @@ TEST(SplitTest, SameFeedOnTheTimelineOfARestartedSiteNeedsNoKeyframe) {
             0);
 }
 
+TEST(SplitTest, RestartedStandbyKeepsTheDeadlinesOfARunningStream) {
+  const SimulationResult result = simulate_scenario(R"(seed = 57
+      duration_s = 36
+      publisher = {standby = true, standby_offset_ms = [-300, 300], site = "east", standby_site = "west"}
+      seeders = [{name = "near", count = 5, upload_cap_mbps = 100, rtt_ms = [0, 20]},
+                 {name = "far", site = "west", count = 5, upload_cap_mbps = 100, rtt_ms = [0, 20]}]
+      viewers = [{name = "home", count = 15, join_s = [0, 2], loss_percent = [0, 10], rtt_ms = [192.93, 266.16]}]
+      faults = [{action = "split", target = "west", at_s = 7.79},
+                {action = "kill", target = "west", at_s = 9.12, duration_s = 0.28}])");
+  EXPECT_EQ(result.report.violations.counts[static_cast<int>(Promise::kLiveEdge)], 0);
+}
+
 // Expected failure: distant viewers skip over two segments when the site that they have just joined restarts.
 TEST(SplitTest, KnownIssueSecondFailureBreaksRecovery) {
   std::int64_t violation_count = 0;
