@@ -73,6 +73,7 @@ void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor)
 void Playout::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   start_selector_.add_commit(commit);
+  missed_end_.add_commit(commit);
   reporter_.add_commit(commit);
   timeline_.add_commit(now, commit);
   if (commit.flags.is_end_of_stream) end_segment_ = std::max(end_segment_, commit.descriptor.segment);
@@ -90,7 +91,11 @@ void Playout::process_timeouts(TimePoint now) {
   const SegmentDescriptor& newest = timeline_.get_newest();
   if (!timeline_.has_started()) {
     next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
-    const std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest);
+    if (!outlives_stream_ && newest.segment != end_segment_ && fetcher_.get_state().senders.empty())
+      missed_end_.record_open_stream(now, newest.timeline);
+    // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
+    std::optional<SegmentNumber> first_segment = missed_end_.get_last_segment();
+    if (!first_segment) first_segment = start_selector_.select_first_segment(now, newest);
     if (!first_segment) return;
     timeline_.start_timeline(now, *first_segment);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "viewer/keyframe_gate.h"
+#include "viewer/missed_end_detector.h"
 #include "viewer/part_reuse.h"
 #include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
@@ -70,6 +71,7 @@ class Playout {
   bool outlives_stream_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
+  MissedEndDetector missed_end_;
   StartSelector start_selector_{live_delay_, fetcher_};
   PlayoutTimeline timeline_{live_delay_, fetcher_};
   PartReuse part_reuse_;

@@ -73,15 +73,14 @@ TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skip_count, 0), "skip_count");
 }
 
-TEST(FullPoolTest, KnownIssueWaitingViewerMissesTheEndOfTheStream) {
+TEST(FullPoolTest, WaitingViewerFinishesAtTheEndOfTheStream) {
   Scenario scenario = make_full_pool(1, 34);
   scenario.duration_s = 25;
   const SimulationResult result = simulate_scenario(scenario);
   std::size_t finished_count = 0;
   for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
     finished_count += result.find_events<FinishedEvent>(viewer).size();
-  EXPECT_GE(finished_count, 28U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(finished_count, 48U), "finished_count");
+  EXPECT_EQ(finished_count, 48U);
 }
 
 }  // namespace
