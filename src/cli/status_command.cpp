@@ -128,7 +128,7 @@ CommandRunner configure_status_command(CLI::App& parser) {
   add_number_option(parser, "--duration-s", options->duration_s, 0.1, 600.0,
                     "Length of the survey; allow 1 s per 1,000 seeders");
   add_number_option(parser, "--viewer-mbps", options->viewer_mbps, 0.01, 1000.0,
-                    "Wire rate of one viewer; default: 1.125 times the stream's current rate");
+                    "Wire rate of one viewer; default: 1.125 times the stream's recent rate");
   parser.add_flag("--json", options->prints_json, "Print JSON instead of a table");
   parser.footer(
       "Needs an operator's token. Finds the pool from any one seeder, and takes none of its capacity.\n"

@@ -10,6 +10,7 @@ struct HostileCase {
   Promise promise = Promise::kRecovery;
   std::string_view toml_text;
   std::optional<Promise> other_promise;  // Another case expects its violations in the same scenario.
+  int max_other_count = 0;
 };
 
 void PrintTo(const HostileCase& hostile_case, std::ostream* stream) { *stream << hostile_case.name; }
@@ -22,7 +23,9 @@ TEST_P(KnownIssueHostileTest, CombinedFaultsCanBreakAPromise) {
     const Report report = simulate_scenario(fmt::format("seed = {}\n{}", seed, GetParam().toml_text)).report;
     auto counts = report.violations.counts;
     const std::int64_t expected_count = std::exchange(counts.at(static_cast<std::size_t>(GetParam().promise)), 0);
-    if (const auto promise = GetParam().other_promise) counts.at(static_cast<std::size_t>(*promise)) = 0;
+    if (const auto promise = GetParam().other_promise) {
+      ASSERT_LE(std::exchange(counts.at(static_cast<std::size_t>(*promise)), 0), GetParam().max_other_count);
+    }
     ASSERT_EQ(counts, ViolationLog{}.counts) << format_report_summary(report);
     if (expected_count > 0) GTEST_SKIP() << "expected failure: " << format_report_summary(report);
   }
@@ -36,9 +39,9 @@ constexpr std::string_view kHalfIsolatedPoolScenario = R"(duration_s = 24
 
 INSTANTIATE_TEST_SUITE_P(Cases, KnownIssueHostileTest,
                          testing::Values(HostileCase{"RestartOfAHalfIsolatedPool", Promise::kRecovery,
-                                                     kHalfIsolatedPoolScenario, Promise::kReplication},
+                                                     kHalfIsolatedPoolScenario, Promise::kReplication, 3},
                                          HostileCase{"RestorationInAHalfIsolatedPool", Promise::kReplication,
-                                                     kHalfIsolatedPoolScenario, Promise::kRecovery},
+                                                     kHalfIsolatedPoolScenario, Promise::kRecovery, 120},
                                          HostileCase{"RestorationWithoutAPublisher", Promise::kReplication,
                                                      R"(duration_s = 24
         seeders = [{name = "edge", count = 3, upload_cap_mbps = 23, loss_percent = [0, 3], rtt_ms = [0, 60]}]
@@ -52,7 +55,7 @@ TEST(CongestedSeederTest, LostHeartbeatsDoNotLowerTheQuorum) {
         viewers = [{name = "home", count = 130}]
         faults = [{action = "corrupt", target = "edge", count = 2, corrupt_percent = 1.55, at_s = 4.03},
                   {action = "set_link", target = "edge", select = "busiest", uplink_mbps = 0.52, at_s = 14.59}])";
-  for (const int seed : {6, 9, 10}) {
+  for (int seed = 1; seed <= 10; ++seed) {
     const Report report = simulate_scenario(fmt::format("seed = {}\n{}", seed, kScenario)).report;
     EXPECT_EQ(report.violations.counts, ViolationLog{}.counts) << format_report_summary(report);
   }

@@ -157,13 +157,28 @@ TEST(LinkChangeTest, SkipsEndAfterASlowdownUnderJitter) {
   }
 }
 
-TEST(LinkChangeTest, SkipsEndAfterASlowdownBehindAShaper) {
-  const World world(parse_scenario(R"(duration_s = 45
+Report simulate_slowdown_behind_shaper(int seed) {
+  const World world(parse_scenario("seed = " + std::to_string(seed) + R"(
+      duration_s = 45
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 80}]
       viewers = [{name = "home", count = 20, join_s = [0, 3], rtt_ms = 200, loss_percent = 4}])"));
   const DownlinkChange change{.shaper_rate = DataRate::from_mbps(2)};
-  const Report report = run_simulation(world, {.wrap_node = wrap_group<ChangedDownlink>("home", change)});
-  EXPECT_EQ(count_skips_since(report, kRecoveryTime + 12s), 0);
+  Report report = run_simulation(world, {.wrap_node = wrap_group<ChangedDownlink>("home", change)});
+  EXPECT_TRUE(check_report(report));
+  return report;
+}
+
+TEST(LinkChangeTest, SkipsEndAfterASlowdownBehindAShaper) {
+  EXPECT_EQ(count_skips_since(simulate_slowdown_behind_shaper(1), kRecoveryTime + 8s), 0);
+}
+
+// Expected failure, but not a strict one, because only some seeds show it.
+TEST(LinkChangeTest, KnownIssueFewViewersBehindAShaperSkipLongAfterASlowdown) {
+  for (int seed = 1; seed <= 10; ++seed) {
+    const std::int64_t skip_count = count_skips_since(simulate_slowdown_behind_shaper(seed), kRecoveryTime + 8s);
+    ASSERT_LE(skip_count, 5) << "seed " << seed;
+    if (skip_count > 0) GTEST_SKIP() << "expected failure with seed " << seed;
+  }
 }
 
 // Their first bursts overflow the queues, so they fall behind before they play.
