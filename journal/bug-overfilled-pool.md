@@ -18,6 +18,8 @@ It is not kept, because it breaks `recovery` in `MassFailureTest.RecoversWhenHal
 before that, and return too slowly. `SmallSeederTest.LargeSegmentsSurviveFailuresOfAQuarterOfThePool` breaks `upload_cap`.
 Neither was traced.
 
+The reserved rate alone, without shedding, ends the skips of the simulated dip of 6 s. It cannot help after a loss of seeders.
+
 **Without an attempt.** A seeder that returns to a full pool offers all of its capacity to waiting viewers, while the shares that failed over
 stay in the other seeders' reserve (`waiting_viewers_take_the_failover_reserve`). Later failures cost the 80 earliest viewers 6 to 98 segments.
 
