@@ -13,8 +13,7 @@ alert once the reported loss has faded, so a record measures the duration instea
 reported loss faded meanwhile. `BraidcastSeederLinkLossy` now continues while the seeder has no viewer, until a minute after
 its reported loss fell below the threshold.
 
-**Open.** None of five further runs raised the false alert, but one failed: the last viewers left as the link was repaired, and
-none retried within the 45 s in which the check expects `BraidcastSeederLinkLossy` to end.
+**Open.** None of five further runs raised the false alert, but in one, [the alert ended late](bug-lossy-alert-ends-late.md).
 
 **Test.** `test_a_seeder_with_reported_loss_is_not_also_unreachable` and
 `test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry`.

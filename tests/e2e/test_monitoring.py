@@ -78,6 +78,13 @@ def test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry(tmp_path):
                        {time_s: time_s < 215 for time_s in range(140, 300, 5)})
 
 
+@pytest.mark.xfail(reason="no metric shows the repair until a viewer returns", strict=True, raises=AssertionError)
+def test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries(tmp_path):
+    repair_time_s = 160
+    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 240))
+    check_alert_states(tmp_path, series, 5, 'instance="lossy"', {repair_time_s: True, repair_time_s + 45: False})
+
+
 def make_takeover_series(interval_s, offset_s, takeover_time_s, standby_start_time_s=0, restarts=False):
     """The primary stops just before its scrape at 360 s. The standby is scraped `offset_s` after the primary."""
     def count_primary_segments(time_s):
