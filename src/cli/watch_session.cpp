@@ -32,6 +32,8 @@ Commit make_commit_after_end(const ViewerStatistics& statistics) {
   return commit;
 }
 
+int estimate_segment_count(Duration duration) { return std::max(1, static_cast<int>((duration + 500ms) / 1s)); }
+
 }  // namespace
 
 WatchSession::WatchSession(const WatchConfig& config)
@@ -43,7 +45,7 @@ WatchSession::WatchSession(const WatchConfig& config)
           [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
       reporter_(process_.get_event_log(),
                 [this](SegmentNumber segment, Duration duration) {
-                  if (file_output_) file_output_->add_reports(segment, {.skipped_duration = duration});
+                  if (file_output_) file_output_->add_reports(segment, {duration, segment <= last_ended_segment_});
                 }),
       status_tracker_(read_clock(), config.viewer.live_delay) {
   viewer_config_.entropy = generate_secret();
@@ -79,7 +81,8 @@ void WatchSession::open_file_output(const std::string& path) {
     });
   };
   file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion}, kMaxEventDelay);
-  reported_end_ = file_output_->get_initial_end();
+  reported_end_ = restart_end_ = file_output_->get_initial_end();
+  viewer_->get_node().set_recorded_commit(reported_end_->find_resume_commit(read_unix_time()));
 }
 
 ViewerStatistics WatchSession::get_statistics() {
@@ -101,7 +104,7 @@ void WatchSession::handle_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    report_skip(skipped->segment, format_skip_reason(skipped->reason), skipped->duration, skipped->segment_count);
+    handle_skip(*skipped);
   } else if (std::holds_alternative<StreamEndedEvent>(event)) {
     end_stream();
     log_info("the stream has ended; waiting for the next one");
@@ -117,6 +120,7 @@ void WatchSession::handle_event(const Event& event) {
 }
 
 void WatchSession::end_stream() {
+  last_ended_segment_ = get_statistics().reached_end.last_segment;
   if (reported_end_) report_restart_gap(make_commit_after_end(get_statistics()));
   if (http_output_) http_output_->end_stream();
   if (cdn_origin_) cdn_origin_->end_stream();
@@ -145,8 +149,12 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const Commit& commit = event.segment.commit;
   if (reported_end_) report_restart_gap(commit);
   reported_end_.reset();
+  const auto skip_segment = [&](SkipReason reason) {
+    handle_skip({commit.descriptor.segment, reason, commit.duration, 1, commit.descriptor.timeline,
+                 commit.descriptor.position, event.deadline});
+  };
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
-    return report_skip(commit.descriptor.segment, format_skip_reason(*reason), commit.duration);
+    return skip_segment(*reason);
   }
   const PlayerSegment segment{commit.descriptor.segment,
                               media,
@@ -156,7 +164,8 @@ void WatchSession::play_segment(const PlayedEvent& event) {
                               commit.descriptor.timeline,
                               commit.descriptor.position,
                               commit.group,
-                              commit.descriptor.ingest_time};
+                              commit.descriptor.ingest_time,
+                              commit};
   status_tracker_.record_play(read_clock());
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
   const bool is_served = !http_output_ || http_output_->write_segment(segment);
@@ -165,7 +174,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
     return health_.record_play(read_clock());
   }
   needs_keyframe_ = needs_keyframe_ && !segment.flags.starts_with_keyframe;
-  if (needs_keyframe_) return report_skip(segment.number, format_skip_reason(SkipReason::kNoKeyframe), commit.duration);
+  if (needs_keyframe_) return skip_segment(SkipReason::kNoKeyframe);
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
     return report_skip(segment.number, kStalledReason, commit.duration);
@@ -173,6 +182,27 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   reporter_.add_queued_segment(segment);
   if (!file_output_) reporter_.confirm_writes(segment.number);
   health_.record_play(read_clock());
+}
+
+// The reports continue where those of the recording's earlier runs end.
+void WatchSession::handle_skip(const SkippedEvent& event) {
+  if (reported_end_) {
+    Commit start = get_statistics().newest_commit;
+    // Only a commit of another timeline says what preceded it.
+    if (event.timeline == reported_end_->timeline || event.timeline == start.descriptor.timeline) {
+      start.descriptor.segment = event.segment;
+      start.descriptor.timeline = event.timeline;
+      start.descriptor.position = event.position;
+      report_restart_gap(start, read_unix_time() + (event.deadline - read_clock()));
+      reported_end_.reset();
+    }
+  }
+  const Duration duration = restart_end_.measure_unreported_part(event.timeline, event.position, event.duration);
+  const bool is_whole = duration == event.duration;
+  if (is_whole || duration > 0s) {
+    report_skip(event.segment, format_skip_reason(event.reason), duration,
+                is_whole ? event.segment_count : estimate_segment_count(duration));
+  }
 }
 
 void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
@@ -187,13 +217,28 @@ void WatchSession::report_skip(SegmentNumber segment, const std::string& reason,
 }
 
 // The viewer's own reports begin at its start. This gap says nothing about its health.
-void WatchSession::report_restart_gap(const Commit& commit) {
+void WatchSession::report_restart_gap(const Commit& commit, Duration due_unix_time) {
   RecordingEnd& end = reported_end_.value();
-  const Duration gap = end.measure_gap(commit, read_unix_time());
+  const Duration gap = end.measure_gap(commit, due_unix_time);
   if (gap < RecordingEnd::kMinGap) return;
   end.reports.skipped_duration += gap;
-  const int segment_count = std::max(1, static_cast<int>((gap + 500ms) / 1s));
-  reporter_.report_skip(commit.descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap, segment_count);
+  restart_end_ = end;
+  reporter_.report_skip(commit.descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap,
+                        estimate_segment_count(gap));
+}
+
+// A viewer that has started after the end of the recorded stream waits for the next one.
+void WatchSession::report_missed_end(TimePoint now, const ViewerStatistics& statistics) {
+  const SegmentNumber timeline = reported_end_.value().timeline;
+  if (timeline == statistics.reached_end.timeline) return report_restart_gap(make_commit_after_end(statistics));
+  // It never reaches an end whose deadline preceded its start. Every deadline has passed a live delay after the commit.
+  Commit next = statistics.newest_commit;
+  const bool is_end = next.flags.is_end_of_stream && next.descriptor.timeline == timeline;
+  end_commit_time_ = is_end ? std::min(end_commit_time_, now) : kNever;
+  if (!is_end || now - end_commit_time_ < viewer_config_.live_delay) return;
+  ++next.descriptor.segment;
+  next.descriptor.position += next.duration;
+  report_restart_gap(next);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.
@@ -218,9 +263,7 @@ void WatchSession::update_status() {
     return finish_output("");
   }
   const ViewerStatistics statistics = get_statistics();
-  // A viewer that has started after the end of the recorded stream waits for the next one.
-  if (reported_end_ && reported_end_->timeline == statistics.reached_end.timeline)
-    report_restart_gap(make_commit_after_end(statistics));
+  if (reported_end_) report_missed_end(now, statistics);
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) http_output_->update_statistics(statistics, status);

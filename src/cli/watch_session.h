@@ -4,6 +4,7 @@
 #include "media/cdn_origin.h"
 #include "media/file_output.h"
 #include "media/http_output.h"
+#include "runtime/clock.h"
 #include "runtime/hosted_viewer.h"
 #include "runtime/role_process.h"
 #include "runtime/viewer_health.h"
@@ -42,7 +43,9 @@ class WatchSession {
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
-  void report_restart_gap(const Commit& commit);
+  void handle_skip(const SkippedEvent& event);
+  void report_restart_gap(const Commit& commit, Duration due_unix_time = read_unix_time());
+  void report_missed_end(TimePoint now, const ViewerStatistics& statistics);
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();
@@ -53,8 +56,11 @@ class WatchSession {
   bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
   std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.
-  // Until the first segment: the end of a resumed recording, plus the skips that have been reported since.
+  // Until the restart gap is known: the end of a resumed recording, plus the skips that have been reported since.
   std::optional<RecordingEnd> reported_end_;
+  RecordingEnd restart_end_;  // The end of a resumed recording, plus the restart gap. No later skip repeats that media.
+  TimePoint end_commit_time_ = kNever;    // Since when the newest commit is the end of the recorded stream.
+  SegmentNumber last_ended_segment_ = 0;  // Of the last stream whose end the viewer has reached.
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;

@@ -19,6 +19,7 @@ struct PlayerSegment {
   Duration position{};                    // On `timeline`.
   GroupPosition group;                    // As the publisher signed it.
   std::optional<StreamTime> ingest_time;  // By the clock of its epoch.
+  std::optional<Commit> commit;
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

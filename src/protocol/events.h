@@ -47,6 +47,10 @@ struct SkippedEvent {
   SkipReason reason = SkipReason::kIncomplete;
   Duration duration{};    // Of the missing media.
   int segment_count = 1;  // How many segments that is. One event may report a long gap.
+  // Where the missing media begins, and when that was due.
+  SegmentNumber timeline = 0;
+  Duration position{};
+  TimePoint deadline{};
 };
 
 // A viewer that outlives its stream has played or reported all of it, and waits for the next.

@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kSendInterval = 1s;
 // The other side of a split network must not be fenced for a late commit, or before a successor's first one.
 constexpr Duration kConfirmationDelay = 1s;
+// The first Reminder decides. A viewer that kept running has a newer commit than a recording, and probes every second.
+constexpr Duration kRecordedCommitDelay = 1200ms;
 
 }  // namespace
 
@@ -19,12 +21,23 @@ void EpochReminder::remind_senders(TimePoint now) {
   }
 }
 
-void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) const {
+void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) {
   const std::optional<Commit>& commit = welcome.newest_commit;
   const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
   // After a restart of all servers, only the viewers can tell the next publisher where the stream has stopped.
   if (epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
     send_reminder(seeder, welcome.process_id);
+  if (epoch != 0) recorded_commit_.reset();
+  if (!recorded_commit_) return;
+  recorded_commit_due_time_ = std::min(recorded_commit_due_time_, now + kRecordedCommitDelay);
+  seeders_without_epoch_.emplace_back(seeder, welcome.process_id);
+}
+
+void EpochReminder::send_recorded_commit(TimePoint now) {
+  if (fetcher_.get_state().newest_epoch != 0) recorded_commit_.reset();
+  if (!recorded_commit_ || now < recorded_commit_due_time_) return;
+  for (const auto& [seeder, process_id] : std::exchange(seeders_without_epoch_, {}))
+    fetcher_.send_reminder(seeder, {.recipient = process_id, .commit = recorded_commit_});
 }
 
 TimePoint EpochReminder::compute_due_time(const std::optional<Commit>& other) const {

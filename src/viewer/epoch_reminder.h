@@ -11,9 +11,11 @@ class EpochReminder {
  public:
   explicit EpochReminder(const ViewerFetcher& fetcher) : fetcher_(fetcher) {}
 
+  void set_recorded_commit(const std::optional<Commit>& commit) { recorded_commit_ = commit; }
+  void send_recorded_commit(TimePoint now);
   // Call it when a sender has announced a segment.
   void remind_senders(TimePoint now);
-  void add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) const;
+  void add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome);
 
  private:
   // From when the viewer's epoch counts as stopped. `other` is the newest commit of a lower epoch, if one is known.
@@ -21,6 +23,9 @@ class EpochReminder {
   void send_reminder(const Endpoint& seeder, ProcessId process_id) const;
 
   const ViewerFetcher& fetcher_;
+  std::optional<Commit> recorded_commit_;
+  TimePoint recorded_commit_due_time_ = kNever;
+  std::vector<std::pair<Endpoint, ProcessId>> seeders_without_epoch_;  // Not yet sent `recorded_commit_`.
   TimePoint next_send_time_ = kDistantPast;
 };
 

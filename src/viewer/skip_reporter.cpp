@@ -271,7 +271,8 @@ void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duratio
                                 ? 1
                                 : std::max(1, static_cast<int>((duration + segment_duration / 2) / segment_duration));
   for (int count = 0; count < segment_count; ++count) fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason, duration, segment_count});
+  output_.emit_event(SkippedEvent{segment, reason, duration, segment_count, timeline_.value_or(0), position_ - duration,
+                                  get_next_deadline() - duration});
 }
 
 }  // namespace braidcast

@@ -44,6 +44,7 @@ void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
   last_call_time_ = now;
+  epoch_reminder_.send_recorded_commit(now);
   if (now >= selector_.get_next_timeout()) {
     selector_.update_senders(now, fetcher_.is_playing(), playout_.has_begun());
     check_contact(now);

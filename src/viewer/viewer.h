@@ -69,6 +69,8 @@ class Viewer : public Node, private FetchObserver {
   // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.
   void verify_clock(TimePoint now);
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  // The last commit that an earlier process has recorded. It is passed to seeders that know no epoch.
+  void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reminder_.set_recorded_commit(commit); }
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
   void probe_seeder(TimePoint now, const Endpoint& seeder) {
     if (!is_finished_) fetcher_.send_probe(now, seeder, kMaxWelcomeMemberCount);

@@ -78,7 +78,10 @@ def test_restarted_viewer_does_not_repeat_the_skips_of_its_previous_runs(deploym
 def test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers(deployment, long_sample_path):
     viewers = []
     for _ in range(2):
-        servers = [*deployment.start_seeders(3), deployment.start_publisher(long_sample_path)]
+        location = f"udp://{allocate_address()}"  # A file would lose no media.
+        servers = [*deployment.start_seeders(3), deployment.start_publisher(location)]
+        servers[-1].wait_for_log("publishing with")
+        servers.append(start_encoder(deployment, long_sample_path, "-f", "mpegts", location))
         viewers.append(deployment.start_viewer("--output", deployment.directory / "match.ts"))
         viewers[-1].wait_for_events("played")
         viewers[-1].terminate()
@@ -111,8 +114,41 @@ def test_restarted_viewer_reports_the_gap_before_the_end_of_the_stream(deploymen
     assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
 
 
-@pytest.mark.xfail(reason="the restart gap always takes the number before the first played segment", strict=False,
-                   raises=pytest.fail.Exception)
+def test_restarted_viewer_reports_the_gap_after_the_last_deadline(deployment, sample_path):
+    path = deployment.directory / "match.ts"
+    deployment.start_seeders(3)
+    recorder, other_viewer = deployment.start_viewer("--output", path), deployment.start_viewer()
+    recorder.wait_for_log("no stream has started")
+    publisher = deployment.start_publisher(sample_path)
+    recorder.wait_for_events("played")
+    recorder.terminate()
+    assert recorder.wait(10) == 0 and other_viewer.wait(60) == 0
+    viewer = deployment.start_viewer("--output", path, "--live-delay-ms", 2000)
+    wait_until(lambda: viewer.read_events("skipped"), "the report of the gap")
+    last_segment = recorder.read_events("played")[-1]["segment"]
+    missing = [event for event in publisher.read_events("published") if event["segment"] > last_segment]
+    reported_ms = sum_skipped_ms([recorder, viewer], [event["segment"] for event in missing])
+    assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
+
+
+def test_restarted_viewer_with_a_longer_delay_does_not_report_an_input_gap_again(deployment, long_sample_path):
+    path, address = deployment.directory / "match.ts", allocate_address()
+    deployment.start_seeders(3)
+    deployment.start_publisher(f"udp://{address}").wait_for_log("publishing with")
+    viewer = deployment.start_viewer("--output", path)
+    encoder = start_encoder(deployment, long_sample_path, "-f", "mpegts", f"udp://{address}")
+    viewer.wait_for_events("played")
+    encoder.kill()
+    viewer.wait_for_events("played", 2)
+    start_encoder(deployment, long_sample_path, "-f", "mpegts", f"udp://{address}")
+    wait_until(lambda: viewer.read_events("skipped"), "the report of the input gap")
+    viewer.terminate()
+    assert viewer.wait(10) == 0
+    restarted_viewer = deployment.start_viewer("--output", path, "--live-delay-ms", 10000)
+    restarted_viewer.wait_for_events("played")
+    assert sum_skipped_ms([restarted_viewer], [event["segment"] for event in viewer.read_events("skipped")]) == 0
+
+
 def test_restart_gap_has_its_own_segment_number_after_other_skips(deployment, long_sample_path):
     path, address = deployment.directory / "match.ts", allocate_address()
     deployment.start_seeders(3)
@@ -135,8 +171,7 @@ def test_restart_gap_has_its_own_segment_number_after_other_skips(deployment, lo
     viewer.send_signal(signal.SIGCONT)
     viewer.wait_for_events("played")
     segments = [event["segment"] for event in viewer.read_events("skipped")]
-    if segments != sorted(set(segments)):
-        pytest.fail(f"the skipped segment numbers do not increase: {segments}")
+    assert segments == sorted(set(segments))
 
 
 def test_events_are_not_written_into_the_recording(deployment):

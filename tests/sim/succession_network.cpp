@@ -108,6 +108,7 @@ class SuccessionNetwork {
                                               .signature_cache = &signature_cache_,
                                               .outlives_stream = plan.viewer_outlives_stream},
                                  hosts_.back());
+    static_cast<Viewer&>(*hosts_.back().node).set_recorded_commit(plan.recorded_commit);
   }
 
   SuccessionResult run_plan() {

@@ -243,7 +243,7 @@ TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
   for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
 }
 
-// Expected failure: a recorder that restarts with the servers has no commit to pass to them.
+// Expected failure: a viewer without a recording that restarts with the servers has no commit to pass to them.
 TEST(SuccessionTest, KnownIssueRestartOfAllServersAndViewersRepeatsAFile) {
   const Duration published_duration = sum_published_duration(
       simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
@@ -253,6 +253,22 @@ TEST(SuccessionTest, KnownIssueRestartOfAllServersAndViewersRepeatsAFile) {
                            .outage_end_time = 9s,
                            .viewer_start_time = 9s}));
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s), "published_duration");
+}
+
+TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) {
+  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
+                      .duration = 30s,
+                      .outage_start_time = 6500ms,
+                      .outage_end_time = 9s,
+                      .viewer_start_time = 9s};
+  const SuccessionResult new_audience = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(new_audience, 0), 12s);
+  plan.recorded_commit = new_audience.commits.at(2);
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(kFrameDuration * result.played_frames.at(0).frame.index, 3s) << result.log;
+  EXPECT_EQ(sum_played_duration(result, 0), 9s);
+  EXPECT_EQ(result.skipped_duration, 3s) << result.log;  // `watch` omits the recorded media from its events.
 }
 
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {

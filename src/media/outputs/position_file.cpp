@@ -1,24 +1,43 @@
 #include "media/outputs/position_file.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 
 #include <algorithm>
 #include <fstream>
 #include <sstream>
 
+#include "protocol/wire.h"
 #include "runtime/log.h"
 
 namespace braidcast {
 namespace {
 
-constexpr std::string_view kSignature = "braidcast-position-2";
+constexpr std::string_view kSignature = "braidcast-position-3";
 constexpr off_t kFingerprintedSize = 64 << 10;
 // A killed process has written whole pages.
 constexpr std::size_t kFingerprintedStartSize = 4096;
 // No record crosses a sector boundary, so a power loss leaves each one whole.
-constexpr std::size_t kRecordSize = 256;
+constexpr std::size_t kRecordSize = 512;
 // File systems commit the size of a file within about 30 s.
 constexpr std::size_t kRecordCount = 128;
+// Exceeds a reboot. A file that is published again later has a new audience, which needs its start.
+constexpr Duration kMaxResumeDelay = 10min;
+
+std::string format_commit(const std::optional<Commit>& commit) {
+  ByteArray<kCommitSize> buffer;
+  WireWriter writer(buffer);
+  if (commit) writer.write_commit(*commit);
+  return absl::Base64Escape(std::string(writer.get_written().begin(), writer.get_written().end()));
+}
+
+std::optional<Commit> parse_commit(const std::string& text) {
+  std::string bytes;
+  if (!absl::Base64Unescape(text, &bytes)) return std::nullopt;
+  WireReader reader(view_bytes(bytes));
+  const Commit commit = reader.read_commit();
+  return reader.is_complete() ? std::optional(commit) : std::nullopt;
+}
 
 struct StoredRecord {
   PositionFile::Record record;
@@ -39,6 +58,7 @@ std::optional<StoredRecord> parse_record(const std::string& text) {
   record.end.unix_time = unix_time_us * 1us;
   record.end.reports.skipped_duration = skipped_us * 1us;
   if (!stream || signature != kSignature || record.size < 0) return std::nullopt;
+  if (std::string commit_text; stream >> commit_text) record.end.commit = parse_commit(commit_text);
   return StoredRecord{record, fingerprint};
 }
 
@@ -48,6 +68,18 @@ bool RecordingEnd::has_passed(const PlayerSegment& other) const {
   const Duration reported_duration = position + reports.skipped_duration - other.position;
   const bool is_reported = reported_duration > 0s && other.duration - reported_duration < kMinGap;
   return other.timeline == timeline && (other.position < position || is_reported);
+}
+
+std::optional<Commit> RecordingEnd::find_resume_commit(Duration current_unix_time) const {
+  const bool is_unfinished = commit && !commit->flags.is_end_of_stream && !reports.has_stream_ended;
+  return is_unfinished && current_unix_time - unix_time < kMaxResumeDelay ? commit : std::nullopt;
+}
+
+Duration RecordingEnd::measure_unreported_part(SegmentNumber other_timeline, Duration start_position,
+                                               Duration duration) const {
+  const Duration overlap = position + reports.skipped_duration - start_position;
+  if (other_timeline != timeline || overlap <= 0s) return duration;
+  return duration - overlap < kMinGap ? 0s : duration - overlap;
 }
 
 Duration RecordingEnd::measure_gap(const Commit& next, Duration next_unix_time) const {
@@ -62,16 +94,21 @@ Duration RecordingEnd::measure_gap(const Commit& next, Duration next_unix_time) 
 }
 
 PositionFile::PositionFile(std::filesystem::path recording_path)
-    : recording_path_(std::move(recording_path)), recording_(open(recording_path_.c_str(), O_RDONLY | O_CLOEXEC)) {}
+    : recording_path_(std::move(recording_path)),
+      recording_(open(recording_path_.c_str(), O_RDONLY | O_CLOEXEC)),
+      record_sizes_(kRecordCount, -1) {}
 
-std::optional<PositionFile::Record> PositionFile::read_record() const {
+std::optional<PositionFile::Record> PositionFile::read_record() {
   if (!recording_.is_open()) return std::nullopt;
   std::vector<StoredRecord> records;
   std::ifstream stream(get_path());
   for (std::size_t index = 0; index < kRecordCount && stream; ++index) {
     std::string text(kRecordSize, ' ');
     stream.read(text.data(), kRecordSize);
-    if (const std::optional<StoredRecord> stored = parse_record(text)) records.push_back(*stored);
+    if (const std::optional<StoredRecord> stored = parse_record(text)) {
+      records.push_back(*stored);
+      record_sizes_[index] = stored->record.size;
+    }
   }
   std::ranges::sort(records, std::greater{}, [](const StoredRecord& stored) {
     return std::pair(stored.record.size, stored.record.end.unix_time);
@@ -89,8 +126,8 @@ void PositionFile::write_record(const Record& record, ByteView pending_media) {
                                  record.end.timeline, record.end.position / 1us, record.end.unix_time / 1us,
                                  record.end.reports.skipped_duration / 1us, record.end.reports.has_stream_ended,
                                  record.size, record.pending_size, compute_fingerprint(record.size, pending_media));
-  text = fmt::format("{:{}}\n", text, kRecordSize - 1);
-  const auto offset = static_cast<off_t>(record.end.segment % kRecordCount * kRecordSize);
+  text = fmt::format("{:{}}\n", text + ' ' + format_commit(record.end.commit), kRecordSize - 1);
+  const auto offset = static_cast<off_t>(assign_index(record.size) * kRecordSize);
   if (!file_.is_open()) {
     file_ = FileDescriptor(open(get_path().c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
   }
@@ -109,6 +146,15 @@ FileDescriptor PositionFile::open_for_reading() const {
 
 std::filesystem::path PositionFile::get_path() const {
   return recording_path_.parent_path() / ('.' + recording_path_.filename().string() + ".position");
+}
+
+std::size_t PositionFile::assign_index(off_t size) {
+  auto entry = std::ranges::find(record_sizes_, size);
+  if (entry == record_sizes_.end())
+    entry = std::ranges::find_if(record_sizes_, [&](off_t other) { return other > size; });
+  if (entry == record_sizes_.end()) entry = std::ranges::min_element(record_sizes_);
+  *entry = size;
+  return entry - record_sizes_.begin();
 }
 
 std::string PositionFile::compute_fingerprint(off_t size, ByteView pending_media) const {

@@ -64,6 +64,7 @@ int RecordingFile::write_segment(const PlayerSegment& segment) {
     return error;
   }
   end_ = {segment.number, segment.timeline, segment.position + segment.duration, read_unix_time() + segment.duration};
+  end_->commit = segment.commit;
   position_file_.write_record({*end_, new_size});
   return 0;
 }

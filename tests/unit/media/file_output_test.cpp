@@ -245,8 +245,24 @@ TEST_F(FileOutputTest, SavesOnlyTheReportsThatFollowTheLastSegment) {
   output->add_reports(9, {.has_stream_ended = true});
   EXPECT_EQ(finish_output(), "");
   output.reset();
-  open_output_target(file.path, "")->save_reports({.skipped_duration = 4s});  // A run that records nothing.
-  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{6s, true}));
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{2s, true}));
+  open_output_target(file.path, "")->save_reports({.skipped_duration = 4s});  // A run that skips the next stream.
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{6s, false}));
+}
+
+TEST_F(FileOutputTest, SavesTheCommitFromWhichARecentUnfinishedStreamContinues) {
+  const TemporaryPath file;
+  open_output(file.path);
+  PlayerSegment segment = make_numbered_segment(7);
+  segment.commit = {.descriptor = {.segment = 7, .epoch = 1, .timeline = 1}, .history = {.input_origin = 1s}};
+  EXPECT_TRUE(output->write_segment(segment));
+  EXPECT_EQ(finish_output(), "");
+  output.reset();
+  RecordingEnd end = open_output_target(file.path, "")->get_initial_end();
+  EXPECT_EQ(end.find_resume_commit(end.unix_time + 9min), segment.commit);
+  EXPECT_EQ(end.find_resume_commit(end.unix_time + 11min), std::nullopt);
+  end.reports.has_stream_ended = true;
+  EXPECT_EQ(end.find_resume_commit(end.unix_time), std::nullopt);
 }
 
 TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
@@ -274,6 +290,14 @@ TEST(RecordingEndTest, KnownIssueMeasuresAGapBeforeAFileThatStartsOver) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, RecordingEnd::kMinGap), "gap");
 }
 
+// Expected failure: the recorded stream had 8 s more and the next one 2 s, but `next` has only the latter's length.
+TEST(RecordingEndTest, KnownIssueGapOverTwoStreamEndsIncludesTheIdleTime) {
+  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
+  const Commit next{.descriptor = {.timeline = 900}, .history = {.ended_timeline = 500, .ended_position = 2s}};
+  const Duration gap = end.measure_gap(next, 125s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gap, 10s), "gap");
+}
+
 TEST(RecordingEndTest, PassesTheSegmentsThatItsSkipsCoverInFull) {
   const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .reports = {2500ms}};
   EXPECT_TRUE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 11s}));
@@ -296,6 +320,24 @@ TEST(RecordingFileTest, ContinuesAfterTheLastWholeSegmentThatAPowerLossLeft) {
     target.reset();
     EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().segment, 310);
   }
+}
+
+TEST(RecordingFileTest, KeepsRecentPositionsAcrossAJumpInSegmentNumbers) {
+  const TemporaryPath file;
+  for (const int number : {1, 2, 129, 130})
+    open_output_target(file.path, "")->write_segment(make_numbered_segment(number, 4));
+  std::filesystem::resize_file(file.path, kTsPacketSize * 4 * 2);
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().segment, 2);
+}
+
+TEST(RecordingFileTest, SkipAfterTheEndOfAStreamBeginsTheNextOne) {
+  const TemporaryPath file;
+  auto target = open_output_target(file.path, "");
+  target->write_segment(make_numbered_segment(1, 4));
+  target->save_reports({.has_stream_ended = true});
+  target->save_reports({.skipped_duration = 1s});
+  target.reset();
+  EXPECT_FALSE(open_output_target(file.path, "")->get_initial_end().reports.has_stream_ended);
 }
 
 // The process is killed by SIGXFSZ after `max_size` bytes.
