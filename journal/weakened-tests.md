@@ -106,7 +106,8 @@ A further model judged these by reading. All that are not listed were as strict 
 
 | what had changed | verdict |
 | --- | --- |
-| `CongestedSeederTest` runs seeds 6, 9 and 10, and `RestartOnASharedCore` starts at seed 9. | Laxer, and not yet restored: the earlier seeds no longer run. |
-| `RestartOfAHalfIsolatedPool` permits any number of `replication` violations. | Laxer, and not yet restored. |
+| `CongestedSeederTest` runs seeds 6, 9 and 10, and `RestartOnASharedCore` starts at seed 9. | Restored: seeds 1 to 10, and seeds 1 to 8 as an ordinary case. All pass. |
+| `RestartOfAHalfIsolatedPool` permits any number of `replication` violations. | Bounded at 3, and `recovery` in the other case at 120. Seeds 1 to 10 have up to 2 and 90. |
 | `EachWrongVerdictQuadruplesTheTimeUntilTheNext` uses lossy bursts, and `PoolSurveyTest` bounds the rate instead of fixing it. | Laxer, each after a deliberate change of the product. |
-| `SkipsEndAfterASlowdownBehindAShaper` is new. | It also passes without its fix, which only real processes have shown. |
+| `SkipsEndAfterASlowdownBehindAShaper` is new. | It also passed without its fix. It now checks the report, and counts skips from 8 s after the recovery instead of 12. |
+| The unit tests of the rate in `status`, of the recorder's gap and of "Poor connection" are new. | They have not been run without their fixes. |
