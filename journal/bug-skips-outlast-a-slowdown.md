@@ -14,6 +14,7 @@ against 1,302. The TCP shares there and in `shared_policer` change by at most 0.
 
 **What failed** (simulated). Without a backoff, the share beside 32 flows under CoDel and jitter rose from 1.5 to 2.6. Probes between trains gained nothing clear.
 
-**Limits.** Behind a shaper, a few simulated viewers still skip 10 to 20 s after the recovery. Jitter in the downlink alone is not allowed for.
+**Limits.** Behind a shaper, a few simulated viewers still skip over 8 s after the recovery
+(`KnownIssueFewViewersBehindAShaperSkipLongAfterASlowdown`). Jitter in the downlink alone is not allowed for.
 
 **Tests.** `LinkChangeTest.SkipsEndAfterASlowdown*` and `LinkRecoveryDetectorTest`.

@@ -12,4 +12,5 @@ the timeline starts at its last segment. Viewers that outlive a stream are uncha
 **Limit.** A viewer that is first refused within about 1 s of the end still waits for the next stream, like one that starts after
 the end. The first Welcome alone may come from a seeder that has missed the end.
 
-**Test.** `FullPoolTest.WaitingViewerFinishesAtTheEndOfTheStream`, which was an expected failure before.
+**Test.** `FullPoolTest.WaitingViewerFinishesAtTheEndOfTheStream`, which was an expected failure before. That of the limit is
+`KnownIssueViewerThatIsRefusedJustBeforeTheEndDoesNotFinish`.

@@ -59,6 +59,15 @@ TEST_F(LoadCountTest, PauseWithinATimelineCounts) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
+// Expected failure: with a keyframe in every tenth segment, this viewer could not start earlier.
+TEST_F(LoadCountTest, KnownIssueWaitForADistantKeyframeCountsAsSkips) {
+  add_contents(kFirstNumber, 10, kSegmentCount);
+  get_viewer().join_time = 5s;
+  get_viewer().first_play_time = 13'800ms;
+  get_viewer().played_runs[0].count = kSegmentCount - 10;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_records().total.skipped_segments, 0), "skipped_segments");
+}
+
 TEST_F(LoadCountTest, MediaBeforeTheFirstKeyframeDoesNotCount) {
   add_contents(kFirstNumber, 1, kSegmentCount);
   get_viewer().join_time = -10s;
