@@ -38,6 +38,14 @@ digits that all lines share (`backup_with_short_interrupted_line_is_refused`). A
 file to which one new line was appended, which has the same form. A server now ends its next write with the incomplete line's
 repair marker, whichever revocation follows that line. Files that 0.2.0 completed have none, and still need the override.
 
+An independent test of the operator's tools found two faults of that marker:
+
+- A server that was idle after its restart never wrote it, because only the pass that read the file knew the incomplete lines. They
+  are now kept until a write (`AcceptsTheFileOfAnotherServerThatWasIdleAfterItsInterruptedWrite`).
+- A running server also marked the cut of a restored backup whose revocations it lacked. A second server in that directory then
+  recorded the cut as repaired, and the next start accepted 3 of 11 revocations. A server now writes no marker while the file or its
+  checkpoint shows revocations that it does not know (`MarksNoRepairOfATruncatedFileWhoseRevocationsItLacks`).
+
 **No fix exists** for a file that version 0.2.0 created and that has no checkpoint. Cut within a line, it has exactly the
 bytes that an interrupted write of that version leaves, and those files must open
 (`KnownIssueTruncatedFileWithoutACheckpointPassesAsComplete`). The same holds beside a checkpoint that is older than the

@@ -214,8 +214,8 @@ bool RevocationFile::complete_file() {
   if (durable_count_ == entries_.size()) return true;
   absl::flat_hash_set<std::size_t> line_hashes;
   std::vector<std::string> repair_markers;
-  std::vector<IncompleteLine> incomplete_lines;
   if (durable_count_ == 0) {
+    std::vector<IncompleteLine> incomplete_lines;
     const bool has_grown = version.inode == durable_version_.inode && version.size > durable_version_.size;
     absl::flat_hash_set<std::size_t> unknown_hashes;
     std::ptrdiff_t inner_marker_count = 0;
@@ -240,9 +240,15 @@ bool RevocationFile::complete_file() {
       }
     });
     for (const Entry& entry : entries_) unknown_hashes.erase(entry.line_hash);
-    // Zeros inside a file with other revocations may have replaced further ones.
-    if (!unknown_hashes.empty())
+    // Zeros or a cut in a file with other revocations may have removed further ones.
+    if (!unknown_hashes.empty()) {
       repair_markers.erase(repair_markers.begin(), repair_markers.begin() + inner_marker_count);
+      incomplete_lines.clear();
+    }
+    pending_markers_.clear();
+    for (const IncompleteLine& line : incomplete_lines) {
+      if (!line.is_rewritten && !line.marker.empty()) pending_markers_.insert(line.marker);
+    }
   }
   const std::span pending_entries = std::span(entries_).subspan(durable_count_);
   std::string text;
@@ -259,9 +265,9 @@ bool RevocationFile::complete_file() {
   for (const std::string& marker : repair_markers) {
     if (!line_hashes.contains(std::hash<std::string>{}(marker))) text.insert(0, '\n' + marker + '\n');
   }
-  // These go last, so they show any server that the file has all that its writer knew.
-  for (const IncompleteLine& line : incomplete_lines) {
-    if (!text.empty() && !line.is_rewritten && apply_marker(line.marker, incomplete_lines)) text += line.marker + '\n';
+  // These go last, so they show any server that the file has all that was saved in it.
+  if (!text.empty() && !pending_markers_.empty() && entries_.size() >= read_checkpoint(path_).revocation_count) {
+    for (const std::string& marker : std::exchange(pending_markers_, {})) text += marker + '\n';
   }
 
   create_directories(path_.parent_path());

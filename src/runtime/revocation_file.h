@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <filesystem>
 #include <map>
+#include <set>
 #include <thread>
 
 #include "serve/revocation_log.h"
@@ -51,13 +52,14 @@ class RevocationFile final : public RevocationStorage {
   std::vector<RevocationPointer> new_revocations_;
   std::uint64_t requested_sync_ = 0;
 
-  // Only `thread_` uses the next five.
+  // Only `thread_` uses the next six.
   std::vector<Entry> entries_;
   std::size_t durable_count_ = 0;  // The first entries, which are in `durable_version_`.
   FileVersion durable_version_;
   // By the size of each incomplete line. If it was already rewritten when first read, the revocations up to its
   // rewrite.
   std::map<std::size_t, std::size_t> max_required_counts_;
+  std::set<std::string> pending_markers_;          // Of incomplete lines, for the next write.
   std::optional<FileVersion> unverified_version_;  // It was synced with all entries, but not yet read back.
   std::jthread thread_;
 };

@@ -295,6 +295,36 @@ TEST_F(SavedRevocationFileTest, AcceptsTheFileOfAnotherServerWithAnInterruptedWr
   }
 }
 
+TEST_F(SavedRevocationFileTest, AcceptsTheFileOfAnotherServerThatWasIdleAfterItsInterruptedWrite) {
+  const std::filesystem::path source_path = directory_ / "source" / path_.filename();
+  create_directory(source_path.parent_path());
+  std::ofstream(source_path) << format_line(1) + '\n' + format_line(3).substr(0, 100);
+  {
+    RevocationFile source(source_path.parent_path(), key_);
+    EXPECT_EQ(source.load_revocations().size(), 1);
+    wait_for_sync(source);
+    save_token(source, 2);
+  }
+  copy_file(source_path, path_, std::filesystem::copy_options::overwrite_existing);
+  EXPECT_THAT(load_token_ids(), testing::ElementsAre(1, 2));
+}
+
+// The marker would make a server accept the file before the writer has updated the checkpoint.
+TEST_F(SavedRevocationFileTest, MarksNoRepairOfATruncatedFileWhoseRevocationsItLacks) {
+  // The first has no whole line, so only the checkpoint shows the cut. The second is copied before its checkpoint.
+  for (const auto& [size, count_while_running] : {std::pair{100, 3}, std::pair{500, 0}}) {
+    SCOPED_TRACE(size);
+    write_file(text_.substr(0, size));
+    std::ofstream(get_checkpoint_path(path_)) << count_while_running << '\n';
+    {
+      RevocationFile file(directory_, key_);
+      save_token(file, 4);
+    }
+    std::ofstream(get_checkpoint_path(path_)) << "3\n";
+    EXPECT_THROW(std::ignore = load_token_ids(), UserError);
+  }
+}
+
 // A copy of the state directory to a full volume leaves both.
 TEST_F(RevocationFileTest, RefusesATruncatedFileWithAnEmptyCheckpoint) {
   {
