@@ -11,14 +11,36 @@ constexpr MediaTime kPositionTolerance = 2ms;  // Above the rounding of position
 
 RecordTime round_to_record_time(MediaTime time) { return std::chrono::round<RecordTime>(time); }
 
-// `deadline` is that of the first byte of `media`.
-void append_unplayed_segments(const MediaRange& media, RecordTime deadline, std::vector<StreamSegment>& segments) {
+// The media in which commits show that no player can start, at the offsets of `played_segments`.
+MediaCoverage find_media_without_keyframe(const RunRecords& records,
+                                          const std::vector<StreamSegment>& played_segments) {
+  std::map<std::uint64_t, MediaTime> timeline_offsets;
+  for (const PlayedContentRecord& content : records.contents) {
+    if (!content.media || content.media->is_empty()) continue;
+    const auto played = std::ranges::lower_bound(played_segments, content.segment, {}, &StreamSegment::segment);
+    timeline_offsets.try_emplace(content.media->encoder, played->media.start_time - content.media->start_time);
+  }
+  std::vector<MediaRange> ranges;
+  for (const auto& [segment, media] : records.announced_media) {
+    const auto offset = timeline_offsets.find(media.encoder);
+    if (offset == timeline_offsets.end()) continue;
+    const MediaTime keyframe_duration = media.is_keyframe ? kPositionTolerance : 0ns;
+    ranges.push_back({media.start_time + keyframe_duration + offset->second, media.end_time + offset->second});
+  }
+  return MediaCoverage(std::move(ranges));
+}
+
+// `deadline` is that of the first byte of `media`. Each segment is taken to have a keyframe unless `without_keyframe`
+// covers it.
+void append_unplayed_segments(const MediaRange& media, RecordTime deadline, const MediaCoverage& without_keyframe,
+                              std::vector<StreamSegment>& segments) {
   if (media.is_empty()) return;
   const MediaTime duration = media.get_duration();
   const std::int64_t count = std::max<std::int64_t>(std::chrono::round<std::chrono::seconds>(duration).count(), 1);
   for (std::int64_t index = 0; index < count; ++index) {
     StreamSegment& segment = segments.emplace_back();
     segment.media = {media.start_time + duration / count * index, media.start_time + duration / count * (index + 1)};
+    segment.media.is_keyframe = !without_keyframe.find_first_gap(segment.media).is_empty();
     segment.deadline = deadline + round_to_record_time(duration / count * index);
   }
 }
@@ -92,6 +114,7 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
   std::vector<StreamSegment> ordered_segments = played_segments;
   std::erase_if(ordered_segments, [](const StreamSegment& segment) { return segment.media.is_empty(); });
   std::ranges::stable_sort(ordered_segments, {}, [](const StreamSegment& segment) { return segment.media.start_time; });
+  const MediaCoverage without_keyframe = find_media_without_keyframe(records, played_segments);
   std::vector<StreamSegment> segments;
   MediaTime end_time{};  // Of `segments`. It starts at the media that was due when the run began.
   RecordTime end_deadline{};
@@ -102,7 +125,8 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
   for (StreamSegment& segment : ordered_segments) {
     if (segment.media.end_time <= end_time) continue;
     const MediaRange gap{end_time, segment.media.start_time};
-    append_unplayed_segments(gap, segment.deadline - round_to_record_time(gap.get_duration()), segments);
+    append_unplayed_segments(gap, segment.deadline - round_to_record_time(gap.get_duration()), without_keyframe,
+                             segments);
     end_deadline = segment.deadline + round_to_record_time(segment.media.get_duration());
     segment.media.start_time = std::max(segment.media.start_time, end_time);
     end_time = segment.media.end_time;
@@ -112,7 +136,7 @@ std::vector<StreamSegment> infer_source_segments(const RunRecords& records,
     const RecordTime run_end_time =
         std::ranges::max_element(records.viewers, {}, &ViewerRecord::planned_end_time)->planned_end_time;
     const auto duration = std::chrono::ceil<std::chrono::seconds>(run_end_time - kMaxIngestJitter - end_deadline);
-    append_unplayed_segments({end_time, end_time + duration}, end_deadline, segments);
+    append_unplayed_segments({end_time, end_time + duration}, end_deadline, without_keyframe, segments);
   }
   return segments;
 }

@@ -18,7 +18,19 @@ bool has_equal_packets(const PartPointer& left, const PartPointer& right) {
          std::memcmp(left_packets.data(), right_packets.data(), left_packets.size()) == 0;
 }
 
+MediaRange make_media_range(const Commit& commit) {
+  return {commit.descriptor.position, commit.get_end_position(), commit.descriptor.timeline,
+          commit.flags.starts_with_keyframe};
+}
+
 }  // namespace
+
+void RecordCollector::record_commit(const Commit& commit) {
+  // An unverified commit can have any position, which must not overflow MediaTime.
+  constexpr Duration kMaxPosition = std::chrono::years{100};
+  if (commit.descriptor.position < 0s || commit.descriptor.position > kMaxPosition) return;
+  records_.add_announced_media(commit.descriptor.segment, make_media_range(commit));
+}
 
 Bytes RecordCollector::decrypt_media(const Segment& segment) const {
   Bytes media;
@@ -32,11 +44,7 @@ Bytes RecordCollector::decrypt_media(const Segment& segment) const {
 
 std::optional<MediaRange> RecordCollector::locate_content(const Commit& commit, ByteView media) const {
   if (media.empty()) return MediaRange{};
-  if (config_.source.get_segment_count() == 0) {
-    const SegmentDescriptor& descriptor = commit.descriptor;
-    return MediaRange{descriptor.position, descriptor.position + commit.duration, descriptor.timeline,
-                      commit.flags.starts_with_keyframe};
-  }
+  if (config_.source.get_segment_count() == 0) return make_media_range(commit);
   const std::optional<SourcePosition> position = config_.source.locate_media(media);
   if (!position) return std::nullopt;
   return config_.source.compute_range(*position, std::ssize(media));

@@ -21,6 +21,9 @@ class RecordCollector {
   // recently. The reference is valid until the next call.
   PlayedContentRecord& identify_content(const Segment& segment);
 
+  // Adds to RunRecords::announced_media.
+  void record_commit(const Commit& commit);
+
   // Ciphertext that cannot be decrypted gives one byte, which is no media of the source.
   [[nodiscard]] Bytes decrypt_media(const Segment& segment) const;
 

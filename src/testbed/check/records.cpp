@@ -52,6 +52,12 @@ void RunRecords::add_records(RunRecords other) {
       totals.active_sender_counts[senders] += count;
   }
   violations.add_log(other.violations);
+  for (const auto& [segment, media] : other.announced_media) add_announced_media(segment, media);
+}
+
+// The commits are not verified, so one with a keyframe replaces a copy without.
+void RunRecords::add_announced_media(SegmentNumber segment, const MediaRange& media) {
+  if (media.is_keyframe || !announced_media.contains(segment)) announced_media[segment] = media;
 }
 
 }  // namespace braidcast

@@ -225,8 +225,11 @@ struct RunRecords {
   std::vector<PlayedContentRecord> contents;
   std::map<int, GroupTotals> group_totals;
   ViolationLog violations;  // Those that a recorder can decide alone.
+  // Only without servers' records: the media of the commits that viewers received before their first play.
+  std::map<SegmentNumber, MediaRange> announced_media;
 
   void add_records(RunRecords other);
+  void add_announced_media(SegmentNumber segment, const MediaRange& media);
 };
 
 }  // namespace braidcast

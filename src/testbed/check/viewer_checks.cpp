@@ -105,6 +105,18 @@ bool has_played_segment(const ViewerRecord& viewer, SegmentNumber segment) {
   return next_run != viewer.played_runs.begin() && segment - std::prev(next_run)->first < std::prev(next_run)->count;
 }
 
+// The first segment that counts for a viewer which played none before `start_index`. The wait for the first keyframe
+// after kStartupAllowance does not count, unless the viewer misses that keyframe or reports a skip before it.
+std::size_t find_begin_index(const RunTimeline& timeline, const ViewerRecord& viewer, std::size_t start_index) {
+  const std::size_t due_index =
+      std::min(timeline.find_first_deadline_after(viewer.join_time + kStartupAllowance), start_index);
+  const auto unplayed_segments = std::span(timeline.get_segments()).subspan(due_index, start_index - due_index);
+  const bool has_missed_keyframe =
+      std::ranges::any_of(unplayed_segments, &MediaRange::is_keyframe, &StreamSegment::media);
+  const bool has_reported_skip = !viewer.skips.empty() && viewer.skips.front().previous_played_segment == 0;
+  return has_missed_keyframe || has_reported_skip ? due_index : start_index;
+}
+
 }  // namespace
 
 ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer, const ViewerMedia& media) {
@@ -115,8 +127,6 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
   };
   const std::size_t first_played_index =
       count_segments([&](const MediaRange& range) { return range.start_time < extent.start_time; });
-  const std::size_t begin_index =
-      std::min(timeline.find_first_deadline_after(viewer.join_time + kStartupAllowance), first_played_index);
   std::size_t end_index =
       std::max(timeline.find_first_deadline_after(viewer.planned_end_time),
                count_segments([&](const MediaRange& range) { return range.end_time <= extent.end_time; }));
@@ -129,6 +139,7 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
     end_index = std::max(end_index, segment->source_index + 1);
   }
 
+  const std::size_t begin_index = find_begin_index(timeline, viewer, std::min(first_played_index, end_index));
   ViewerOutcome outcome;
   for (std::size_t index = begin_index; index < end_index; ++index) {
     ++outcome.segment_count;

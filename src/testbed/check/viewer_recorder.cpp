@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/messages.h"
 #include "testbed/check/wire_observer.h"
 
 namespace braidcast {
@@ -31,6 +32,14 @@ void add_trace_packet(std::vector<TraceSample>& trace, RecordTime time, const En
   trace.push_back({start_time, sender, 1});
 }
 
+void record_commit(ByteView payload, RecordCollector& collector) {
+  if (const auto status = decode_message<Status>(payload); status && status->commit) {
+    collector.record_commit(*status->commit);
+  } else if (const auto welcome = decode_message<Welcome>(payload); welcome && welcome->newest_commit) {
+    collector.record_commit(*welcome->newest_commit);
+  }
+}
+
 }  // namespace
 
 ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& profile, TrueTime join_time)
@@ -43,7 +52,10 @@ ViewerRecorder::ViewerRecorder(RecordCollector& collector, const ViewerProfile& 
 void ViewerRecorder::record_received(TrueTime time, const Datagram& datagram) {
   received_bytes_ += static_cast<std::int64_t>(datagram.payload.size()) + datagram.source.get_header_size().bytes;
   if (is_media_packet(datagram.payload)) return record_media(to_record_time(time), datagram.source);
-  if (!collector_.get_config().observes_servers) record_clock(time, datagram.payload);
+  if (!collector_.get_config().observes_servers) {
+    record_clock(time, datagram.payload);
+    if (record_.played_runs.empty()) record_commit(datagram.payload, collector_);
+  }
   if (const SegmentNumber segment = observe_edge_segment(datagram.payload)) {
     record_existence(to_record_time(time), segment);
   }

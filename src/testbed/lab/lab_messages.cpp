@@ -50,6 +50,13 @@ namespace braidcast {
     archive(__VA_ARGS__);                                                                                           \
   }
 
+// Omits `announced_media`, which is empty in a lab run.
+template <typename Archive>
+void serialize(Archive& archive, RunRecords& value) {  // NOLINT(readability-identifier-naming)
+  auto& [publishers, seeders, viewers, faults, contents, group_totals, violations, announced_media] = value;
+  archive(publishers, seeders, viewers, faults, contents, group_totals, violations);
+}
+
 BRAIDCAST_SERIALIZE(DataRate, bytes_per_second)
 BRAIDCAST_SERIALIZE(Endpoint, address, port)
 BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
@@ -76,7 +83,6 @@ BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_
                     late_play_count, previous_epoch_last_segment, estimated_deadline, media, is_end_of_stream)
 BRAIDCAST_SERIALIZE(FaultRecord, start_time, end_time, role, index, effect, link_rate, loss, process_state,
                     corrupt_ratio, rtt, site_index)
-BRAIDCAST_SERIALIZE(RunRecords, publishers, seeders, viewers, faults, contents, group_totals, violations)
 BRAIDCAST_SERIALIZE(TimeInterval, start_time, end_time)
 BRAIDCAST_SERIALIZE(ScenarioOverrides, seed, scale, duration_s, policy)
 BRAIDCAST_SERIALIZE(LinkProfile, uplink, downlink, queue_limit, downlink_queue_type, loss_ratio, loss_burst_packets,

@@ -59,13 +59,59 @@ TEST_F(LoadCountTest, PauseWithinATimelineCounts) {
   EXPECT_EQ(report.total.skipped_segments, 0);
 }
 
-// Expected failure: with a keyframe in every tenth segment, this viewer could not start earlier.
-TEST_F(LoadCountTest, KnownIssueWaitForADistantKeyframeCountsAsSkips) {
-  add_contents(kFirstNumber, 10, kSegmentCount);
-  get_viewer().join_time = 5s;
-  get_viewer().first_play_time = 13'800ms;
-  get_viewer().played_runs[0].count = kSegmentCount - 10;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(check_records().total.skipped_segments, 0), "skipped_segments");
+// Every tenth segment has a keyframe. The viewer joins at 2 s, so segment 4 is the first that is due over 5 s later.
+class KeyframeWaitTest : public LoadCountTest {
+ protected:
+  KeyframeWaitTest() {
+    get_viewer().join_time = 2s;
+    for (int index = 0; index < kSegmentCount; ++index)
+      records.add_announced_media(kFirstNumber + index, {index * 1s, index * 1s + 1s, 0, index % 10 == 0});
+  }
+
+  void start_playback(int index) {
+    add_contents(kFirstNumber, index, kSegmentCount);
+    for (PlayedContentRecord& content : records.contents)
+      content.media.value().is_keyframe = content.media.value().start_time % 10s == 0s;
+    get_viewer().first_play_time = index * 1s + 3800ms;
+    get_viewer().played_runs[0].count = kSegmentCount - index;
+  }
+};
+
+TEST_F(KeyframeWaitTest, WaitForTheFirstKeyframeDoesNotCount) {
+  start_playback(10);
+  EXPECT_EQ(check_records().total.skipped_segments, 0);
+  EXPECT_EQ(check_records().total.viewer_segments, kSegmentCount - 10);
+}
+
+TEST_F(KeyframeWaitTest, WholeWaitCountsIfTheViewerMissesAKeyframe) {
+  start_playback(20);
+  EXPECT_EQ(check_records().total.skipped_segments, 16);
+}
+
+TEST_F(KeyframeWaitTest, WaitCountsIfTheCommitOfASegmentIsUnknown) {
+  start_playback(10);
+  records.announced_media.erase(kFirstNumber + 7);
+  EXPECT_EQ(check_records().total.skipped_segments, 6);
+}
+
+TEST_F(KeyframeWaitTest, WaitCountsAfterASkipReport) {
+  start_playback(10);
+  get_viewer().skips.push_back({kFirstNumber - 1, 13s, SkipReason::kLate, 10s});
+  EXPECT_EQ(check_records().total.skipped_segments, 6);
+}
+
+TEST_F(KeyframeWaitTest, FalseCommitDoesNotHideAKeyframe) {
+  start_playback(20);
+  records.add_announced_media(kFirstNumber + 10, {10s, 11s, 0, false});
+  EXPECT_EQ(check_records().total.skipped_segments, 16);
+}
+
+TEST_F(KeyframeWaitTest, ViewerThatEndsBeforeTheFirstKeyframeIsNotUnstarted) {
+  start_playback(10);
+  records.viewers.push_back({.profile = {.index = 1}, .join_time = 12s, .end_time = 23s, .planned_end_time = 23s});
+  EXPECT_EQ(check_records().total.unstarted_viewers, 0);
+  records.viewers.back().end_time = records.viewers.back().planned_end_time = 24s;
+  EXPECT_EQ(check_records().total.unstarted_viewers, 1);
 }
 
 TEST_F(LoadCountTest, MediaBeforeTheFirstKeyframeDoesNotCount) {

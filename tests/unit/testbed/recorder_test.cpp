@@ -71,6 +71,20 @@ TEST_F(RecorderTest, DecoderAgreesWithTheProtocolOnRandomMessages) {
   }
 }
 
+TEST_F(RecorderTest, RecordsTheCommitsOfAViewerThatHasNotPlayedInALoadRun) {
+  RecordCollector load_collector{{.observes_servers = false}};
+  ViewerRecorder recorder{load_collector, {}, 0s};
+  Status status;
+  status.commit = Commit{.descriptor = {.segment = 8, .position = 2s}, .duration = 1s};
+  const Welcome welcome{.newest_commit = Commit{.descriptor = {.segment = 7}, .flags = {.starts_with_keyframe = true}}};
+  recorder.record_received(0s, {kSeeder, encode_message(welcome, {}, buffer)});
+  recorder.record_received(1s, {kSeeder, encode_message(status, {}, buffer)});
+  const auto& announced_media = load_collector.get_records().announced_media;
+  EXPECT_TRUE(announced_media.at(7).is_keyframe);
+  EXPECT_FALSE(announced_media.at(8).is_keyframe);
+  EXPECT_EQ(announced_media.at(8).end_time, 3s);
+}
+
 TEST_F(RecorderTest, RepeatedAndCanceledJobsDoNotCount) {
   send_job(0s, 65535, 50);
   send_job(100ms, 65535, 50);
