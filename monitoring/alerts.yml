@@ -156,7 +156,8 @@ groups:
         annotations:
           summary: "Seeder {{ $labels.instance }} has committed over 85% of its capacity or uses over 80% of its CPU"
       # Viewers that have left report nothing, so the seeder's own probes then show whether the loss continues.
-      # If they do not see it, the last report holds for a minute, in which the viewers of a small pool retry.
+      # If they do not see it, the last report holds for a minute, in which the viewers of a small pool retry,
+      # and at least until the second sample without loss. Viewers that have just returned extend it.
       - alert: BraidcastSeederLinkLossy
         expr: >-
           (avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
@@ -164,7 +165,10 @@ groups:
           or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
           and braidcast_seeder_probe_loss == 1
           and instance:braidcast_persistent_connections:count < 0.1 * instance:braidcast_expected_connections:count
-          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
+          or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
+              or braidcast_seeder_reported_excess_loss_ratio
+                 - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02
+              or braidcast_seeder_viewer_connections > 0)
           and instance:braidcast_persistent_connections:count == 0
           and on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
         for: 15s

@@ -49,7 +49,7 @@ def make_lossy_seeder_series(count_connections, has_probe_loss=False):
 
 
 @pytest.mark.parametrize("has_probe_loss", [False, True])
-@pytest.mark.parametrize("interval_s, first_time_s", [(5, 180), (15, 190), (60, 205)])
+@pytest.mark.parametrize("interval_s, first_time_s", [(5, 180), (15, 190), (60, 135)])
 @pytest.mark.parametrize("retrying_viewer_count", [0, 2, 20])
 def test_an_alert_keeps_firing_while_viewers_retry_a_lossy_seeder(tmp_path, retrying_viewer_count, interval_s,
                                                                   first_time_s, has_probe_loss):
@@ -76,6 +76,18 @@ def test_a_seeder_stays_lossy_until_the_viewers_that_left_it_retry(tmp_path):
     series = make_lossy_seeder_series(lambda time_s: 20 * (time_s >= 200))
     check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"',
                        {time_s: time_s < 215 for time_s in range(140, 300, 5)})
+
+
+def test_an_alert_keeps_firing_after_viewers_left_a_lossy_seeder_at_the_longest_scrape_interval(tmp_path):
+    series = make_lossy_seeder_series(lambda _: 0)
+    check_alert_states(tmp_path, series, 120, 'instance="lossy"', dict.fromkeys(range(135, 600, 5), True))
+
+
+@pytest.mark.parametrize("interval_s", [60, 120])
+def test_one_sample_without_viewers_does_not_make_a_lossy_seeder_unreachable(tmp_path, interval_s):
+    series = make_lossy_seeder_series(lambda time_s: 20 * (time_s > 120 + interval_s))
+    states = dict.fromkeys(range(120, 500, 5), False)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
 
 
 @pytest.mark.xfail(reason="no metric shows the repair until a viewer returns", strict=True, raises=AssertionError)
