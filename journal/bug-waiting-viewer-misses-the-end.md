@@ -9,8 +9,8 @@ By the time the others had left, the last segment was past its deadline, so the 
 **Fix.** `MissedEndDetector` records a stream that was open while the viewer had no sender for over 1 s. When that stream ends,
 the timeline starts at its last segment. Viewers that outlive a stream are unchanged.
 
-**Limit.** A viewer that is first refused within about 1 s of the end still waits for the next stream, like one that starts after
-the end. The first Welcome alone may come from a seeder that has missed the end.
+**A shorter wait.** That left out a viewer that was first refused within about 1 s of the end, because the first Welcome alone may come from
+a seeder that has missed the end. The detector now also compares that Welcome's clock reading with the signed time of the end.
 
-**Test.** `FullPoolTest.WaitingViewerFinishesAtTheEndOfTheStream`, which was an expected failure before. That of the limit is
-`KnownIssueViewerThatIsRefusedJustBeforeTheEndDoesNotFinish`.
+**Tests.** `FullPoolTest.WaitingViewerFinishesAtTheEndOfTheStream` and `ViewerThatIsRefusedJustBeforeTheEndFinishes`, which were
+expected failures before, and `MissedEndDetectorTest`.

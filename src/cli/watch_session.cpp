@@ -132,8 +132,18 @@ void WatchSession::finish_playback() {
   // A viewer that is only stopped must not tell HLS players that nothing follows.
   if (!is_shutting_down_) end_stream();
   if (!file_output_) return process_.finish_run();
-  if (!is_shutting_down_) shutdown_timer_.set_deadline(read_clock() + kOutputEndTimeout);
+  if (!is_shutting_down_) {
+    shutdown_timer_.set_deadline(read_clock() + kOutputEndTimeout);
+    viewer_error_ = describe_missed_stream();
+  }
   file_output_->close_stream();  // Its completion ends the run.
+}
+
+std::string WatchSession::describe_missed_stream() {
+  if (has_released_media_ || file_output_->get_initial_end().timeline == get_statistics().reached_end.timeline)
+    return "";
+  return std::string("the stream ended before any of it was played") +
+         (was_refused_ ? ": the seeders had no capacity for this viewer" : "");
 }
 
 void WatchSession::finish_output(const std::string& error) {
@@ -167,6 +177,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
                               commit.descriptor.ingest_time,
                               commit};
   status_tracker_.record_play(read_clock());
+  has_released_media_ |= !media->empty();
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
   const bool is_served = !http_output_ || http_output_->write_segment(segment);
   if (file_output_ && file_output_->get_initial_end().has_passed(segment)) {
@@ -263,6 +274,7 @@ void WatchSession::update_status() {
     return finish_output("");
   }
   const ViewerStatistics statistics = get_statistics();
+  was_refused_ |= statistics.is_waiting;
   if (reported_end_) report_missed_end(now, statistics);
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);

@@ -40,6 +40,8 @@ class WatchSession {
   void handle_event(const Event& event);
   void end_stream();
   void finish_playback();
+  // The error at the end of a stream of which neither this run nor an earlier one has recorded anything, or "".
+  [[nodiscard]] std::string describe_missed_stream();
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
@@ -53,6 +55,8 @@ class WatchSession {
 
   ViewerConfig viewer_config_;
   bool is_shutting_down_ = false;
+  bool has_released_media_ = false;
+  bool was_refused_ = false;
   bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
   std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.

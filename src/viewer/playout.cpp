@@ -56,6 +56,11 @@ Duration compute_burst_lead(std::span<const TimelineEntry> entries) {
 
 }  // namespace
 
+void Playout::add_welcome(TimePoint now, const Welcome& welcome) {
+  start_selector_.add_welcome(now, welcome.newest_commit);
+  if (!outlives_stream_) missed_end_.add_welcome(welcome);
+}
+
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
   reporter_.add_position(edge, edge.position);
   if (timeline_.add_descriptor(now, edge)) next_timeout_ = now;

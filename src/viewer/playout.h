@@ -21,7 +21,9 @@ class Playout {
         output_(output),
         part_reuse_(content_secret, timeline_, fetcher) {}
 
-  void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome.newest_commit); }
+  void add_welcome(TimePoint now, const Welcome& welcome);
+  // The viewer has to wait for the pool's capacity.
+  void record_wait() { missed_end_.record_wait(); }
   void add_ticket(const Ticket& ticket) { reporter_.add_welcome_clock(ticket.hello_time, ticket.clock); }
   // Takes the newest segment that a sender announces.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);

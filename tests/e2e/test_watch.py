@@ -114,6 +114,18 @@ def test_restarted_viewer_reports_the_gap_before_the_end_of_the_stream(deploymen
     assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
 
 
+def test_viewer_that_is_refused_for_the_whole_stream_fails(deployment, sample_path):
+    deployment.start_seeders(3, "--upload-cap-mbps", 10)
+    viewers = [deployment.start_viewer() for _ in range(12)]
+    for viewer in viewers:
+        viewer.wait_for_log("no stream has started")
+    deployment.start_publisher(sample_path)
+    statuses = [viewer.wait(60) for viewer in viewers]
+    assert statuses == [0 if viewer.output_path.stat().st_size else 1 for viewer in viewers]
+    assert any("ended before any of it was played: the seeders had no capacity" in viewer.read_log()
+               for viewer in viewers)
+
+
 def test_restarted_viewer_reports_the_gap_after_the_last_deadline(deployment, sample_path):
     path = deployment.directory / "match.ts"
     deployment.start_seeders(3)

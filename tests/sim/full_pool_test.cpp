@@ -83,16 +83,14 @@ TEST(FullPoolTest, WaitingViewerFinishesAtTheEndOfTheStream) {
   EXPECT_EQ(finished_count, 48U);
 }
 
-// Expected failure: its first Welcome may be that of a seeder that has missed the end.
-TEST(FullPoolTest, KnownIssueViewerThatIsRefusedJustBeforeTheEndDoesNotFinish) {
+TEST(FullPoolTest, ViewerThatIsRefusedJustBeforeTheEndFinishes) {
   const SimulationResult result = simulate_scenario(R"(duration_s = 15
       seeders = [{name = "edge", count = 6, upload_cap_mbps = 26}]
       viewers = [{name = "early", count = 48, join_s = [0, 8]}, {name = "late", count = 20, join_s = [14.5, 14.9]}])");
   int unfinished_count = 0;
   for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
     unfinished_count += result.find_events<FinishedEvent>(viewer).empty() ? 1 : 0;
-  EXPECT_LE(unfinished_count, 20);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unfinished_count, 0), "unfinished_count");
+  EXPECT_EQ(unfinished_count, 0);
 }
 
 }  // namespace
