@@ -9,6 +9,9 @@ namespace {
 constexpr int kNewestPartialCount = 4;
 constexpr Duration kMinRateDuration = 3s;  // A keyframe would dominate a shorter period.
 
+// A segment without a frame, such as one of null packets, has a duration of 1 ms whatever time its bytes took.
+bool has_media_duration(const Commit& commit) { return commit.duration > 1ms; }
+
 }  // namespace
 
 void SegmentWindow::add_part(PartPointer part) {
@@ -29,7 +32,7 @@ void SegmentWindow::add_commit(const Commit& commit) {
   if (entry.part_count == 0) {
     entry.part_count = (compute_packet_count(commit.media_size) + kPacketsPerPart - 1) / kPacketsPerPart;
   }
-  if (!commit.flags.is_end_of_stream) update_media_rate();
+  if (!commit.flags.is_end_of_stream && has_media_duration(commit)) update_media_rate();
 }
 
 void SegmentWindow::update_media_rate() {
@@ -39,7 +42,7 @@ void SegmentWindow::update_media_rate() {
   DataRate max_rate;
   for (const auto& [segment, entry] : slots_) {
     const std::optional<Commit>& commit = entry->commit;
-    if (!commit || commit->descriptor.timeline != timeline) continue;
+    if (!commit || commit->descriptor.timeline != timeline || !has_media_duration(*commit)) continue;
     size += DataSize{commit->media_size};
     duration += commit->duration;
     if (duration >= kMinRateDuration) max_rate = std::max(max_rate, size / duration);

@@ -142,6 +142,14 @@ TEST_F(PoolSurveyTest, MediaRateFollowsAnIncreaseWithinThreeSecondsAndOutlastsTh
   EXPECT_EQ(compute_media_rate(), DataRate::from_mbps(10));
 }
 
+TEST_F(PoolSurveyTest, MediaRateExcludesSegmentsWithoutAFrame) {
+  for (const Duration duration : {1000ms, 1ms, 1000ms}) {
+    for (int index = 0; index < 4; ++index) add_segment(125'000, duration);
+    run_survey();
+    EXPECT_EQ(compute_media_rate(), DataRate::from_mbps(1));
+  }
+}
+
 TEST_F(PoolSurveyTest, EmptySeederLagsOnlyUntilTheNewestSegmentIsAboutToExpire) {
   seeder_.segment = make_segment(100);
   sign_record(seeder_.segment.commit, derive_signer(kPublisherKey));
