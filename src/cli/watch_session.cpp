@@ -121,7 +121,7 @@ void WatchSession::handle_event(const Event& event) {
 
 void WatchSession::end_stream() {
   last_ended_segment_ = get_statistics().reached_end.last_segment;
-  if (reported_end_) report_restart_gap(make_commit_after_end(get_statistics()));
+  if (reported_end_) report_gap_before_end(get_statistics());
   if (http_output_) http_output_->end_stream();
   if (cdn_origin_) cdn_origin_->end_stream();
   if (file_output_) file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
@@ -157,7 +157,8 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
-  if (reported_end_) report_restart_gap(commit);
+  const Duration unix_ingest_time = compute_unix_ingest_time(event.deadline);
+  if (reported_end_) report_restart_gap(commit, unix_ingest_time);
   reported_end_.reset();
   const auto skip_segment = [&](SkipReason reason) {
     handle_skip({commit.descriptor.segment, reason, commit.duration, 1, commit.descriptor.timeline,
@@ -175,7 +176,8 @@ void WatchSession::play_segment(const PlayedEvent& event) {
                               commit.descriptor.position,
                               commit.group,
                               commit.descriptor.ingest_time,
-                              commit};
+                              commit,
+                              unix_ingest_time};
   status_tracker_.record_play(read_clock());
   has_released_media_ |= !media->empty();
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
@@ -201,10 +203,11 @@ void WatchSession::handle_skip(const SkippedEvent& event) {
     Commit start = get_statistics().newest_commit;
     // Only a commit of another timeline says what preceded it.
     if (event.timeline == reported_end_->timeline || event.timeline == start.descriptor.timeline) {
+      start.duration = start.get_end_position() - event.position;  // Up to its `end_timestamp`.
       start.descriptor.segment = event.segment;
       start.descriptor.timeline = event.timeline;
       start.descriptor.position = event.position;
-      report_restart_gap(start, read_unix_time() + (event.deadline - read_clock()));
+      report_restart_gap(start, compute_unix_ingest_time(event.deadline));
       reported_end_.reset();
     }
   }
@@ -227,10 +230,19 @@ void WatchSession::report_skip(SegmentNumber segment, const std::string& reason,
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
+// Unlike the time of a release, it does not depend on a run's live delay or its release guard.
+Duration WatchSession::compute_unix_ingest_time(TimePoint deadline) const {
+  return deadline.time_since_epoch() + read_unix_time_offset() - viewer_config_.live_delay;
+}
+
+void WatchSession::report_gap_before_end(const ViewerStatistics& statistics) {
+  report_restart_gap(make_commit_after_end(statistics), compute_unix_ingest_time(read_clock()));
+}
+
 // The viewer's own reports begin at its start. This gap says nothing about its health.
-void WatchSession::report_restart_gap(const Commit& commit, Duration due_unix_time) {
+void WatchSession::report_restart_gap(const Commit& commit, Duration unix_ingest_time) {
   RecordingEnd& end = reported_end_.value();
-  const Duration gap = end.measure_gap(commit, due_unix_time);
+  const Duration gap = end.measure_gap(commit, unix_ingest_time);
   if (gap < RecordingEnd::kMinGap) return;
   end.reports.skipped_duration += gap;
   restart_end_ = end;
@@ -240,16 +252,20 @@ void WatchSession::report_restart_gap(const Commit& commit, Duration due_unix_ti
 
 // A viewer that has started after the end of the recorded stream waits for the next one.
 void WatchSession::report_missed_end(TimePoint now, const ViewerStatistics& statistics) {
-  const SegmentNumber timeline = reported_end_.value().timeline;
-  if (timeline == statistics.reached_end.timeline) return report_restart_gap(make_commit_after_end(statistics));
+  RecordingEnd& end = reported_end_.value();
+  const bool has_reached_end = end.timeline == statistics.reached_end.timeline;
+  if (has_reached_end) report_gap_before_end(statistics);
   // It never reaches an end whose deadline preceded its start. Every deadline has passed a live delay after the commit.
   Commit next = statistics.newest_commit;
-  const bool is_end = next.flags.is_end_of_stream && next.descriptor.timeline == timeline;
+  const bool is_end = next.flags.is_end_of_stream && next.descriptor.timeline == end.timeline;
   end_commit_time_ = is_end ? std::min(end_commit_time_, now) : kNever;
-  if (!is_end || now - end_commit_time_ < viewer_config_.live_delay) return;
+  if (!is_end || (!has_reached_end && now - end_commit_time_ < viewer_config_.live_delay)) return;
   ++next.descriptor.segment;
   next.descriptor.position += next.duration;
-  report_restart_gap(next);
+  report_restart_gap(next, compute_unix_ingest_time(now));
+  // From now on it is between two streams, and so is a later run.
+  if (!std::exchange(end.reports.has_stream_ended, true))
+    file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.

@@ -46,7 +46,9 @@ class WatchSession {
   void play_segment(const PlayedEvent& event);
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
   void handle_skip(const SkippedEvent& event);
-  void report_restart_gap(const Commit& commit, Duration due_unix_time = read_unix_time());
+  [[nodiscard]] Duration compute_unix_ingest_time(TimePoint deadline) const;
+  void report_gap_before_end(const ViewerStatistics& statistics);
+  void report_restart_gap(const Commit& commit, Duration unix_ingest_time);
   void report_missed_end(TimePoint now, const ViewerStatistics& statistics);
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();

@@ -20,6 +20,7 @@ struct PlayerSegment {
   GroupPosition group;                    // As the publisher signed it.
   std::optional<StreamTime> ingest_time;  // By the clock of its epoch.
   std::optional<Commit> commit;
+  Duration unix_ingest_time{};  // By the viewer's clock.
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

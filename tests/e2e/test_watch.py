@@ -142,6 +142,18 @@ def test_restarted_viewer_reports_the_gap_after_the_last_deadline(deployment, sa
     reported_ms = sum_skipped_ms([recorder, viewer], [event["segment"] for event in missing])
     assert abs(reported_ms - sum(event["duration_ms"] for event in missing)) <= 100
 
+    # The recording is now between two streams, so restarted seeders get no commit from it, and no further gap follows.
+    for process in [viewer, *deployment.seeders]:
+        process.terminate()
+        assert process.wait(10) == 0
+    deployment.seeders.clear()
+    deployment.start_seeders(3)
+    viewer = deployment.start_viewer("--output", path)
+    viewer.wait_for_log("no stream has started")
+    deployment.start_publisher(sample_path)
+    assert viewer.wait(60) == 0 and not viewer.read_events("skipped")
+    assert path.read_bytes().endswith(sample_path.read_bytes())
+
 
 def test_restarted_viewer_with_a_longer_delay_does_not_report_an_input_gap_again(deployment, long_sample_path):
     path, address = deployment.directory / "match.ts", allocate_address()

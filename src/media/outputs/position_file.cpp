@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "protocol/media_timestamp.h"
 #include "protocol/wire.h"
 #include "runtime/log.h"
 
@@ -90,7 +91,11 @@ Duration RecordingEnd::measure_gap(const Commit& next, Duration next_unix_time) 
   if (reports.has_stream_ended) return 0s;
   if (next.history.ended_timeline == timeline) return next.history.ended_position + difference;
   // No record relates the two timelines, and the clocks of their publishers may differ.
-  return next_unix_time - unix_time - reports.skipped_duration;
+  const Duration arrival_gap = next_unix_time - unix_time;
+  // The stream's timestamps relate them exactly, if they continue.
+  const std::optional<Duration> step =
+      measure_timestamp_step(commit ? commit->end_timestamp : 0, next.end_timestamp, arrival_gap + next.duration);
+  return (step ? *step - next.duration : arrival_gap) - reports.skipped_duration;
 }
 
 PositionFile::PositionFile(std::filesystem::path recording_path)

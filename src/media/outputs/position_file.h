@@ -28,7 +28,7 @@ struct RecordingEnd {
   SegmentNumber segment = 0;
   SegmentNumber timeline = 0;
   Duration position{};   // Of that segment's end.
-  Duration unix_time{};  // When the next segment was due, by the viewer's clock.
+  Duration unix_time{};  // When the next segment's ingest began, by the viewer's clock.
   TrailingReports reports;
   std::optional<Commit> commit;  // Of that segment.
 
@@ -42,7 +42,8 @@ struct RecordingEnd {
                                                  Duration duration) const;
   // The commit from which a restarted pool should continue. Absent if the stream has ended or was abandoned.
   [[nodiscard]] std::optional<Commit> find_resume_commit(Duration current_unix_time) const;
-  // Returns the unreported media between the recording and `next`, which is due at `next_unix_time`. May be negative.
+  // Returns the unreported media between the recording and `next`, whose ingest began at `next_unix_time`. May be
+  // negative.
   [[nodiscard]] Duration measure_gap(const Commit& next, Duration next_unix_time) const;
 };
 

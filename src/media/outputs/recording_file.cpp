@@ -6,7 +6,6 @@
 
 #include "common/error.h"
 #include "media/ts/packet.h"
-#include "runtime/clock.h"
 
 namespace braidcast {
 namespace {
@@ -63,7 +62,8 @@ int RecordingFile::write_segment(const PlayerSegment& segment) {
     remove_segment();
     return error;
   }
-  end_ = {segment.number, segment.timeline, segment.position + segment.duration, read_unix_time() + segment.duration};
+  end_ = {segment.number, segment.timeline, segment.position + segment.duration,
+          segment.unix_ingest_time + segment.duration};
   end_->commit = segment.commit;
   position_file_.write_record({*end_, new_size});
   return 0;

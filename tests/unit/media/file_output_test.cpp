@@ -280,6 +280,22 @@ TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
   EXPECT_EQ(end.measure_gap(next, 160s), 0s);
 }
 
+TEST(RecordingEndTest, MeasuresTheGapBeforeANewTimelineByTimestampsThatContinue) {
+  const RecordingEnd end{
+      .segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s, .commit = Commit{.end_timestamp = 90'000 * 50}};
+  const Commit next{.descriptor = {.timeline = 500}, .duration = 1s, .end_timestamp = 90'000 * 58};
+  EXPECT_EQ(end.measure_gap(next, 107'400ms), 7s);
+  EXPECT_EQ(end.measure_gap(next, 130s), 30s);
+}
+
+TEST(RecordingFileTest, SavesTheIngestTimeInsteadOfTheTimeOfTheWrite) {
+  const TemporaryPath file;
+  PlayerSegment segment = make_numbered_segment(7);
+  segment.unix_ingest_time = 100s;
+  open_output_target(file.path, "")->write_segment(segment);
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().unix_time, 100s + segment.duration);
+}
+
 // Expected failure: a file that starts over on a new timeline omits no media, but the downtime counts as a gap.
 TEST(RecordingEndTest, KnownIssueMeasuresAGapBeforeAFileThatStartsOver) {
   const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
