@@ -15,6 +15,8 @@ const MAX_CHECK_AGE_MS = 8000;
 const RESTART_TIMEOUT_MS = 20_000;
 // Without progress or a download since the playlist advanced. hls.js reloads that every 2 s.
 const STALL_TIMEOUT_MS = 3000;
+// For this long after its first media, an element that is starting looks like one at the end of its buffer.
+const DECODER_START_MS = 500;
 // In seconds behind the end of the playlist.
 const MAX_LAG = 12;
 const HLS_CONFIG = {
@@ -26,6 +28,19 @@ const HLS_CONFIG = {
   // In seconds. Audio can end 0.7 s before its media segment, and hls.js would then load nothing after a very short one.
   maxFragLookUpTolerance: 0.75,
 };
+// By default, hls.js gives up on the playlist after 3 s, and omits a media segment whose connection fails (code 0).
+const ERROR_RETRY = {
+  maxNumRetry: 16,
+  retryDelayMs: 500,
+  maxRetryDelayMs: 500,
+  shouldRetry: ({ maxNumRetry }, retryCount, _, response, isRetriedByDefault) => (
+    isRetriedByDefault || (response?.code === 0 && retryCount < maxNumRetry)),
+};
+
+function makeHlsConfig() {
+  const makePolicy = (name) => ({ default: { ...Hls.DefaultConfig[name].default, errorRetry: ERROR_RETRY } });
+  return { ...HLS_CONFIG, playlistLoadPolicy: makePolicy('playlistLoadPolicy'), fragLoadPolicy: makePolicy('fragLoadPolicy') };
+}
 
 export class HlsFallback {
   #video;
@@ -38,6 +53,7 @@ export class HlsFallback {
   #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
   #lacksAudio = false; // In the latest media segment, although hls.js has a buffer for it.
   #advanceTime = -Infinity; // When the playlist first advanced during the latest stall.
+  #playedUrl; // Of the media segment that was played last, by any instance of hls.js.
   #adapter;
   #startTime = 0;
   #pauseTime = Infinity;
@@ -84,6 +100,11 @@ export class HlsFallback {
     return this.#isActive && this.#video.paused;
   }
 
+  // Until then, `currentTime` can be 0.
+  get #hasInstancePlayed() {
+    return this.#progress.time > this.#startTime;
+  }
+
   get #hasRecentCheck() {
     return performance.now() - this.#checkTime < MAX_CHECK_AGE_MS;
   }
@@ -96,7 +117,7 @@ export class HlsFallback {
   // As after an encoder's catch-up. With a long keyframe interval, a new start need not be any later.
   get #isFarBehind() {
     const details = this.#hls?.latestLevelDetails;
-    if (!details?.live) return false;
+    if (!details?.live || !this.#hasInstancePlayed) return false;
     const { currentTime } = this.#video;
     const startPosition = details.fragmentStart + (details.startTimeOffset ?? Infinity);
     return details.edge - currentTime > MAX_LAG && startPosition > currentTime + details.targetduration;
@@ -105,7 +126,7 @@ export class HlsFallback {
   // A restart discards the current download, which a slow link would then never complete.
   #computeRestartTime() {
     const isLoading = ['FRAG_LOADING', 'PARSING', 'PARSED'].includes(this.#hls?.inFlightFragments.main.state);
-    const hasStopped = this.#hls && !isLoading && this.#progress.time > this.#startTime;
+    const hasStopped = this.#hls && !isLoading && this.#hasInstancePlayed;
     if (hasStopped) return this.#advanceTime + STALL_TIMEOUT_MS;
     return Math.max(this.#startTime, this.#progress.time) + RESTART_TIMEOUT_MS;
   }
@@ -126,9 +147,13 @@ export class HlsFallback {
 
   #requestRestart(sequenceNumber) {
     if (sequenceNumber === undefined) return;
-    this.#nextSequenceNumber ??= sequenceNumber;
-    this.#hls.pauseBuffering();
-    queueMicrotask(() => this.#restartAtBufferEnd()); // hls.js must not be destroyed within its own event.
+    const hls = this.#hls;
+    hls.pauseBuffering();
+    setTimeout(() => {
+      if (hls !== this.#hls) return;
+      this.#nextSequenceNumber ??= sequenceNumber;
+      this.#restartAtBufferEnd();
+    }, DECODER_START_MS);
   }
 
   #restartAtBufferEnd() {
@@ -138,8 +163,23 @@ export class HlsFallback {
 
   #recordProgress() {
     const { currentTime, paused, seeking } = this.#video;
-    if (!paused && !seeking && currentTime > this.#progress.position) this.#progress.time = performance.now();
+    if (!paused && !seeking && currentTime > this.#progress.position) {
+      this.#progress.time = performance.now();
+      const fragment = this.#hls?.latestLevelDetails?.fragments.findLast(({ start }) => start < currentTime);
+      this.#playedUrl = fragment?.url ?? this.#playedUrl;
+    }
     this.#progress.position = currentTime;
+  }
+
+  // After an outage, a new instance starts in media that has been played. It must load that, for its keyframe.
+  #skipPlayedMedia({ fragments }) {
+    const lastNumber = fragments.find(({ url }) => url === this.#playedUrl)?.sn ?? -1;
+    const seekToBufferEnd = (_, { frag: { sn } }) => {
+      const { buffered } = this.#video;
+      if (sn <= lastNumber && buffered.length > 0) this.#video.currentTime = buffered.end(buffered.length - 1);
+      if (sn >= lastNumber) this.#hls.off(Hls.Events.FRAG_BUFFERED, seekToBufferEnd);
+    };
+    this.#hls.on(Hls.Events.FRAG_BUFFERED, seekToBufferEnd);
   }
 
   // While the picture stands, the playlist tells why, and when to start again.
@@ -194,12 +234,15 @@ export class HlsFallback {
     this.#haveTracksChanged = this.#lacksAudio = false;
     this.#nextSequenceNumber = undefined;
     if (Hls.isSupported()) {
-      this.#hls = new Hls(HLS_CONFIG);
+      this.#hls = new Hls(makeHlsConfig());
       correctMpegAudioTimestamps(this.#hls);
       this.#adapter.installLoader(this.#hls, (number) => this.#requestRestart(number));
       this.#hls.on(Hls.Events.MANIFEST_LOADED, (_, { levels: [{ details }] }) => {
         const fragment = details?.fragments.find(({ sn }) => sn === sequenceNumber);
         if (fragment) details.startTimeOffset = fragment.start;
+        // If its audio begins late, hls.js would otherwise load the previous media segment, which has the old tracks.
+        this.#hls.config.startOnSegmentBoundary = Boolean(fragment);
+        if (details) this.#skipPlayedMedia(details);
       });
       this.#hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
         const names = ['audio', 'video'].filter((name) => tracks[name]);

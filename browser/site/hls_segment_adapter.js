@@ -47,7 +47,7 @@ export class HlsSegmentAdapter {
       if (canRestart && (hasAacChanged || (tracks && tracks !== firstTracks))) return null;
       previous = { cc, sn };
       this.hiddenCodec = hiddenCodec;
-      this.restartSequenceNumber = isDiscontinuity ? sn : undefined;
+      this.restartSequenceNumber = canRestart ? sn : undefined;
       return replacement ?? joined;
     };
     hlsConfig.fLoader = class extends Hls.DefaultConfig.loader {

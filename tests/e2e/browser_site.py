@@ -29,6 +29,10 @@ class SiteHandler(http.server.SimpleHTTPRequestHandler):
     def do_GET(self):
         del self.headers["If-Modified-Since"]  # Its resolution of 1 s would hide a second change within that second.
         time.sleep(self.server.response_delay_s)
+        if statuses := self.server.error_statuses.get(self.path):
+            if status := statuses.pop():
+                self.send_error(status)
+            return
         super().do_GET()
 
     def do_HEAD(self):
@@ -61,6 +65,7 @@ class Site(http.server.ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}/"
         self.browsers = {}
         self.request_log = []
+        self.error_statuses = {}  # By path, for its next GET requests. Status 0 closes the connection.
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def write_config(self, seeder_addresses, *arguments):

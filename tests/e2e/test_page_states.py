@@ -1,5 +1,6 @@
 """Each state of the two pages is true, and ends when its cause does."""
 import itertools
+import re
 import subprocess
 
 import pytest
@@ -25,6 +26,14 @@ RECORD_LABELS_SCRIPT = """
     window.labels = [element.textContent];
     new MutationObserver(() => labels.push(element.textContent)).observe(element, { childList: true });"""
 PLAYLIST_HEADER = "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-START:TIME-OFFSET=0\n"
+STOP_LOADING_SCRIPT = """
+    const [done] = arguments;
+    const { trigger } = Hls.prototype;
+    Hls.prototype.trigger = function (...parameters) {
+      Hls.prototype.trigger = trigger;
+      setTimeout(() => done(this.stopLoad()));
+      return trigger.apply(this, parameters);
+    };"""
 PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
 
 
@@ -273,13 +282,35 @@ def test_hls_fallback_plays_audio_while_the_video_packets_pause(site, browser):
     wait_until(lambda: browser.read_video_property("currentTime") > 10, "6 s of audio without video", timeout_s=10)
 
 
-def test_hls_fallback_plays_through_a_change_of_the_channel_count(site, browser, tmp_path):
-    (tmp_path / "audio.aac").write_bytes(b"".join(
+def write_channel_changes(site, periods, *output_options):
+    """`periods` has a duration in seconds and a channel count for each part of the audio. Returns the playlist."""
+    path = site.directory / "audio.aac"
+    path.write_bytes(b"".join(
         subprocess.check_output([*FFMPEG, "-f", "lavfi", "-i", f"sine=duration={duration_s}", "-ac", channel_count,
-                                 "-f", "adts", "-"]) for duration_s, channel_count in [(4.2, "2"), (16, "6")]))
-    playlist = write_media_segments(site, [51] * 9, "-c:a", "copy", audio_input=["-i", tmp_path / "audio.aac"])
-    assert_error_free_playback(site, browser, playlist)
+                                 "-f", "adts", "-"]) for duration_s, channel_count in periods))
+    return write_media_segments(site, [51] * 9, "-c:a", "copy", *output_options, audio_input=["-i", path])
+
+
+def test_hls_fallback_plays_through_a_change_of_the_channel_count(site, browser):
+    assert_error_free_playback(site, browser, write_channel_changes(site, [(4.2, "2"), (16, "6")]))
     assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+
+
+# After a change at 3.8 s, 1.ts has no audio of the new configuration. After one at 7.2 s, that of 3.ts begins late.
+@pytest.mark.parametrize("periods", [[(3.8, "2"), (16, "1")], [(4.2, "2"), (3, "1"), (13, "2")]], ids=["one", "two"])
+def test_hls_fallback_restarts_in_order_at_changes_of_the_channel_count(site, browser, periods):
+    play_fixed_playlist(site, browser, write_channel_changes(site, periods, "-bf", "2"))
+    wait_until(lambda: browser.read_video_property("currentTime") > 9, "9 s of playback")
+    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+    numbers = re.findall(r"GET /(\d)\.ts", "".join(site.request_log))
+    assert numbers == sorted(numbers)
+
+
+@mark_known_issue("a new instance of hls.js starts with the first audio of the new configuration")
+def test_hls_fallback_shows_the_pictures_just_before_a_change_of_the_channel_count(site, browser):
+    play_fixed_playlist(site, browser, write_channel_changes(site, [(5.5, "2"), (15, "1")]))
+    wait_until(lambda: browser.read_video_property("currentTime") > 7, "7 s of playback")
+    assert browser.read_video_property("played.start(0)") < 4.5  # 2.ts begins at 4.08 s.
 
 
 def test_hls_fallback_buffers_mp3_without_holes(site, browser):
@@ -345,15 +376,44 @@ def test_hls_fallback_returns_to_the_live_edge_after_a_burst_without_a_stall(sit
 def test_hls_fallback_restarts_when_the_playlist_advances_without_playback(site, long_sample_path, browser):
     start_hls_stream(site, long_sample_path, 0)
     open_hls_fallback(site, browser)
-    browser.execute_script("""
-        const { trigger } = Hls.prototype;
-        Hls.prototype.trigger = function (...parameters) {
-          Hls.prototype.trigger = trigger;
-          setTimeout(() => this.stopLoad());
-          return trigger.apply(this, parameters);
-        };""")
+    browser.execute_async_script(STOP_LOADING_SCRIPT)
     wait_until(lambda: browser.read_texts("#state") != ["Live"], "a stall")
     wait_until(lambda: browser.read_texts("#state") == ["Live"], "playback", timeout_s=16)
+
+
+@pytest.mark.parametrize("path, status", [("/stream.m3u8", 0), ("/stream.m3u8", 502), ("/2.ts", 0)])
+def test_hls_fallback_keeps_loading_through_a_cdn_outage(site, browser, path, status):
+    playlist = write_media_segments(site, [51] * 9, "-an")
+    play_fixed_playlist(site, browser, "".join(playlist.partition("1.ts\n")[:2]))
+    browser.wait_for_state("Live")
+    # During playback, only hls.js sends requests. It sends none while the machine has only a loopback interface.
+    browser.execute_script("""document.querySelector('video').playbackRate = 0.1;
+                              Object.defineProperty(navigator, 'onLine', { value: true });""")
+    site.error_statuses[path] = [status] * 8
+    replace_playlist(site, "".join(playlist.partition("3.ts\n")[:2]))
+    wait_until(lambda: browser.read_video_property("buffered.end(0)") > 8, "8 s of buffered media", timeout_s=20)
+    assert not site.error_statuses[path]
+    assert "".join(site.request_log).count("/0.ts") == 1
+
+
+@pytest.mark.parametrize("keyframe_interval, last_listed_name", [("51", "8.ts"), ("204", "8.ts"), ("51", "1.ts")])
+def test_hls_fallback_repeats_no_media_at_a_restart(site, browser, keyframe_interval, last_listed_name):
+    playlist = write_media_segments(site, [51] * 9, "-c:a", "aac", "-g", keyframe_interval)
+    play_fixed_playlist(site, browser, "".join(playlist.partition("1.ts\n")[:2]))
+    wait_until(lambda: browser.read_video_property("currentTime") > 3.2, "playback of 1.ts")
+    browser.execute_async_script(STOP_LOADING_SCRIPT)
+    browser.execute_script("document.querySelector('video').onemptied = () => window.hasRestarted = true")
+    next_playlist = "".join(playlist.partition(f"{last_listed_name}\n")[:2])
+
+    def change_playlist():
+        replace_playlist(site, f"{next_playlist}# {len(site.request_log)}\n")
+        return browser.execute_script("return window.hasRestarted")
+
+    wait_until(change_playlist, "a restart")
+    browser.execute_async_script("setTimeout(arguments[0], 1000)")  # The new instance loads `next_playlist`.
+    replace_playlist(site, playlist)
+    wait_until(lambda: browser.read_video_property("currentTime") > 5, "playback of 2.ts")
+    assert browser.read_video_property("played.start(0)") == pytest.approx(4, abs=0.3)
 
 
 def test_hls_fallback_completes_a_slow_download_without_a_restart(site, browser):
