@@ -17,4 +17,4 @@ against 1,302. The TCP shares there and in `shared_policer` change by at most 0.
 **Limits.** Behind a shaper, a few simulated viewers still skip over 8 s after the recovery
 (`KnownIssueFewViewersBehindAShaperSkipLongAfterASlowdown`). Jitter in the downlink alone is not allowed for.
 
-**Tests.** `LinkChangeTest.SkipsEndAfterASlowdown*` and `LinkRecoveryDetectorTest`.
+**Tests.** `LinkChangeTest.SkipsEndAfterASlowdown*`, `FewSkipsOutlastASlowdownOfALossyLinkBehindAShaper` and `LinkRecoveryDetectorTest`.

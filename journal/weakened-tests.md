@@ -110,4 +110,15 @@ A further model judged these by reading. All that are not listed were as strict 
 | `RestartOfAHalfIsolatedPool` permits any number of `replication` violations. | Bounded at 3, and `recovery` in the other case at 120. Seeds 1 to 10 have up to 2 and 90. |
 | `EachWrongVerdictQuadruplesTheTimeUntilTheNext` uses lossy bursts, and `PoolSurveyTest` bounds the rate instead of fixing it. | Laxer, each after a deliberate change of the product. |
 | `SkipsEndAfterASlowdownBehindAShaper` is new. | It also passed without its fix. It now checks the report, and counts skips from 8 s after the recovery instead of 12. |
-| The unit tests of the rate in `status`, of the recorder's gap and of "Poor connection" are new. | They have not been run without their fixes. |
+| The unit tests of the rate in `status`, of the recorder's gap and of "Poor connection" are new. | Those of the gap and of "Poor connection" fail without their fixes. That of the rate has not been run without it. |
+
+## Changes from 4730e58 to b2d87dc
+
+A further model that wrote none of them undid each fix's logic, and ran its tests.
+
+| what had changed | verdict |
+| --- | --- |
+| `test_restarted_viewer_reports_the_gap_after_a_restart_of_all_servers` has a live input instead of a file. | As strict: its assertion is unchanged, and it fails if `measure_gap` ignores another timeline. With a file it had required a false skip. `test_recording_of_a_file_continues_after_a_restart_of_all_roles` now covers the file, which no test on real processes did. |
+| `SavesOnlyTheReportsThatFollowTheLastSegment` expects a later skip to clear the end of the stream. | As strict: the former value was the bug, and it still compares both fields, now before that skip too. |
+| The new tests of b2d87dc, accd647, c02e36e, 9277535 and 2663fb2. | Each regression test fails without its fix. |
+| `SkipsEndAfterASlowdownBehindAShaper` | It still passed without 79793b4. It has a second link now, with 3 late skips without the fix. `FewSkipsOutlastASlowdownOfALossyLinkBehindAShaper` has 28 without it and 2 with it, and permits 12. Both links were chosen from 48 for that difference. |

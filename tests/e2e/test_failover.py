@@ -105,3 +105,21 @@ def test_publication_stops_below_three_seeders_and_resumes(deployment, long_samp
     assert {event["segment"] for event in published} <= {event["segment"] for event in
                                                          paused_seeder.read_events("stored")}
     stop_and_check_viewer(viewer, [publisher])
+
+
+def test_recording_of_a_file_continues_after_a_restart_of_all_roles(deployment, long_sample_path):
+    publishers, viewers = [], []
+    for _ in range(2):
+        seeders = deployment.start_seeders(3)
+        viewers.append(deployment.start_viewer("--output", deployment.directory / "match.ts"))
+        viewers[-1].wait_for_log("the seeders answer")
+        publishers.append(deployment.start_publisher(long_sample_path, "--state-directory", deployment.directory / "s"))
+        viewers[-1].wait_for_events("played", 2)
+        viewers[-1].terminate()
+        assert viewers[-1].wait(10) == 0
+        for server in [publishers[-1], *seeders]:
+            server.kill()
+        deployment.seeders.clear()
+    first_hashes, second_hashes = ({event["sha256"] for event in viewer.read_events("played")} for viewer in viewers)
+    assert not first_hashes & second_hashes
+    assert not viewers[1].read_events("skipped")

@@ -157,12 +157,13 @@ TEST(LinkChangeTest, SkipsEndAfterASlowdownUnderJitter) {
   }
 }
 
-Report simulate_slowdown_behind_shaper(int seed) {
-  const World world(parse_scenario("seed = " + std::to_string(seed) + R"(
+Report simulate_slowdown_behind_shaper(int seed, std::string_view link_keys = "loss_percent = 4", int rate_mbps = 2) {
+  const World world(parse_scenario(fmt::format(R"(seed = {}
       duration_s = 45
-      seeders = [{name = "edge", count = 6, upload_cap_mbps = 80}]
-      viewers = [{name = "home", count = 20, join_s = [0, 3], rtt_ms = 200, loss_percent = 4}])"));
-  const DownlinkChange change{.shaper_rate = DataRate::from_mbps(2)};
+      seeders = [{{name = "edge", count = 6, upload_cap_mbps = 80}}]
+      viewers = [{{name = "home", count = 20, join_s = [0, 3], rtt_ms = 200, {}}}])",
+                                               seed, link_keys)));
+  const DownlinkChange change{.shaper_rate = DataRate::from_mbps(rate_mbps)};
   Report report = run_simulation(world, {.wrap_node = wrap_group<ChangedDownlink>("home", change)});
   EXPECT_TRUE(check_report(report));
   return report;
@@ -170,6 +171,14 @@ Report simulate_slowdown_behind_shaper(int seed) {
 
 TEST(LinkChangeTest, SkipsEndAfterASlowdownBehindAShaper) {
   EXPECT_EQ(count_skips_since(simulate_slowdown_behind_shaper(1), kRecoveryTime + 8s), 0);
+  EXPECT_EQ(count_skips_since(simulate_slowdown_behind_shaper(1, "jitter_ms = 20", 1), kRecoveryTime + 8s), 0);
+}
+
+TEST(LinkChangeTest, FewSkipsOutlastASlowdownOfALossyLinkBehindAShaper) {
+  std::int64_t skip_count = 0;
+  for (int seed = 1; seed <= 4; ++seed)
+    skip_count += count_skips_since(simulate_slowdown_behind_shaper(seed, "loss_percent = 10", 1), kRecoveryTime + 8s);
+  EXPECT_LE(skip_count, 12);
 }
 
 // Expected failure, but not a strict one, because only some seeds show it.
