@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "protocol/media_timestamp.h"
 #include "protocol/records.h"
 
 namespace braidcast {
@@ -10,9 +11,6 @@ namespace braidcast {
 // Counts the bytes of one publisher's input.
 using InputOffset = std::uint64_t;
 
-// The longest time by which a live feed may trail or lead the stream and still count as a copy of its feed. It exceeds
-// the longest SRT latency. The same bytes that arrive later are a clip that is sent again.
-inline constexpr Duration kMaxCopyLag = 12s;
 // A shorter range of media has no frame.
 inline constexpr Duration kMinFrameDuration = 5ms;
 

@@ -65,6 +65,7 @@ void SkipReporter::add_commit(const Commit& commit) {
   if (newest_commit_.descriptor.timeline == timeline_ && newest_commit_.end_timestamp != 0)
     timestamp_commit_ = newest_commit_;
   newest_commit_ = commit;
+  feed_matcher_.add_commit(commit);
   max_segment_duration_ = std::max(max_segment_duration_, commit.duration);
 }
 
@@ -233,8 +234,9 @@ Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
   if (timestamp_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
     const Duration known_duration =
         position_ - timestamp_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
-    const auto step =
-        measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
+    const bool is_copy = feed_matcher_.has_same_feed(timestamp_commit_.descriptor.timeline, descriptor.timeline);
+    const auto step = measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp,
+                                             gap + known_duration, is_copy ? kMaxCopyLag : kMaxArrivalError);
     if (step) gap = *step - known_duration;
   }
   return gap;

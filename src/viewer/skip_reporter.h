@@ -1,5 +1,6 @@
 #pragma once
 
+#include "viewer/feed_matcher.h"
 #include "viewer/playout_timeline.h"
 #include "viewer/start_selector.h"
 
@@ -90,6 +91,7 @@ class SkipReporter {
   Commit played_commit_;
   Commit timestamp_commit_;  // Relates the positions of `timeline_` to the stream's timestamps.
   Commit newest_commit_;     // By arrival.
+  FeedMatcher feed_matcher_;
   SegmentNumber welcome_epoch_ = 0;
   Duration welcome_clock_offset_{};
   SegmentNumber event_segment_ = 0;  // Of the latest event of this stream.
