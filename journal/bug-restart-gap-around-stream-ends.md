@@ -8,6 +8,5 @@ Found by independent tests of the clients and the core.
   also reported the gap, in one run. Test: `test_restarted_viewer_reports_the_gap_after_the_last_deadline`.
 - **A recorder that had only skipped in the next stream reported no gap** (`recorder_omits_restart_gap_in_next_stream`). Its position file
   still said that the stream had ended. A skip of the next stream now clears that. Test: `RecordingFileTest.SkipAfterTheEndOfAStreamBeginsTheNextOne`.
-- **Open: a recorder that misses two ends reports the idle time too**, 25 s for 10 s (`recorder_restart_gap_includes_idle_time`). A commit has
-  the length of the last ended stream only, so the recorder receives the same commits whatever the length of its own stream was. An exact report
-  needs a longer history in the commit format, which was not attempted. Expected failure: `RecordingEndTest.KnownIssueGapOverTwoStreamEndsIncludesTheIdleTime`.
+- **A recorder that missed two ends reported the idle time too**, 25 s for 10 s (`recorder_restart_gap_includes_idle_time`). A commit had
+  the length of the last ended stream only, and now has [the total](bug-two-missed-ends.md). Test: `RecordingEndTest.GapOverTwoStreamEndsOmitsTheIdleTime`.

@@ -46,6 +46,8 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
   return verifier.verify_signature(encode_statement(record, buffer), record.signature);
 }
 
+Duration get_stream_offset(const Commit& commit) { return commit.history.ended_offset + commit.history.ended_position; }
+
 }  // namespace
 
 GroupPosition compute_group_position(const std::optional<Commit>& previous, const Commit& commit,
@@ -77,7 +79,19 @@ StreamHistory compute_stream_history(const std::optional<Commit>& previous, cons
     return history;
   }
   if (!previous || !previous->flags.is_end_of_stream) return {};
-  return {previous->descriptor.timeline, previous->get_end_position()};
+  return {.ended_timeline = previous->descriptor.timeline,
+          .ended_position = previous->get_end_position(),
+          .ended_offset = get_stream_offset(*previous)};
+}
+
+std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commit& later) {
+  const StreamHistory& history = later.history;
+  if (history.ended_timeline == 0) return std::nullopt;
+  if (history.ended_timeline == earlier.descriptor.timeline) return history.ended_position;
+  const Duration duration = history.ended_offset - get_stream_offset(earlier);
+  if (history.ended_timeline < earlier.descriptor.timeline || duration < earlier.get_end_position())
+    return std::nullopt;
+  return duration + history.ended_position;
 }
 
 void sign_record(IngestRecord& record, const Signer& signer) { sign_statement(record, signer); }

@@ -37,6 +37,7 @@ struct StreamHistory {
   Duration ended_position{};         // The end of that stream.
   Duration resume_position{};        // Where the input last resumed after a pause on this timeline, or 0.
   Duration input_origin{};           // The position of the input's first byte, as far as known. May be negative.
+  Duration ended_offset{};           // The total length of the streams whose ends led up to `ended_timeline`.
 
   bool operator==(const StreamHistory&) const = default;
 };
@@ -80,6 +81,9 @@ GroupPosition compute_group_position(const std::optional<Commit>& previous, cons
                                      std::uint32_t min_discontinuity_count = 0);
 // The same for its `history`.
 StreamHistory compute_stream_history(const std::optional<Commit>& previous, const Commit& commit);
+// Returns the length of all streams from that of `earlier` up to that of `later`, which is not included. Returns
+// std::nullopt if the histories show that a stream in between has begun without the end of its predecessor.
+std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commit& later);
 
 void sign_record(IngestRecord& record, const Signer& signer);
 void sign_record(Commit& commit, const Signer& signer);

@@ -5,6 +5,20 @@
 #include <stdexcept>
 
 namespace braidcast {
+namespace {
+
+// 48 bits with a sign, which is over four years. A full Welcome has no space for a longer commit.
+void write_short_duration(WireWriter& writer, Duration duration) {
+  writer.write_u32(static_cast<std::uint32_t>(duration.count()));
+  writer.write_u16(static_cast<std::uint16_t>(duration.count() >> 32));
+}
+
+Duration read_short_duration(WireReader& reader) {
+  const std::int64_t low_bits = reader.read_u32();
+  return Duration{(std::int64_t{static_cast<std::int16_t>(reader.read_u16())} << 32) + low_bits};
+}
+
+}  // namespace
 
 void WireWriter::throw_overflow(std::size_t size, std::size_t remaining_size) {
   throw std::length_error(fmt::format("cannot write {} bytes into the remaining {} of a buffer", size, remaining_size));
@@ -61,9 +75,10 @@ void WireWriter::write_commit(const Commit& commit) {
                       has_history, commit.flags.is_video_paused));
   if (has_history) {
     write_u64(commit.history.ended_timeline);
-    write_duration(commit.history.ended_position);
-    write_duration(commit.history.resume_position);
-    write_duration(commit.history.input_origin);
+    write_short_duration(*this, commit.history.ended_position);
+    write_short_duration(*this, commit.history.resume_position);
+    write_short_duration(*this, commit.history.input_origin);
+    write_short_duration(*this, commit.history.ended_offset);
   }
   write_bytes(commit.signature);
 }
@@ -83,7 +98,10 @@ Commit WireReader::read_commit() {
   read_flags(commit.flags.starts_with_keyframe, commit.flags.is_discontinuity, commit.flags.is_end_of_stream,
              commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history,
              commit.flags.is_video_paused);
-  if (has_history) commit.history = {read_u64(), read_duration(), read_duration(), read_duration()};
+  if (has_history) {
+    commit.history = {read_u64(), read_short_duration(*this), read_short_duration(*this), read_short_duration(*this),
+                      read_short_duration(*this)};
+  }
   require_condition(has_history == (commit.history != StreamHistory{}));
   commit.signature = read_array<sizeof(Signature)>();
   return commit;

@@ -1,6 +1,7 @@
 #include "viewer/playout_timeline.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/media_digest.h"
 
@@ -62,6 +63,8 @@ bool PlayoutTimeline::add_descriptor(TimePoint now, const SegmentDescriptor& des
 void PlayoutTimeline::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   if (commit.descriptor == newest_) newest_ingest_duration_ = commit.ingest_duration;
+  if (commit.descriptor.segment > newest_commit_.descriptor.segment)
+    add_missed_end(std::exchange(newest_commit_, commit), commit);
   if (const StreamHistory& history = commit.history; history.ended_timeline != 0)
     add_end({history.ended_timeline, history.ended_position, commit.descriptor.timeline - 1});
   if (commit.flags.is_end_of_stream)
@@ -74,6 +77,20 @@ void PlayoutTimeline::start_timeline(TimePoint now, SegmentNumber first_segment)
   add_descriptor(now, newest_);
   for (const Commit& commit : fetcher_.get_recent_commits()) add_commit(now, commit);
   while (!ends_.empty() && get_next_end()->last_segment < first_segment) remove_next_end();
+}
+
+// The streams between `previous` and the one that `next` names as ended count as one.
+void PlayoutTimeline::add_missed_end(const Commit& previous, const Commit& next) {
+  const StreamHistory& history = next.history;
+  const std::optional<Duration> duration = measure_ended_streams(previous, next);
+  if (!duration || previous.descriptor.segment == 0 || history.ended_timeline == previous.descriptor.timeline) return;
+  const Duration position = *duration - history.ended_position;
+  const SegmentNumber last_segment = history.ended_timeline - 1;
+  if (!previous.flags.is_end_of_stream) {
+    add_end({previous.descriptor.timeline, position, last_segment});
+  } else if (position > previous.get_end_position()) {
+    add_end({last_segment, position - previous.get_end_position(), last_segment});
+  }
 }
 
 void PlayoutTimeline::add_end(const StreamEnd& end) {

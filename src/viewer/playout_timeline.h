@@ -73,6 +73,7 @@ class PlayoutTimeline {
   [[nodiscard]] StreamEnd get_reached_end() const { return has_reached_end() ? *get_next_end() : removed_end_; }
 
  private:
+  void add_missed_end(const Commit& previous, const Commit& next);
   void add_end(const StreamEnd& end);
   void add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment);
   TimelineEntry& insert_entry(SegmentNumber segment, SegmentNumber epoch);
@@ -85,6 +86,7 @@ class PlayoutTimeline {
   SegmentNumber first_segment_ = 0;  // 0 until the timeline starts.
   SegmentNumber min_segment_ = 0;    // Above all that were removed.
   SegmentDescriptor newest_;
+  Commit newest_commit_;
   std::optional<Duration> newest_ingest_duration_;
   std::map<SegmentNumber, StreamEnd> ends_;  // By timeline.
   StreamEnd removed_end_;

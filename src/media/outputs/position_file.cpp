@@ -89,7 +89,8 @@ Duration RecordingEnd::measure_gap(const Commit& next, Duration next_unix_time) 
   if (next.descriptor.timeline == timeline) return difference;
   // The viewer joins the next stream like any other.
   if (reports.has_stream_ended) return 0s;
-  if (next.history.ended_timeline == timeline) return next.history.ended_position + difference;
+  const Commit last = commit.value_or(Commit{.descriptor = {.timeline = timeline, .position = position}});
+  if (const std::optional<Duration> duration = measure_ended_streams(last, next)) return *duration + difference;
   // No record relates the two timelines, and the clocks of their publishers may differ.
   const Duration arrival_gap = next_unix_time - unix_time;
   // The stream's timestamps relate them exactly, if they continue.

@@ -23,6 +23,28 @@ TEST(StreamHistoryTest, EveryCommitOfAStreamNamesTheEndOfThePreviousOne) {
   EXPECT_EQ(WireReader(buffer).read_commit(), second);
 }
 
+TEST(StreamHistoryTest, MeasuresAnyNumberOfEndedStreams) {
+  const Commit first = append_commit(std::nullopt, 1, 9s);
+  Commit commit = first;
+  for (const SegmentNumber timeline : {2, 3, 4}) {
+    commit.flags.is_end_of_stream = true;
+    commit = append_commit(commit, timeline, 3h - 1s);
+    EXPECT_EQ(measure_ended_streams(first, commit), 10s + 3h * static_cast<int>(timeline - 2));
+  }
+  commit.history.input_origin = -2h;
+  ByteArray<kCommitSize> buffer;
+  WireWriter(buffer).write_commit(commit);
+  EXPECT_EQ(WireReader(buffer).read_commit(), commit);
+}
+
+TEST(StreamHistoryTest, MeasuresNothingAcrossAStreamWithoutAnEnd) {
+  const Commit first = append_commit(std::nullopt, 1, 9s);
+  Commit second = append_commit(first, 2, 20s);
+  EXPECT_EQ(measure_ended_streams(first, second), std::nullopt);
+  second.flags.is_end_of_stream = true;
+  EXPECT_EQ(measure_ended_streams(first, append_commit(second, 3, 0s)), std::nullopt);
+}
+
 TEST(StreamHistoryTest, OnlyALongGapSetsTheResumePosition) {
   const Commit first = append_commit(std::nullopt, 1, 0s);
   EXPECT_EQ(append_commit(first, 1, 2s).history.resume_position, 0s);

@@ -60,6 +60,67 @@ TEST_F(TwoStreamTest, IgnoresAnEndThatASecondPublisherRepeats) {
   EXPECT_EQ(count_ends(), 1);
 }
 
+// The first stream had 3 s, the second 2 s and the third 4 s.
+Segment follow_missed_streams(Segment segment) {
+  segment.commit.history = {.ended_timeline = kNewEpoch - 200'000, .ended_position = 4s, .ended_offset = 5s};
+  return segment;
+}
+
+TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
+  deliver_segment(seal_first_stream(0));
+  deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
+  EXPECT_EQ(sum_reports_until(40s), 8s);
+  EXPECT_EQ(playout.get_played_count(), 2);
+}
+
+TEST_F(TwoStreamTest, ReportsTwoStreamsThatItMissedAfterAnEnd) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
+  EXPECT_EQ(sum_reports_until(40s), 6s);
+  EXPECT_EQ(playout.get_played_count(), 4);
+}
+
+// Both sides of a split began the feed on a timeline of their own, and the one that remains is `lag` behind.
+class LaggingTimelineTest : public PlayoutTest, public testing::WithParamInterface<int> {
+ protected:
+  static Segment seal_feed(int index, SegmentNumber timeline, int lag_s) {
+    SegmentDescriptor descriptor = describe_segment(index + lag_s, timeline + index);
+    descriptor.timeline = timeline;
+    descriptor.position = 1s * index;
+    Segment segment = seal_segment(descriptor);
+    segment.commit.end_timestamp = 90'000 * (index + 2);
+    return segment;
+  }
+};
+
+TEST_P(LaggingTimelineTest, PlaysEachSegmentOnce) {
+  const int lag_s = GetParam();
+  for (int index = 0; index < 14; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
+  for (int index = 14 - lag_s; index < 17; ++index) deliver_segment(seal_feed(index, kNewEpoch, lag_s));
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 17);
+}
+
+INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));
+
+TEST_F(TwoStreamTest, PlaysTheSameBytesAgainAsTheNextStream) {
+  for (const int start_time_s : {0, 5}) {
+    for (const int index : {0, 1, 2}) {
+      const SegmentNumber timeline = start_time_s == 0 ? kOldEpoch : kNewEpoch;
+      SegmentDescriptor descriptor = describe_segment(start_time_s + index, timeline + index);
+      descriptor.timeline = timeline;
+      descriptor.position = 1s * index;
+      Segment segment = seal_segment(descriptor);
+      segment.commit.end_timestamp = 90'000 * (index + 2);
+      segment.commit.flags.is_end_of_stream = index == 2;
+      if (start_time_s > 0) segment.commit.history = {kOldEpoch, 3s};
+      deliver_segment(segment);
+    }
+  }
+  EXPECT_EQ(sum_reports_until(20s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 6);
+}
+
 TEST_F(TwoStreamTest, OtherSideOfASplitIsNoNextStream) {
   for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
   SegmentDescriptor descriptor = describe_segment(2, kNewEpoch + 2);

@@ -1,0 +1,19 @@
+# A viewer that missed two ends did not report the rest of its stream
+
+Found by an independent test of the core under random faults.
+
+**Symptom.** A viewer was cut off for 24 s, in which its stream and a short one ended and a third began. It reported the length of
+the second stream, and nothing for the last 8.6 s of its own.
+
+**Cause.** A commit's history had only the latest end.
+
+**Fix.** It now also has the total length of the streams before that one, so the difference between two commits gives all
+media in between, for any number of ends. Streams that the viewer has wholly missed before the latest count as one.
+
+**What failed.** Two more 64-bit fields, one of which identified the sequence of streams, made a commit 16 bytes longer. A full
+Welcome has 2 bytes left, and the padding of each Hello grew. The four durations of a history now have 48 bits each, so the size
+is unchanged. That limits a position in a history to 4.4 years. Without the identifier, a stream that stopped without an end is
+detected only if the total is too small, so a gap over that and three more streams can still be understated.
+
+**Tests.** `TwoStreamTest.ReportsTheRestOfItsStreamAndTheStreamsThatItMissed`, `ReportsTwoStreamsThatItMissedAfterAnEnd` and
+`StreamHistoryTest.MeasuresAnyNumberOfEndedStreams`.
