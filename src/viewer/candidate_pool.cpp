@@ -118,16 +118,24 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   };
   const bool probes_only_spares = has_sessions_ && count == 1 && shortage == Shortage::kNone &&
                                   std::ranges::count_if(candidates_, is_spare) >= kSpareSessionCount;
+  // The last live seeders may be starting, and refuse at first. Their turn among the dead ones would take seconds, and
+  // only a connection announces the segments that too few seeders cannot publish.
+  const auto is_responsive = [](const Candidate& each) { return each.unanswered_probe_count <= kRetryProbeCount; };
+  bool prefers_responsive = fetcher.is_playing() && shortage == Shortage::kRate && count > 1 &&
+                            std::ranges::count_if(candidates_, is_responsive) < kMinHolderCount;
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
                                (probes_only_spares && !is_spare(candidate)) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
+      const bool is_preferred =
+          prefers_responsive && is_responsive(candidate) && fetcher.find_path(candidate.get_endpoint()) == nullptr;
       // The newest of those that were never probed may be a seeder that has just started.
-      return is_excluded ? kNever : candidate.probe_time;
+      return std::tuple(is_excluded, !is_preferred, candidate.probe_time);
     };
     const auto candidate = std::ranges::min_element(candidates_.rbegin(), candidates_.rend(), {}, get_priority);
-    if (candidate == candidates_.rend() || get_priority(*candidate) == kNever) return;
+    if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;
+    prefers_responsive = false;
     // A signature costs as much as 80 packets, so it is verified only before the address is first used.
     if (!candidate->is_verified && !verify_record(candidate->record, verifier_)) {
       candidates_.erase(std::next(candidate).base());

@@ -43,5 +43,30 @@ TEST(DelayedRecordTest, SkipsAreReportedInTimeWhenRemovedSendersAnswerLate) {
          {at_s = 9.5, action = "partition", target = "edge", count = 4, duration_s = 3.5, repeat_every_s = 3.7})");
 }
 
+// Nothing is published, so only a connection to the live seeder announces segments. It accepts viewers from 13.9 s.
+TEST(DelayedRecordTest, ViewersReturnToTheOnlyLiveSeederAfterItsRestart) {
+  constexpr int kViewerCount = 40;
+  constexpr int kRestartSeedCount = 8;
+  int timely_count = 0;
+  for (int seed = 1; seed <= kRestartSeedCount; ++seed) {
+    const SimulationResult result = simulate_scenario(fmt::format(R"(seed = {}
+        duration_s = 21
+        stream = {{bitrate_kbps = 300}}
+        seeders = [{{name = "cut", count = 6, upload_cap_mbps = 60}},
+                   {{name = "live", count = 1, upload_cap_mbps = 60}}]
+        viewers = [{{name = "home", count = {}, join_s = [0, 2], loss_percent = 10, rtt_ms = 240}}]
+        faults = [{{action = "partition", target = "cut", count = 6, at_s = 10.5, duration_s = 9}},
+                  {{action = "kill", target = "live", at_s = 11.2, duration_s = 1.1}}])",
+                                                                  seed, kViewerCount));
+    // The segment that began at 11 s is due at 15 s.
+    const auto is_timely = [](const auto& event) {
+      return event.second.is_added && event.first > 13'900ms && event.first < 15s;
+    };
+    for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
+      timely_count += std::ranges::any_of(result.find_events<SenderEvent>(viewer), is_timely) ? 1 : 0;
+  }
+  EXPECT_GE(timely_count, kRestartSeedCount * kViewerCount * 96 / 100);
+}
+
 }  // namespace
 }  // namespace braidcast
