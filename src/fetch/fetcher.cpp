@@ -184,6 +184,11 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
     report_retransmitter_.resend_reports(now, *ticket, path, output_);
     const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
     if (is_behind(now, held_segment, ticket->rtt) || is_other_side(ticket->clock.epoch)) ticket->available_rate = {};
+    if (welcome->newest_commit && welcome->newest_commit->descriptor.epoch == ticket->clock.epoch &&
+        is_plausible_reading(ticket->clock)) {
+      welcome_epoch_ = ticket->clock.epoch;
+      welcome_clock_offset_ = ticket->clock.time.time_since_epoch() - ticket->hello_time.time_since_epoch();
+    }
     observer_.handle_welcome(now, *ticket, *welcome);
   }
   // A Welcome that is too old for a connection still shows that its segment exists.

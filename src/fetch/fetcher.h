@@ -70,6 +70,10 @@ class Fetcher {
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const {
     return clock_.get_offset(now, epoch);
   }
+  // The same by the latest Welcome with a commit of `epoch`. It rests on one seeder's word, and needs no sender.
+  [[nodiscard]] std::optional<Duration> get_welcome_clock_offset(SegmentNumber epoch) const {
+    return epoch == welcome_epoch_ ? welcome_clock_offset_ : std::nullopt;
+  }
   [[nodiscard]] const ClockEstimator& get_clock() const { return clock_; }
   [[nodiscard]] std::span<const Commit> get_recent_commits() const { return recent_commits_; }
   [[nodiscard]] const FetchState& get_state() const { return state_; }
@@ -134,6 +138,8 @@ class Fetcher {
   FormerSenders former_senders_;
   ReportRetransmitter report_retransmitter_;
   ClockEstimator clock_;
+  SegmentNumber welcome_epoch_ = 0;
+  std::optional<Duration> welcome_clock_offset_;
   PacketReceiver packet_receiver_{state_.downloads, state_.paths, verifier_};
   JobTable jobs_;
   PollIntervals poll_intervals_;

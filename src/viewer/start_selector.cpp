@@ -45,7 +45,9 @@ void StartSelector::add_commit(const Commit& commit) {
 
 std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const {
   const auto find_origin = [&](const SegmentDescriptor& later, Duration position) -> std::optional<StreamOrigin> {
-    const std::optional<Duration> offset = fetcher_.get_clock_offset(now, later.epoch);
+    std::optional<Duration> offset = fetcher_.get_clock_offset(now, later.epoch);
+    // A full pool may never give the viewer a sender.
+    if (!offset && fetcher_.get_state().senders.empty()) offset = fetcher_.get_welcome_clock_offset(later.epoch);
     if (!offset || later.timeline == ended_timeline_) return std::nullopt;
     // A stall of the encoder makes `time` too late, possibly later than the first Welcome.
     if (later.timeline == published_before_start_.timeline && position <= published_before_start_.position)

@@ -64,5 +64,18 @@ TEST(StreamStateTest, ViewerOfAFullPoolLogsALackOfCapacityWhileASeederRestarts) 
   EXPECT_EQ(state, StreamState::kPoolFull);
 }
 
+// The pool carries 11 viewers, and some of the others never have a sender that knows the stream's clock.
+TEST(StreamStateTest, ViewersThatWaitedForTheStreamAtAFullPoolReportAllOfIt) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 12
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 12}]
+      viewers = [{name = "home", count = 40, join_s = [0, 0.9], rtt_ms = 20}])");
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    Duration duration{};
+    for (const auto& [time, event] : result.find_events<PlayedEvent>(viewer)) duration += event.segment.commit.duration;
+    for (const auto& [time, event] : result.find_events<SkippedEvent>(viewer)) duration += event.duration;
+    EXPECT_EQ(duration, 12s) << viewer;
+  }
+}
+
 }  // namespace
 }  // namespace braidcast
