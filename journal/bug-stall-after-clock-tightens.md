@@ -12,5 +12,8 @@ Observed timer delays restore the guard, so a slow machine still starts. Keeping
 
 **Open.** A viewer that plays the stream's first segment keeps the whole guard, because a late timer would cost it that second.
 Two of the six scenarios are of that kind, and still stall for 6 and 14 ms.
+Shortening its guard too removed the stall, but was not kept. Of 5,000 simulated viewers at 300 ms, of which random fifths were paused
+eight times, none skipped before; then there were 78 skips with pauses of 100 ms, and 127 with 150 ms. The player's clock starts with
+that segment, so no later action can avoid the stall without a skip.
 
 **Tests.** `LatePublisherTest.PlayersDoNotStallAfterTheClockEstimateTightens`, and the expected failure beside it.
