@@ -13,7 +13,10 @@ Test: `PublisherReturnTest.OutageThatDelaysOnlyTheConfirmationOfACommitIsNoError
 not hear, so no status fits all: `SameLateCommitIsPlayedOrSkippedDependingOnTheViewer`. The status remains 1.
 Expected failure: `KnownIssueStatusAfterAShortOutageDiffersFromWhatViewersPlay`.
 
-**Status 0 after a skip (open).** Seeds 1703, 3038 and 3643 of `draw_outage_plan` cut the primary off before the commit of a segment
+**Status 0 after a skip (fixed).** Seeds 1703, 3038 and 3643 of `draw_outage_plan` cut the primary off before the commit of a segment
 that the viewer has heard of. The viewer skips it at its deadline, and a standby whose copy is 6 to 7 s later then publishes it with
-a new one. No fix was tried. The rule for files, that a successor's first segment is late after such a wait, would also fail the takeovers
-by a later copy that cost viewers nothing. Expected failure: `KnownIssueStatusIs0AfterALaterCopyPublishesASkippedSegment`.
+a new one. The rule for files, that a successor's first segment is late after such a wait, would also fail the takeovers by a later
+copy that cost viewers nothing. A standby's voters therefore send it the ingest record of a failed publisher's open segment, in the
+heartbeat's existing field, and the rule applies to a pipe only with that record. Of seeds 1 to 4,000, only those three changed their status.
+With records from all seeders, `LargePoolTest.SlowPublisherRecoversFromARestart` failed.
+Tests: `SkippedSegmentThatALaterCopyPublishesIsAnError` and `TakeoverByALaterCopyIsAnErrorOnlyAfterASkip`.

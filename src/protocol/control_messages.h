@@ -129,7 +129,8 @@ struct Heartbeat {
   StandbyId standby_id = 0;
   std::optional<Endpoint> origin;  // The publisher that feeds this seeder. Omitted towards that one.
   ForwardedReports corruption_reports;
-  std::optional<IngestRecord> ingest_record;  // The evidence for `epoch`, if neither of the other records is.
+  // The evidence for `epoch`, if neither of the other records is, or for a failed publisher's uncommitted segment.
+  std::optional<IngestRecord> ingest_record;
   // The same in all sessions of a seeder process. A relayed heartbeat has compute_process_id of it instead, so that a
   // relay cannot pass for the seeder on a direct route.
   std::uint64_t process_token = 0;

@@ -60,6 +60,11 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
     raise_epoch(commit->descriptor.epoch);
     set_newest_commit(*commit);
   }
+  if (const auto& record = heartbeat.ingest_record;
+      record && newest_commit_ && record->descriptor.epoch == newest_commit_->descriptor.epoch &&
+      record->descriptor.segment > announced_segment_.segment && verify_record(*record, verifier_)) {
+    announced_segment_ = record->descriptor;
+  }
   // The seeders that have only just learned of that epoch may be the first to report it.
   is_rival_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;

@@ -69,7 +69,9 @@ class EpochController {
   [[nodiscard]] const std::optional<Commit>& get_newest_commit() const { return newest_commit_; }
   // Its number, or a later one that an epoch record names. 0 if there is none.
   [[nodiscard]] SegmentNumber get_newest_commit_segment() const;
-  // The clock of that commit minus the node's, if most seeders know it.
+  // The newest segment that a failed publisher has begun in the epoch of that commit, or in that of an earlier one.
+  [[nodiscard]] const SegmentDescriptor& get_announced_segment() const { return announced_segment_; }
+  // The clock of the newest commit minus the node's, if most seeders know it.
   [[nodiscard]] std::optional<Duration> estimate_commit_clock_offset() const;
   // Whether the seeders that still send heartbeats have enough copies of a segment, as far as they tell.
   [[nodiscard]] bool is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const;
@@ -107,6 +109,7 @@ class EpochController {
   std::uint32_t saved_discontinuity_count_ = 0;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
+  SegmentDescriptor announced_segment_;
   SegmentNumber named_segment_ = 0;             // The newest predecessor in an epoch record.
   TimePoint contact_start_time_ = kNever;       // Since when it has had enough seeders and no epoch.
   TimePoint sole_input_start_time_ = kNever;    // Its first input since the active publisher has had none.

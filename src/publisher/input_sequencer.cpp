@@ -218,11 +218,7 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool is_live_copy = !config_.can_pause_input && commit != nullptr && locator_.find_anchor(timeline_) != nullptr;
   pipeline_.set_input_origin(is_live_copy ? std::min(commit->history.input_origin, position_offset_)
                                           : position_offset_);
-  // A standby offers its predecessor's open segment again too. Viewers that have heard of it skip it at its deadline.
-  if (config_.can_pause_input && is_contiguous_ && predecessor_ && predecessor_->ingest_time) {
-    const TimePoint open_time = *predecessor_->ingest_time + predecessor_->commit.ingest_duration;
-    is_next_commit_late_ |= open_time > start_time_ && open_time < get_min_ingest_time(now);
-  }
+  is_next_commit_late_ |= is_contiguous_ && predecessor_ && is_continuation_overdue(now, *predecessor_);
   const bool has_stalled = config_.can_pause_input && point->input_lag > kMaxInputLag;
   input_lag_ = has_stalled ? 0s : std::clamp<Duration>(point->input_lag, 0s, kMaxInputLag);
   set_backlog_delay(now, *point);
@@ -242,6 +238,22 @@ bool InputSequencer::resume_stream(TimePoint now) {
                                                                     commit->descriptor.segment, outcome)});
   }
   return true;
+}
+
+// A standby offers its predecessor's open segment again too. Viewers that have heard of it skip it at its deadline.
+bool InputSequencer::is_continuation_overdue(TimePoint now, const Predecessor& predecessor) const {
+  if (!predecessor.ingest_time) return false;
+  const Commit& commit = predecessor.commit;
+  if (config_.can_pause_input) {
+    const TimePoint open_time = *predecessor.ingest_time + commit.ingest_duration;
+    return open_time > start_time_ && open_time < get_min_ingest_time(now);
+  }
+  // A later copy of a live feed costs nothing if its predecessor has announced no further segment.
+  if (announced_segment_.epoch != commit.descriptor.epoch || announced_segment_.segment <= commit.descriptor.segment)
+    return false;
+  const TimePoint announced_time =
+      *predecessor.ingest_time + (announced_segment_.ingest_time - commit.descriptor.ingest_time);
+  return announced_time - (announced_segment_.position - commit.get_end_position()) < get_min_ingest_time(now);
 }
 
 void InputSequencer::set_backlog_delay(TimePoint now, const ResumePoint& point) {

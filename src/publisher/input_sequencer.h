@@ -42,6 +42,8 @@ class InputSequencer {
   void restart_input();
   void record_input_start(TimePoint time) { start_time_ = time; }
   void record_input_end();
+  // See EpochController::get_announced_segment.
+  void set_announced_segment(const SegmentDescriptor& descriptor) { announced_segment_ = descriptor; }
   void withdraw_stale_segments(TimePoint now);
   // Passes new input to the pipeline. The end of the stream waits for `may_end_stream`.
   void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);
@@ -90,6 +92,8 @@ class InputSequencer {
   [[nodiscard]] Predecessor make_predecessor(TimePoint now, const Commit& commit,
                                              std::optional<Duration> clock_offset) const;
   bool resume_stream(TimePoint now);
+  // Whether viewers may have skipped the media after `predecessor` under the number that its publisher gave it.
+  [[nodiscard]] bool is_continuation_overdue(TimePoint now, const Predecessor& predecessor) const;
   void set_backlog_delay(TimePoint now, const ResumePoint& point);
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);
@@ -111,6 +115,7 @@ class InputSequencer {
   InputCoverage coverage_;
   DeliveryMonitor delivery_monitor_{config_.max_segment_age};
   TimePoint start_time_ = kNever;  // Of the input.
+  SegmentDescriptor announced_segment_;
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
   TimePoint epoch_start_time_{};

@@ -182,6 +182,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   if (const auto& commit = epoch_controller_.get_newest_commit(); commit && heartbeat.newest_commit) {
     sequencer_.get_locator().add_commit(*commit);
   }
+  sequencer_.set_announced_segment(epoch_controller_.get_announced_segment());
   if (heartbeat.standby_id != 0) handover_.record_standby();
   HeartbeatReply reply = registry_.accept_heartbeat(now, source, heartbeat, is_relayed);
   if (has_stepped_down && heartbeat.is_epoch_stopped) update_epoch(now);

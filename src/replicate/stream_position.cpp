@@ -21,7 +21,7 @@ void StreamPosition::observe_descriptor(const SegmentDescriptor& descriptor) {
 }
 
 void StreamPosition::observe_ingest_record(const IngestRecord& record) {
-  if (record.descriptor.epoch > epoch) ingest_record = record;
+  if (!ingest_record || record.descriptor.segment > ingest_record->descriptor.segment) ingest_record = record;
   observe_descriptor(record.descriptor);
 }
 
@@ -44,11 +44,12 @@ bool StreamPosition::accept_reminder(TimePoint now, const Reminder& reminder, co
   return true;
 }
 
-void StreamPosition::add_evidence(Heartbeat& heartbeat) const {
+void StreamPosition::add_evidence(Heartbeat& heartbeat, bool includes_open_segment) const {
   heartbeat.epoch_record = epoch_record;
   heartbeat.newest_commit = newest_commit;
   const bool is_proven = (epoch_record && epoch_record->epoch == epoch) || get_newest_commit_segment() >= epoch;
-  if (!is_proven) heartbeat.ingest_record = ingest_record;
+  const bool has_open_segment = ingest_record && ingest_record->descriptor.segment > get_newest_published_segment();
+  if (!is_proven || (includes_open_segment && has_open_segment)) heartbeat.ingest_record = ingest_record;
 }
 
 SegmentNumber StreamPosition::get_newest_published_segment() const {

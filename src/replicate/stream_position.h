@@ -11,7 +11,7 @@ struct StreamPosition {
   SegmentNumber next_segment = 0;           // The lowest of `epoch` above all that are known to have begun.
   std::optional<EpochRecord> epoch_record;  // May be that of a lower epoch.
   std::optional<Commit> newest_commit;
-  std::optional<IngestRecord> ingest_record;  // The latest that has raised `epoch`.
+  std::optional<IngestRecord> ingest_record;  // That of the highest segment.
   TimePoint next_reminder_time = kDistantPast;
 
   // Each takes verified input.
@@ -28,8 +28,9 @@ struct StreamPosition {
   [[nodiscard]] SegmentNumber get_newest_published_segment() const;
   [[nodiscard]] SegmentNumber get_newest_commit_segment() const;
   [[nodiscard]] bool has_stream_ended() const;
-  // Sets the signed records that prove `epoch` and the newest commit to a publisher.
-  void add_evidence(Heartbeat& heartbeat) const;
+  // Sets the signed records that prove `epoch` and the newest commit to a publisher. With `includes_open_segment`, also
+  // that of the newest segment, if it is unpublished.
+  void add_evidence(Heartbeat& heartbeat, bool includes_open_segment) const;
 
  private:
   void observe_descriptor(const SegmentDescriptor& descriptor);

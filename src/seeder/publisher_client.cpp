@@ -297,7 +297,10 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   if (!is_owner(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
-    position_.add_evidence(heartbeat);
+    // A successor must know whether viewers have heard of a failed publisher's open segment. Its voters suffice.
+    const HeartbeatReply& reply = route.session.get_reply();
+    const bool is_voter = reply.is_registered && reply.heartbeat_interval <= kFastHeartbeatInterval;
+    position_.add_evidence(heartbeat, is_voter && heartbeat.activity < PublisherActivity::kIdle);
     heartbeat.is_epoch_stopped =
         position_.epoch != 0 && (stopped_epoch_ == position_.epoch || now - progress_time_ > kStoppedEpochTimeout);
     heartbeat.is_pool_large = members_.get_members()->size() >= kDirectoryBucketCount;

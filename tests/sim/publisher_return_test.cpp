@@ -393,12 +393,27 @@ TEST(PublisherReturnTest, OutageThatDelaysOnlyTheConfirmationOfACommitIsNoError)
   }
 }
 
-// Expected failure: neither publisher knows that the viewer has skipped the primary's uncommitted segment.
-TEST(PublisherReturnTest, KnownIssueStatusIs0AfterALaterCopyPublishesASkippedSegment) {
-  Random random(3038);
-  const SuccessionResult result = simulate_succession(draw_outage_plan(random));
-  const bool has_error = !result.exits.at(0).error.empty() || !result.exits.at(1).error.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(has_error, result.skipped_duration > 0s), "has_error");
+// The primary is cut off before the commit of a segment that the viewer has heard of.
+TEST(PublisherReturnTest, SkippedSegmentThatALaterCopyPublishesIsAnError) {
+  for (const int seed : {1703, 3038, 3643}) {
+    Random random(seed);
+    const SuccessionResult result = simulate_succession(draw_outage_plan(random));
+    EXPECT_GT(result.skipped_duration, 0s) << seed;
+    EXPECT_THAT(result.exits.at(1).error, testing::HasSubstr("too late")) << seed;
+  }
+}
+
+TEST(PublisherReturnTest, TakeoverByALaterCopyIsAnErrorOnlyAfterASkip) {
+  int skip_count = 0;
+  for (const Duration lag : {1s, 6s}) {
+    for (Duration kill_time = 7980ms; kill_time < 8100ms; kill_time += 10ms) {
+      const SuccessionResult result = simulate_succession(
+          {{{.kind = kPipe, .kill_time = kill_time}, {.kind = kPipe, .lag = lag, .is_standby = true}}, 30s});
+      skip_count += result.skipped_duration > 0s;
+      EXPECT_EQ(result.exits.at(1).error.empty(), result.skipped_duration == 0s) << result.log;
+    }
+  }
+  EXPECT_GT(skip_count, 0);
 }
 
 // No status agrees with both viewers.
