@@ -177,6 +177,7 @@ groups:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
       # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos. So does one whose
       # replies are lost, which all viewers leave. A loss that its own probes see is BraidcastSeederLinkLossy's.
+      # Without loss, ordinary changes of senders can take a few viewers from a seeder.
       # The value is the time since which this holds.
       - record: instance:braidcast_seeder_unreachable:timestamp_seconds
         expr: >-
@@ -187,6 +188,8 @@ groups:
                or instance:braidcast_persistent_connections:count == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count
+               and (max_over_time(braidcast_seeder_viewer_connections[10m]) >= 10
+                    or max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02)
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
                unless (max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02
                        and max_over_time(braidcast_seeder_probe_loss[10m]) == 1))

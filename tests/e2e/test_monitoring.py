@@ -90,6 +90,16 @@ def test_one_sample_without_viewers_does_not_make_a_lossy_seeder_unreachable(tmp
     check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
 
 
+@pytest.mark.parametrize("earlier_count, loss_ratio, is_firing", [(4, 0, False), (4, 0.2, True), (10, 0, True)])
+def test_a_seeder_that_a_few_viewers_have_left_is_unreachable_only_after_loss(tmp_path, earlier_count, loss_ratio,
+                                                                              is_firing):
+    series = make_lossy_seeder_series(lambda _: 0) | {
+        'seeder_reported_excess_loss_ratio{instance="lossy"}': lambda time_s: loss_ratio * (120 <= time_s < 160),
+        'seeder_viewer_connections{instance="lossy"}': lambda time_s: earlier_count * (time_s < 155),
+        'seeder_viewer_connections{instance="other"}': lambda time_s: 12 - earlier_count * (time_s < 155)}
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', {300: is_firing})
+
+
 @pytest.mark.xfail(reason="no metric shows the repair until a viewer returns", strict=True, raises=AssertionError)
 def test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries(tmp_path):
     repair_time_s = 160
