@@ -119,7 +119,8 @@ class BrowserViewer : private NodeOutput {
         feed_.make_record(segment));
   }
 
-  static void post_skip(const SkippedEvent& event) {
+  void post_skip(const SkippedEvent& event) {
+    status_tracker_.record_skip(read_clock(), event.reason);
     post_json({{"type", "skipped"},
                {"segment", event.segment},
                {"reason", format_skip_reason(event.reason)},

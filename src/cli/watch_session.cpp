@@ -199,6 +199,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
 
 // The reports continue where those of the recording's earlier runs end.
 void WatchSession::handle_skip(const SkippedEvent& event) {
+  status_tracker_.record_skip(read_clock(), event.reason);
   if (reported_end_) {
     Commit start = get_statistics().newest_commit;
     // Only a commit of another timeline says what preceded it.

@@ -23,6 +23,10 @@ void StreamStatusTracker::record_play(TimePoint now) {
   has_ended_ = false;
 }
 
+void StreamStatusTracker::record_skip(TimePoint now, SkipReason reason) {
+  if (reason != SkipReason::kUnpublished && reason != SkipReason::kNoKeyframe) fetch_failure_time_ = now;
+}
+
 void StreamStatusTracker::record_end() {
   play_time_ = publication_time_ = kDistantPast;
   has_ended_ = true;
@@ -66,7 +70,9 @@ StreamStatus StreamStatusTracker::diagnose_missing_segments(TimePoint now, const
     return {kDelayTooShort, publication_delay, rtt, (required_delay / kSuggestionStep + 1) * kSuggestionStep};
   }
   if (now - play_time_ <= kSilenceTimeout) return {kPlaying};  // A gap this short may come from the source.
-  if (is_source_late) return {kStarting};
+  // After a loss at the source, the viewer waits for the next keyframe.
+  const bool is_source_gap = has_played && fetch_failure_time_ <= play_time_ && now - play_time_ <= kKeyframeTimeout;
+  if (is_source_late || is_source_gap) return {kStarting};
   return {has_played || wait_duration > kKeyframeTimeout ? kSkipping : kStarting};
 }
 

@@ -54,6 +54,7 @@ class StreamStatusTracker {
   StreamStatusTracker(TimePoint now, Duration live_delay) : live_delay_(live_delay), start_time_(now) {}
 
   void record_play(TimePoint now);
+  void record_skip(TimePoint now, SkipReason reason);
   // The state is kEnded until the next stream plays or fails to.
   void record_end();
   // Call several times a second.
@@ -66,8 +67,9 @@ class StreamStatusTracker {
   TimePoint start_time_;
   TimePoint play_time_ = kDistantPast;
   std::uint64_t skipped_count_ = 0;
-  TimePoint skip_time_ = kDistantPast;     // When `skipped_count_` last rose.
-  TimePoint waiting_time_ = kDistantPast;  // When the viewer last waited for room.
+  TimePoint skip_time_ = kDistantPast;           // When `skipped_count_` last rose.
+  TimePoint fetch_failure_time_ = kDistantPast;  // Of the last skip of a published segment that did not arrive in time.
+  TimePoint waiting_time_ = kDistantPast;        // When the viewer last waited for room.
   SegmentNumber newest_segment_ = 0;
   TimePoint publication_time_ = kDistantPast;        // When `newest_segment_` last changed.
   TimePoint publication_start_time_ = kDistantPast;  // Since when that has happened regularly.

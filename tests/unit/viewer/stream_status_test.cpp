@@ -18,7 +18,10 @@ class StreamStatusTest : public testing::Test {
       now += 1s;
       if (activity >= kContact) statistics.contact_time = now;
       if (activity >= kPublication) ++statistics.newest_commit.descriptor.segment;
-      if (activity == kPublication && !is_source_late) ++statistics.skipped_count;
+      if (activity == kPublication && !is_source_late) {
+        ++statistics.skipped_count;
+        tracker.record_skip(now, skip_reason);
+      }
       if (activity >= kPlayback) tracker.record_play(now);
       status = tracker.update_status(now, statistics);
     }
@@ -27,6 +30,7 @@ class StreamStatusTest : public testing::Test {
 
   TimePoint now;
   bool is_source_late = false;  // No published segment is due.
+  SkipReason skip_reason = SkipReason::kIncomplete;
   ViewerStatistics statistics{.senders = {{.rtt = 100ms}}, .newest_commit = {.ingest_duration = 1020ms}};
   StreamStatusTracker tracker{now, 4s};
 };
@@ -58,6 +62,23 @@ TEST_F(StreamStatusTest, DoesNotBlameTheConnectionForAnEncoderStall) {
   EXPECT_EQ(run_seconds(4, kPublication).state, kStarting);
   is_source_late = false;
   EXPECT_EQ(run_seconds(1, kPublication).state, kSkipping);
+}
+
+TEST_F(StreamStatusTest, BlamesTheConnectionForAWaitForAKeyframeOnlyAfterAFailedFetch) {
+  for (const SkipReason first_reason : {SkipReason::kIncomplete, SkipReason::kUnpublished}) {
+    run_seconds(10, kPlayback);
+    skip_reason = first_reason;
+    run_seconds(1, kPublication);
+    skip_reason = SkipReason::kNoKeyframe;
+    EXPECT_EQ(run_seconds(9, kPublication).state, first_reason == SkipReason::kIncomplete ? kSkipping : kStarting);
+  }
+}
+
+// A viewer that misses the commits of its segments calls them unpublished.
+TEST_F(StreamStatusTest, BlamesTheConnectionForSkipsThatOutlastAnyKeyframeInterval) {
+  run_seconds(10, kPlayback);
+  skip_reason = SkipReason::kUnpublished;
+  EXPECT_EQ(run_seconds(13, kPublication).state, kSkipping);
 }
 
 TEST_F(StreamStatusTest, NamesAFullPoolBetweenRetries) {
