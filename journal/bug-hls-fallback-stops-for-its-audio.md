@@ -22,3 +22,5 @@ but two other tests of the fallback failed in its only run. It was not adopted.
 **Tests.** `test_hls_fallback_plays_the_picture_beside_unplayable_audio`, `test_hls_fallback_continues_at_the_media_segment_with_other_audio` and
 `test_hls_fallback_restarts_when_the_audio_packets_end`. `test_hls_fallback_continues_at_once_when_audio_ends_without_a_discontinuity` has an expected failure, `packets`.
 `test_hls_fallback_plays_audio_while_the_video_packets_pause` is another.
+
+A restart at the first media segment without audio was considered and not tried: it would also interrupt a dropout that ends within the buffer.

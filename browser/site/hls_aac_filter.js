@@ -1,13 +1,13 @@
 // hls.js decodes a whole media segment with one AAC configuration, and a frame of another is a decode error.
 
-import { findAacPid, listPackets, readPid } from './hls_track_filter.js';
+import { findAacPid, getPayload, listPackets, readPid } from './hls_track_filter.js';
 
 const ADTS_HEADER_SIZE = 7;
 const NULL_PID_BYTES = [0x1F, 0xFF];
 
 // Returns the profile, sample rate and channel count of each ADTS frame in the PES packet `packets`, as one number.
 function listConfigurations(packets) {
-  const pes = packets.flatMap((packet) => [...packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4)]);
+  const pes = packets.flatMap((packet) => [...getPayload(packet)]);
   const configurations = [];
   let offset = 9 + pes[8];
   while (offset + ADTS_HEADER_SIZE <= pes.length && pes[offset] === 0xFF && (pes[offset + 1] & 0xF6) === 0xF0) {

@@ -1,6 +1,9 @@
 // An input that stalls within a frame can end a media segment there, and hls.js would pass that part to the decoder.
 
-import { findH264Pid, listPackets, readPid } from './hls_track_filter.js';
+import { findH264Pid, getPayload, listPackets, readPid } from './hls_track_filter.js';
+
+// In 90 kHz ticks. Timestamps from RTMP are rounded to milliseconds.
+const TIMESTAMP_TOLERANCE = 450;
 
 const startsUnit = (packet) => packet[1] & 0x40;
 const hasPayload = (packet) => packet[3] & 0x10;
@@ -13,23 +16,45 @@ function concatenatePackets(packets) {
   return media;
 }
 
+// Returns the low 32 bits, so subtract with `| 0`.
+function readTimestamp([first, second, third, fourth, fifth]) {
+  return ((first >> 1) << 30) | (second << 22) | ((third >> 1) << 15) | (fourth << 7) | (fifth >> 1);
+}
+
+// Returns how many of the frames that begin with `startPackets` leave no B-frame missing in presentation order.
+// After a discontinuity, hls.js would put the keyframe into such a hole, and Chromium would then omit its whole GOP.
+function countContiguousFrames(startPackets) {
+  const headers = startPackets.map(getPayload);
+  if (headers.length === 0 || headers.some((pes) => pes.length < 19 || !(pes[7] & 0x80))) return headers.length;
+  const readTime = (pes, offset) => (readTimestamp(pes.subarray(offset)) - readTimestamp(headers[0].subarray(9))) | 0;
+  const presentationTimes = headers.map((pes) => readTime(pes, 9));
+  const decodingTimes = headers.map((pes) => readTime(pes, pes[7] & 0x40 ? 14 : 9));
+  const measureDelay = (count) => Math.max(...presentationTimes.slice(0, count)) - decodingTimes[count - 1];
+  const anchorIndex = presentationTimes.indexOf(Math.max(...presentationTimes));
+  const hasHole = anchorIndex > 0 && measureDelay(headers.length) > measureDelay(anchorIndex) + TIMESTAMP_TOLERANCE;
+  return hasHole ? anchorIndex : headers.length;
+}
+
 // Moves a last frame that may be incomplete to the next media segment. That does a complete one no harm.
 export class HlsFrameJoiner {
   #heldPackets = [];
 
   // `isContinuation` means that `media` directly follows that of the previous call.
-  joinFrames(media, isContinuation) {
+  // With `holdsGroup`, a last P-frame that lacks some of its B-frames moves too.
+  joinFrames(media, isContinuation, holdsGroup) {
     const pid = findH264Pid(media);
     const isVideo = (packet) => readPid(packet, 1) === pid && hasPayload(packet);
     const startsFrame = (packet) => isVideo(packet) && startsUnit(packet);
     const previousPackets = isContinuation ? this.#heldPackets : [];
     const packets = listPackets(media);
     const firstIndex = Math.max(packets.findIndex(isVideo), 0);
-    const lastIndex = packets.findLastIndex(startsFrame);
-    const holdsFrame = lastIndex > packets.findIndex(startsFrame) && !hasStuffing(packets.findLast(isVideo));
-    const tail = holdsFrame ? packets.splice(lastIndex) : [];
+    const frameStarts = packets.filter(startsFrame);
+    const mayEndInFrame = frameStarts.length > 1 && !hasStuffing(packets.findLast(isVideo));
+    const wholeFrameStarts = mayEndInFrame ? frameStarts.slice(0, -1) : frameStarts;
+    const firstHeldPacket = frameStarts[holdsGroup ? countContiguousFrames(wholeFrameStarts) : wholeFrameStarts.length];
+    const tail = firstHeldPacket ? packets.splice(packets.indexOf(firstHeldPacket)) : [];
     this.#heldPackets = tail.filter(isVideo);
-    if (!holdsFrame && previousPackets.length === 0) return media;
+    if (!firstHeldPacket && previousPackets.length === 0) return media;
     return concatenatePackets([...packets.slice(0, firstIndex), ...previousPackets, ...packets.slice(firstIndex),
       ...tail.filter((packet) => !isVideo(packet))]);
   }

@@ -2,7 +2,7 @@
 
 import { HlsAacFilter } from './hls_aac_filter.js';
 import { HlsFrameJoiner } from './hls_frame_joiner.js';
-import { describeTracks, findH264Pid, hideUnplayableAudio, startsWithKeyframe } from './hls_track_filter.js';
+import { describeTracks, findH264Pid, hideUnplayableAudio, selectProgram, startsWithKeyframe } from './hls_track_filter.js';
 import { ViewerCore } from './viewer_core.js';
 
 // It starts H.264 only at some keyframes, and fails at MPEG audio Layer II although it accepts the MIME type.
@@ -32,6 +32,7 @@ export class HlsSegmentAdapter {
     let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
     // Returns null if `media` needs a new instance.
     const adaptSegment = (media, { cc, sn }) => {
+      selectProgram(media);
       const tracks = describeTracks(media, IS_CHROMIUM);
       const hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
       const hasAacChanged = aacFilter.hideOtherConfigurations(media);
@@ -39,7 +40,8 @@ export class HlsSegmentAdapter {
       // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
       const canRestart = isDiscontinuity || startsWithKeyframe(media);
       const startsDecoder = !previous || isDiscontinuity || sn !== previous.sn + 1;
-      const joined = joiner.joinFrames(media, !startsDecoder); // First: an adapted frame always looks complete.
+      // First: an adapted frame always looks complete.
+      const joined = joiner.joinFrames(media, !startsDecoder, IS_CHROMIUM && !adaptsKeyframes);
       const replacement = startsDecoder || adaptsKeyframes ? this.#adaptKeyframe(joined, startsDecoder) : null;
       firstTracks ||= tracks;
       adaptsKeyframes ||= replacement !== null;

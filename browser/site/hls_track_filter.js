@@ -8,6 +8,7 @@ const EAC3_TYPE = 0x87;
 const UNKNOWN_TYPE = 0xFF;
 
 export const readPid = (bytes, offset) => ((bytes[offset] & 0x1F) << 8) | bytes[offset + 1];
+export const getPayload = (packet) => packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4);
 const readLength = (bytes, offset) => ((bytes[offset] & 0x0F) << 8) | bytes[offset + 1];
 
 export function listPackets(media) {
@@ -22,7 +23,7 @@ function collectUnitStarts(media) {
     if (!(packet[1] & 0x40)) continue;
     const pid = readPid(packet, 1);
     if (!starts.has(pid)) starts.set(pid, []);
-    starts.get(pid).push(packet.subarray(packet[3] & 0x20 ? 5 + packet[4] : 4));
+    starts.get(pid).push(getPayload(packet));
   }
   return starts;
 }
@@ -34,18 +35,34 @@ function isLayer2(pesStarts) {
 }
 
 // ITU-T H.222.0, Section 2.4.4. Like hls.js, it reads only the first packet of a section.
-function* listPmtEntries(starts) {
-  const listSections = (pid) => (starts.get(pid) ?? []).map((payload) => payload.subarray(1 + payload[0]));
-  const getEndOffset = (section) => Math.min(readLength(section, 1) - 1, section.length);
-  const pmtPids = new Set();
-  for (const pat of listSections(0)) {
-    for (let offset = 8; offset + 4 <= getEndOffset(pat); offset += 4) pmtPids.add(readPid(pat, offset + 2));
+const listSections = (starts, pid) => (starts.get(pid) ?? []).map((payload) => payload.subarray(1 + payload[0]));
+const getEndOffset = (section) => Math.min(readLength(section, 1) - 1, section.length);
+
+// Each entry has a program_number and the PID of its PMT.
+function* listPatEntries(starts) {
+  for (const pat of listSections(starts, 0)) {
+    for (let offset = 8; offset + 4 <= getEndOffset(pat); offset += 4) yield pat.subarray(offset, offset + 4);
   }
-  for (const pmt of [...pmtPids].flatMap(listSections).filter(([tableId]) => tableId === 2)) {
+}
+
+function* listPmtEntries(starts, patEntries = [...listPatEntries(starts)]) {
+  const pmtPids = new Set(patEntries.map((entry) => readPid(entry, 2)));
+  for (const pmt of [...pmtPids].flatMap((pid) => listSections(starts, pid)).filter(([tableId]) => tableId === 2)) {
     for (let offset = 12 + readLength(pmt, 10); offset + 5 <= getEndOffset(pmt); offset += 5 + readLength(pmt, offset + 3)) {
       yield pmt.subarray(offset);
     }
   }
+}
+
+// hls.js reads only the first entry of a PAT. Replaces all with the lowest-numbered program, preferably one with H.264.
+export function selectProgram(media) {
+  const starts = collectUnitStarts(media);
+  const entries = [...listPatEntries(starts)];
+  const readNumber = ([high, low]) => (high << 8) | low; // 0 is the network table.
+  const programs = entries.filter(readNumber).sort((left, right) => readNumber(left) - readNumber(right));
+  const hasVideo = (program) => [...listPmtEntries(starts, [program])].some(([type]) => type === H264_TYPE);
+  const selected = programs.find(hasVideo) ?? programs[0];
+  if (selected) entries.forEach((entry) => entry.set(selected));
 }
 
 // Changes the stream types in the PMTs of `media`, whose CRC hls.js ignores. Returns the name of a hidden codec, or ''.

@@ -196,6 +196,17 @@ def test_hls_fallback_plays_the_picture_beside_unplayable_audio(
     assert ("No sound" in browser.read_texts("#notice")[0]) != has_sound
 
 
+@pytest.mark.parametrize("mux_options", [
+    ["-map", "0:a", "-program", "program_num=1:st=2", "-program", "program_num=2:st=0:st=1"],
+    ["-mpegts_flags", "nit"]], ids=["radio_program", "network_table"])
+def test_hls_fallback_plays_a_program_that_the_pat_does_not_list_first(site, sample_path, browser, mux_options):
+    subprocess.run([*FFMPEG, "-i", sample_path, "-map", "0", *mux_options, "-c", "copy", site.directory / "0.ts"],
+                   check=True)
+    play_fixed_playlist(site, browser, PLAYLIST_HEADER + "#EXTINF:6,\n0.ts\n")
+    wait_until(lambda: browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 50, "50 frames")
+    assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
+
+
 def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser):
     subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=70", "-c:v", "libx264", "-preset",
                     "veryfast", "-g", "26", "-x264-params", "intra-refresh=1", tmp_path / "clip.ts"], check=True)
@@ -351,6 +362,19 @@ def test_hls_fallback_resumes_after_a_gap_without_an_idr_picture(site, browser, 
                     "-hls_segment_filename", "%d.ts", "unused.m3u8"], cwd=site.directory, check=True)
     entries = [f"#EXTINF:2,\n{number}.ts\n" for number in (0, 2, 4, 6)]
     assert_error_free_playback(site, browser, PLAYLIST_HEADER + gap_tags.join(entries))
+
+
+def test_hls_fallback_shows_the_first_pictures_after_a_gap_that_took_b_frames(site, browser):
+    # 1.ts ends with a P-frame, without the three B-frames that are shown before it.
+    playlist = write_media_segments(site, [50, 22, 28, 50, 50, 50], "-c:a", "aac", "-g", "50", "-preset", "veryfast",
+                                    "-x264-params", "b-adapt=0:scenecut=0")
+    first_playlist = "".join(playlist.partition("1.ts\n")[:2])
+    play_fixed_playlist(site, browser, first_playlist)
+    wait_until(lambda: browser.read_video_property("currentTime") > 2.3, "playback of 1.ts")
+    wait_until(lambda: browser.read_video_property("readyState") < 3, "a stall")
+    replace_playlist(site, first_playlist + "#EXT-X-DISCONTINUITY\n" + playlist.partition("3.ts\n")[2])
+    wait_until(lambda: browser.read_video_property("currentTime") > 6.3, "playback of 5.ts")
+    assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 135  # Of 170; 4.ts has 50.
 
 
 def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(site, browser):
