@@ -174,7 +174,8 @@ void Path::send_message(TimePoint now, const ClientState& state, const Handshake
                   .report = state.report,
                   .known_segment = state.known_segment,
                   .session_age = handshaker.get_session_age(now),
-                  .viewer_age = handshaker.get_viewer_age(now)};
+                  .viewer_age = handshaker.get_viewer_age(now),
+                  .required_rate = grant_.get_required_rate()};
   // The sender counts from the request's arrival, and a packet sent within the last round trip would be late.
   const Duration transit_time = state.is_playing ? get_rtt() * 3 / 4 : 0ms;
   if (state.has_exact_timing)

@@ -9,6 +9,9 @@ class SenderGrant {
  public:
   [[nodiscard]] DataRate get_desired_rate() const { return desired_rate_; }
   void set_desired_rate(DataRate rate) { desired_rate_ = rate; }
+  // As in a Request.
+  [[nodiscard]] DataRate get_required_rate() const { return required_rate_; }
+  void set_required_rate(DataRate rate) { required_rate_ = rate; }
   [[nodiscard]] DataRate get_committed_rate() const { return committed_rate_; }
   // Whether a Status of the present connection has had a grant.
   [[nodiscard]] bool was_granted() const { return was_granted_; }
@@ -26,6 +29,7 @@ class SenderGrant {
 
  private:
   DataRate desired_rate_;
+  DataRate required_rate_;
   DataRate requested_rate_;  // The desired rate that the sender was last told, from request `rate_sequence_` on.
   std::uint32_t rate_sequence_ = 0;
   DataRate committed_rate_;

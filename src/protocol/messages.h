@@ -75,6 +75,8 @@ struct ServerLoad {
 
 // The utilization up to which a server commits rates to playing viewers.
 inline constexpr double kMaxGrantedUtilization = 0.96;
+// New viewers are admitted up to this. The rest of kMaxGrantedUtilization is for viewers whose sender has failed.
+inline constexpr double kNewViewerUtilization = 0.90;
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
 inline constexpr Duration kWelcomeLifetime = 30s;
@@ -202,7 +204,8 @@ struct Request {
   SegmentNumber known_segment = 0;  // The newest of which the client has an ingest record.
   // Since the viewer last started without senders, in whole milliseconds. Only a request with an opening carries it.
   Duration session_age{};
-  Duration viewer_age{};  // The same since the viewer started. Only an opening with a viewer limit carries it.
+  Duration viewer_age{};   // The same since the viewer started. Only an opening with a viewer limit carries it.
+  DataRate required_rate;  // The part of `desired_rate` for which a full seeder sheds later sessions.
 };
 
 // What a server holds, newest first. Only clients with the seeder role receive it.

@@ -4,6 +4,9 @@
 namespace braidcast {
 namespace {
 
+// Precedes the job count, together with the rate, because the byte of flags is full.
+constexpr int kRequiredRateTag = kMaxRequestJobCount + 1;
+
 float read_loss(WireReader& reader) {
   const std::uint16_t value = reader.read_u16();
   reader.require_condition(value <= kLossScale);
@@ -59,6 +62,10 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u16(quantize_fraction(request.report.other_paths_loss, kLossScale));
   writer.write_u8(request.report.played_count);
   writer.write_u8(request.report.skipped_count);
+  if (request.required_rate >= DataRate::from_kbps(1)) {
+    writer.write_u8(kRequiredRateTag);
+    writer.write_varint_rate(request.required_rate);
+  }
   write_count(writer, "job count", request.jobs.size(), kMaxRequestJobCount);
   SegmentNumber previous_segment = 0;
   for (const Job& job : request.jobs) {
@@ -95,7 +102,13 @@ void read_message(WireReader& reader, Request& request) {
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();
   request.report = {read_loss(reader), read_loss(reader), reader.read_u8(), reader.read_u8(), has_corrupt_packet};
-  request.jobs.resize(reader.read_bounded(kMaxRequestJobCount));
+  auto job_count = reader.read_bounded(kRequiredRateTag);
+  if (job_count == kRequiredRateTag) {
+    request.required_rate = reader.read_varint_rate();
+    reader.require_condition(request.required_rate > DataRate{});
+    job_count = reader.read_bounded(kMaxRequestJobCount);
+  }
+  request.jobs.resize(job_count);
   SegmentNumber previous_segment = 0;
   for (Job& job : request.jobs) {
     job = {reader.read_u16(), reader.read_delta(previous_segment), reader.read_u8(),

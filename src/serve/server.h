@@ -89,6 +89,7 @@ class Server {
   [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
   void record_offer(TimePoint now, const Hello& hello, Duration hello_age);
   Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
+  [[nodiscard]] bool can_displace_later_session(const Connection& connection) const;
   // Whether the client may take the place of another token's connection.
   [[nodiscard]] bool can_displace(const Claims& claims) const;
   [[nodiscard]] bool can_open_connection(const Claims& claims) const;

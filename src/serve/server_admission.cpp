@@ -32,6 +32,7 @@ constexpr double kMaxAdmissionError = 1.05;  // Of the capacity.
 
 // The most that one connection takes from another token.
 constexpr DataRate kMaxDisplacedRate = DataRate::from_mbps(8);
+constexpr DataRate kRequiredRateTolerance = DataRate::from_kbps(2);  // Grants are rounded down.
 // Shed viewers would otherwise return through the failover reserve, which the others need to catch up.
 constexpr Duration kReserveClosureDuration = 5s;
 // For the Status that tells the viewer.
@@ -190,6 +191,13 @@ bool Server::can_displace(const Claims& claims) const {
          shedding_order_.can_displace(claims.token_id);
 }
 
+// A lack of CPU time has its own shedding, which leaves room for the backlog.
+bool Server::can_displace_later_session(const Connection& connection) const {
+  const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
+  return connection.role == Claims::Role::kViewer && ledger_.is_accepting() && !ledger_.is_cpu_bound() && index &&
+         connections_[*index].session.start_time > connection.session.start_time;
+}
+
 bool Server::can_open_connection(const Claims& claims) const {
   const int count = claims.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count;
   return count < std::clamp(upload_budget_.grant_rate / kRatePerConnection, kMinConnectionLimit, kMaxConnectionLimit);
@@ -202,10 +210,17 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   const bool is_playing = request.is_playing && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
   GrantRequest grant_request{connection.role, request.desired_rate, is_playing};
   const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
-  if (missing_rate > ledger_.get_available_rate(connection.role, is_playing)) {
+  const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);
+  if (missing_rate > available_rate) {
     const DataRate total_rate = ledger_.get_committed_rate();
+    const DataRate required_rate = std::min(request.required_rate - previous_rate, missing_rate);
+    const auto has_precedence = [&] {
+      return is_playing &&
+             std::max(available_rate, grant_request.displaced_rate) + kRequiredRateTolerance < required_rate &&
+             can_displace_later_session(connection);
+    };
     while (grant_request.displaced_rate < missing_rate &&
-           can_displace({connection.role, connection.session.token_id})) {
+           (can_displace({connection.role, connection.session.token_id}) || has_precedence())) {
       shed_connection(now);
       grant_request.displaced_rate = total_rate - ledger_.get_committed_rate();
     }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "fetch/schedule/repair_policy.h"
+
 namespace braidcast {
 namespace {
 
@@ -13,7 +15,33 @@ constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
 // Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
 constexpr Duration kMaxReturnDelay = 700ms;
-constexpr double kMinFullUtilization = 0.8;  // Below the limits at which a seeder refuses new viewers.
+constexpr double kMinFullUtilization = 0.8;       // Below the limits at which a seeder refuses new viewers.
+constexpr Duration kMinDeficitDuration = 1500ms;  // The live delay absorbs a shorter lack of grants.
+// If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
+constexpr Duration kSeederReturnTimeout = 5s;
+constexpr Duration kLagMemory = 3s;
+
+// Whether it has used up half of the time from its segment's end to its deadline.
+bool is_download_late(TimePoint now, const Download& download, Duration segment_duration) {
+  return download.has_commit() && !download.has_all_parts() &&
+         (download.is_abandoned || now - (download.ingest_time + segment_duration) > download.deadline - now);
+}
+
+constexpr auto is_draining = [](const auto& path) { return path->get_status().load.is_draining; };
+
+// Whether the known seeders are above the admission limit on average. The offer of one that has returned is then needed
+// for the shares that failed over. Each has the same weight, so that a false upload cap cannot keep viewers out.
+bool is_failover_reserve_in_use(TimePoint now, CandidatePool& pool) {
+  double excess_utilization = 0;
+  for (const Candidate& candidate : pool.get_candidates()) {
+    const Ticket& ticket = candidate.ticket;
+    if (!ticket.is_valid(now)) continue;
+    // The utilization of a CPU is no measure of the grants.
+    const double max_utilization = ticket.load.is_cpu_limited ? kNewViewerUtilization : kMaxGrantedUtilization;
+    excess_utilization += std::min<double>(ticket.load.utilization, max_utilization) - kNewViewerUtilization;
+  }
+  return excess_utilization > 0;
+}
 
 bool is_mostly_fetched(const Download& download) {
   int stored_count = 0;
@@ -25,6 +53,7 @@ bool is_mostly_fetched(const Download& download) {
 
 void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
   if (survey_time_ == kNever) survey_rtt_ = ticket.rtt;
+  welcome_source_ = ticket.endpoint;
   const bool is_refusal = welcome.retry_delay > 0ms;
   refusal_margin_ += is_refusal ? 1 : -1;
   if (is_refusal || (welcome.load.utilization > kMinFullUtilization && !welcome.load.is_draining)) {
@@ -32,6 +61,9 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
     if (is_waiting()) report_cause(now);
   } else if (welcome.available_rate == DataRate{}) {
     restarting_seeder_time_ = now;
+  } else if (const Candidate* candidate = senders_.get_pool().find_candidate(ticket.endpoint);
+             candidate != nullptr && now >= candidate->avoided_until && ticket.available_rate >= kTokenRate) {
+    deficit_time_ = kNever;
   }
   if (is_refusal) {
     refusal_time_ = now;
@@ -70,6 +102,9 @@ bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun)
     return fetcher_.is_playing() ? check_playing_viewer(now) : check_new_viewer(now, has_playout_begun);
   if (now >= retry_time_) {
     senders_.get_pool().send_probes(now, fetcher_, 1);
+    // Most candidates may be dead, and only a Welcome tells this viewer which segments to report as skipped.
+    if (senders_.get_state().has_played && now - senders_.get_contact().get_contact_time() > kMaxRetryDelay)
+      fetcher_.send_probe(now, welcome_source_, 0);
     // These apply only if no Welcome arrives.
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
     schedule_retry(now);
@@ -96,7 +131,9 @@ bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun
   // Before its playout has begun, it omits that segment instead.
   if (!is_pool_overloaded() || (has_playout_begun && std::ranges::any_of(state.downloads, is_mostly_fetched)))
     return true;
-  const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
+  const bool has_offers =
+      !state.paths.empty() || (compute_available_rate(now) >= compute_demand(state) &&
+                               (state.has_played || !is_failover_reserve_in_use(now, senders_.get_pool())));
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
   start_waiting(now);
   return false;
@@ -107,7 +144,8 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
   // Without a refusal, the seeders have failed or the home link has, and the viewer must resume as soon as it can.
   const bool is_refused = now - refusal_time_ < kMaxYieldDelay &&
                           (senders_.lacks_grants() || fetcher_.get_paths().size() < kMinSenderCount);
-  if (!is_refused || !is_pool_overloaded()) {
+  const bool has_deficit = check_lasting_deficit(now);
+  if (!has_deficit && (!is_refused || !is_pool_overloaded())) {
     yield_time_ = kNever;
     if (session_age > kMaxRetryDelay && std::exchange(reported_cause_, WaitingCause::kNone) != WaitingCause::kNone)
       output_.emit_event(LogEvent{LogEvent::Level::kInfo, "the seeders have admitted this viewer"});
@@ -117,9 +155,69 @@ bool AdmissionController::check_playing_viewer(TimePoint now) {
     const Duration delay = std::clamp(session_age / kSessionAgePerYieldDelay, kMinYieldDelay, kMaxYieldDelay);
     yield_time_ = now + 2 * survey_rtt_ + scale_duration(delay, random_.draw_between(0.5, 1.5));
   }
-  if (now < yield_time_) return true;
-  start_waiting(now);
-  return false;
+  if (now >= yield_time_) {
+    start_waiting(now);
+    return false;
+  }
+  add_full_senders(now);
+  return true;
+}
+
+// Seeders that lack only bytes state no refusal to a playing viewer, and it does not probe its own senders.
+bool AdmissionController::check_lasting_deficit(TimePoint now) {
+  const FetchState& state = senders_.get_state();
+  // Within a deficit, senders are doubtful because they are overloaded.
+  if (deficit_time_ == kNever &&
+      (senders_.find_failure_time(now) != kDistantPast || std::ranges::any_of(state.paths, is_draining)))
+    failure_time_ = now;
+  // A sender is never asked for more than the home link takes from it.
+  const auto is_limited_by_cap = [](const auto& path) {
+    return path->get_grant().is_partial() && path->is_full() && !is_draining(path);
+  };
+  const bool is_full = state.paths.empty() ? now - full_seeder_time_ < kMaxYieldDelay
+                                           : 2 * std::ranges::count_if(state.paths, is_limited_by_cap) >
+                                                 std::ranges::count_if(state.paths, &Path::is_open);
+  if (!state.policy.grants || !is_full || !senders_.lacks_grants() || !are_grants_usable()) {
+    deficit_time_ = kNever;
+    return false;
+  }
+  deficit_time_ = std::min(deficit_time_, now);
+  for (const Download& download : state.downloads) {
+    if (is_download_late(now, download, state.profile.get_segment_duration())) lag_time_ = now;
+  }
+  if (has_cpu_backlog(state)) return false;
+  // The viewer for which this one was shed has had a lasting deficit.
+  return now - shedding_time_ < kLagMemory ||
+         (now - deficit_time_ >= kMinDeficitDuration && now - failure_time_ >= kSeederReturnTimeout &&
+          now - lag_time_ < kLagMemory);
+}
+
+// Only a connection tells a seeder the session's age, so a viewer that has lost its senders needs no offer.
+void AdmissionController::add_full_senders(TimePoint now) {
+  const FetchState& state = senders_.get_state();
+  for (Candidate& candidate : senders_.get_pool().get_candidates()) {
+    Ticket& ticket = candidate.ticket;
+    if (state.paths.size() >= kMinSenderCount) return;
+    if (ticket.available_rate >= kTokenRate || ticket.load.utilization <= kMinFullUtilization ||
+        ticket.load.is_draining || ticket.load.is_cpu_limited || !has_fresh_offer(now, candidate) ||
+        !senders_.can_add_sender(now, candidate, Shortage::kRate))
+      continue;
+    senders_.add_sender(now, candidate, compute_demand(state) / kMinSenderCount);
+  }
+}
+
+void AdmissionController::assign_required_rates(TimePoint now) {
+  const PathList paths = senders_.list_active_paths();
+  for (const auto& path : fetcher_.get_paths()) {
+    const bool is_required = yield_time_ != kNever && !path->is_retiring();
+    const DataRate rate =
+        is_required ? compute_demand(senders_.get_state()) / static_cast<double>(paths.size()) : DataRate{};
+    SenderGrant& grant = senders_.get_path(*path).get_grant();
+    if (grant.get_required_rate() == DataRate{} && rate > grant.get_committed_rate() && path->is_open() &&
+        !path->get_status().load.is_cpu_limited)
+      fetcher_.poll_sender(now, path->get_endpoint());
+    grant.set_required_rate(rate);
+  }
 }
 
 void AdmissionController::start_waiting(TimePoint now) {
@@ -133,7 +231,6 @@ void AdmissionController::start_waiting(TimePoint now) {
 }
 
 void AdmissionController::report_cause(TimePoint now) {
-  const auto is_draining = [](const auto& path) { return path->get_status().load.is_draining; };
   const bool is_restart =
       now - std::max(full_seeder_time_, refusal_time_) > kMaxRetryDelay &&
       (now - restarting_seeder_time_ <= kMaxRetryDelay || std::ranges::any_of(fetcher_.get_paths(), is_draining));
@@ -151,15 +248,18 @@ void AdmissionController::schedule_retry(TimePoint now) {
   retry_time_ = now + scale_duration(delay, random_.draw_between(0.5, 1.5));
 }
 
-bool AdmissionController::is_pool_overloaded() const {
-  const FetchState& state = senders_.get_state();
-  const auto is_limited_by_grant = [&](const auto& path) {
+bool AdmissionController::are_grants_usable() const {
+  return std::ranges::all_of(senders_.get_state().paths, [&](const auto& path) {
     return !senders_.get_contact().is_silent(*path) &&
            path->get_usable_rate() >= path->get_grant().get_committed_rate() * 0.8;
-  };
+  });
+}
+
+bool AdmissionController::is_pool_overloaded() const {
+  const FetchState& state = senders_.get_state();
   return state.policy.grants && state.profile.has_samples() &&
          senders_.compute_capacity().granted_rate < state.profile.get_rate() * kMinAdmissionGrantRatio &&
-         std::ranges::all_of(state.paths, is_limited_by_grant);
+         are_grants_usable();
 }
 
 DataRate AdmissionController::compute_available_rate(TimePoint now) const {

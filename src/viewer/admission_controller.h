@@ -18,6 +18,8 @@ class AdmissionController {
   // Returns whether the viewer may take senders now.
   bool check_admission(TimePoint now, bool has_playout_begun);
   void mark_senders_sufficient() { shortage_time_ = kNever; }
+  // Asks the senders to shed later sessions, from when this viewer is about to yield until its grants suffice.
+  void assign_required_rates(TimePoint now);
   // Whether the viewer has returned its grants. This class then sends all probes.
   [[nodiscard]] bool is_waiting() const { return retry_time_ != kNever; }
   // Whether it waits because the pool is full, and not because its seeders start or stop.
@@ -28,10 +30,14 @@ class AdmissionController {
 
   bool check_new_viewer(TimePoint now, bool has_playout_begun);
   bool check_playing_viewer(TimePoint now);
+  bool check_lasting_deficit(TimePoint now);
+  void add_full_senders(TimePoint now);
   void discard_offers();
   void start_waiting(TimePoint now);
   void report_cause(TimePoint now);
   void schedule_retry(TimePoint now);
+  // Whether every sender answers, and the home link takes what it has committed.
+  [[nodiscard]] bool are_grants_usable() const;
   [[nodiscard]] bool is_pool_overloaded() const;
   [[nodiscard]] DataRate compute_available_rate(TimePoint now) const;
 
@@ -40,8 +46,11 @@ class AdmissionController {
   ProbeScheduler& probes_;
   Random& random_;
   NodeOutput& output_;
-  TimePoint survey_time_ = kNever;    // When the probes for the first choice of senders were sent.
-  TimePoint shortage_time_ = kNever;  // Since when the senders have not sufficed.
+  TimePoint survey_time_ = kNever;         // When the probes for the first choice of senders were sent.
+  TimePoint shortage_time_ = kNever;       // Since when the senders have not sufficed.
+  TimePoint deficit_time_ = kNever;        // Since when a playing viewer has lacked grants and found no spare capacity.
+  TimePoint lag_time_ = kDistantPast;      // When a download was last late in such a deficit.
+  TimePoint failure_time_ = kDistantPast;  // When a sender was last doubtful or draining.
   TimePoint refusal_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;
   TimePoint full_seeder_time_ = kDistantPast;
@@ -49,6 +58,7 @@ class AdmissionController {
   TimePoint yield_time_ = kNever;                    // When a playing viewer starts to wait, unless it finds grants.
   TimePoint retry_time_ = kNever;
   TimePoint waiting_start_time_ = kNever;
+  Endpoint welcome_source_;  // Of the latest Welcome.
   Duration retry_delay_ = kMaxRetryDelay / 2;
   Duration survey_rtt_{};
   int refusal_margin_ = 0;  // Refusals minus other Welcomes, since the survey.

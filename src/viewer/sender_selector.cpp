@@ -103,6 +103,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_pla
   };
   if (state_.pool_delay == 0ms || std::ranges::none_of(state_.paths, is_late))
     share_rate_ = assign_desired_rates(fetcher_, senders_.list_active_paths(), ranking);
+  admission_.assign_required_rates(now);
 
   for (const auto& path : state_.paths) {
     if (path->has_urgent_rate_change()) fetcher_.poll_sender(now, path->get_endpoint());

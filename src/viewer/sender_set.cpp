@@ -101,6 +101,12 @@ Shortage SenderSet::get_shortage(TimePoint now) const {
   return list_active_paths().size() < kMinSenderCount ? Shortage::kSenderCount : Shortage::kNone;
 }
 
+bool SenderSet::can_add_sender(TimePoint now, const Candidate& candidate, Shortage shortage) const {
+  return candidate.ticket.is_valid(now) && candidate.ticket.clock.epoch >= get_state().newest_epoch &&
+         candidate.is_eligible(now, shortage) && fetcher_.find_path(candidate.get_endpoint()) == nullptr &&
+         !fetcher_.is_alias_of_sender(candidate.ticket);
+}
+
 Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ranking) {
   const Shortage shortage = get_shortage(now);
   // Seeders often fail together, so a ticket from before a sender fell silent may be that of a dead one.
@@ -115,11 +121,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   Candidate* best_candidate = nullptr;
   std::tuple<bool, bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
-    if (!candidate.ticket.is_valid(now) || candidate.ticket.available_rate < kTokenRate ||
-        candidate.ticket.clock.epoch < get_state().newest_epoch || !candidate.is_eligible(now, shortage) ||
-        fetcher_.find_path(candidate.get_endpoint()) != nullptr || fetcher_.is_alias_of_sender(candidate.ticket)) {
-      continue;
-    }
+    if (candidate.ticket.available_rate < kTokenRate || !can_add_sender(now, candidate, shortage)) continue;
     const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||
                           (is_pool_full && !has_fresh_offer(now, candidate));
     const std::tuple score{candidate.ticket.published_segment < lacked_segment_, is_stale,

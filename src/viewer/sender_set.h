@@ -40,6 +40,8 @@ class SenderSet {
   // When a sender that is now doubtful was last heard, or kDistantPast.
   [[nodiscard]] TimePoint find_failure_time(TimePoint now) const;
   [[nodiscard]] Shortage get_shortage(TimePoint now) const;
+  // Whatever rate it offers.
+  [[nodiscard]] bool can_add_sender(TimePoint now, const Candidate& candidate, Shortage shortage) const;
   // The best candidate that can become a sender now, or null. An avoided one is returned only in a shortage.
   [[nodiscard]] Candidate* find_best_candidate(TimePoint now, const SenderRanking& ranking);
 

@@ -45,22 +45,45 @@ TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
   EXPECT_EQ(count_skipping_viewers(make_full_pool(1, 34), 28s), 0);
 }
 
-TEST(FullPoolTest, KnownIssueViewersSkipInsteadOfWaitingAfterALossOfSeeders) {
+TEST(FullPoolTest, LatestViewersWaitAfterALossOfSeeders) {
   Scenario scenario = make_full_pool(1, 14);
   scenario.faults = {make_fault(35.3, FaultAction::kKill, "edge", std::nullopt, 2)};
-  const int skipping_count = count_skipping_viewers(scenario, 47s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  EXPECT_EQ(count_skipping_viewers(scenario, 47s), 0);
 }
 
-TEST(FullPoolTest, KnownIssueDipOfTheBitrateOverfillsThePool) {
+TEST(FullPoolTest, LatestViewersWaitAfterARiseOfTheBitrate) {
+  Scenario scenario = make_full_pool(1, 34);
+  scenario.stream.size_factors.resize(30, 0.5);
+  EXPECT_EQ(count_skipping_viewers(scenario, 45s), 0);
+}
+
+TEST(FullPoolTest, ViewersThatYieldReportSkipsInTimeAlthoughMostCandidatesAreDead) {
+  const Report report = simulate_scenario(R"(duration_s = 60
+      seeders = [{name = "edge", count = 51, upload_cap_mbps = 9}]
+      viewers = [{name = "home", count = 50, join_s = [0, 5], loss_percent = [0, 10], rtt_ms = [20, 300]}]
+      faults = [{at_s = 8.5, action = "kill", target = "edge", count = 48}])")
+                            .report;
+  EXPECT_TRUE(check_report(report));
+}
+
+TEST(FullPoolTest, ViewerWithASlowLinkDisplacesNobody) {
+  const SimulationResult result = simulate_scenario(R"(duration_s = 30
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 16}]
+      viewers = [{name = "slow", count = 3, join_s = 0}, {name = "early", count = 14, join_s = [1, 4]},
+                 {name = "late", count = 10, join_s = 8}]
+      faults = [{at_s = 15, action = "set_link", target = "slow", count = "all", downlink_mbps = 2.5}])");
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.find_group("early").end; ++viewer)
+    EXPECT_FALSE(has_logged_refusal(result, viewer)) << "viewer " << viewer;
+}
+
+TEST(FullPoolTest, DipOfTheBitrateCausesNoSkip) {
   Scenario scenario = make_full_pool(1, 34);
   scenario.stream.size_factors.resize(30, 1);
   scenario.stream.size_factors.resize(36, 0.25);
-  const int skipping_count = count_skipping_viewers(scenario, 28s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+  EXPECT_EQ(count_skipping_viewers(scenario, 28s), 0);
 }
 
-TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
+TEST(FullPoolTest, WaitingViewersLeaveTheFailoverReserve) {
   Scenario scenario = parse_scenario(R"(duration_s = 100
       seeders = [{name = "edge", count = 20, upload_cap_mbps = 26}]
       viewers = [{name = "early", count = 80, join_s = [0, 6]}, {name = "late", count = 80, join_s = [8, 14]}])");
@@ -70,7 +93,12 @@ TEST(FullPoolTest, KnownIssueWaitingViewersTakeTheFailoverReserve) {
   std::int64_t skip_count = 0;
   for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.find_group("early").end; ++viewer)
     skip_count += count_events<SkippedEvent>(result, viewer, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skip_count, 0), "skip_count");
+  EXPECT_EQ(skip_count, 0);
+  // A viewer that took the reserve would be shed at the next failure.
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    if (count_events<PlayedEvent>(result, viewer, 20s) == 0) continue;
+    EXPECT_GT(count_events<PlayedEvent>(result, viewer, 99s), 0) << "viewer " << viewer;
+  }
 }
 
 TEST(FullPoolTest, WaitingViewerFinishesAtTheEndOfTheStream) {

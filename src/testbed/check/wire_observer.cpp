@@ -60,6 +60,7 @@ std::optional<PacketHeader> observe_media_header(ByteView payload) {
 
 std::optional<ObservedRequest> observe_request(ByteView payload) {
   constexpr std::size_t kReportSize = 6;
+  constexpr int kRequiredRateTag = 39;
   if (!has_type(payload, kRequestType)) return std::nullopt;
   FieldReader reader(payload, 1);
   ObservedRequest request{.connection_id = reader.read_integer<std::uint64_t>()};
@@ -74,7 +75,12 @@ std::optional<ObservedRequest> observe_request(ByteView payload) {
   reader.read_varint();                                            // Desired rate.
   reader.read_varint();                                            // Pacing rate.
   reader.skip_bytes(kReportSize);
-  for (int remaining_count = reader.read_integer<std::uint8_t>(); remaining_count > 0; --remaining_count) {
+  int job_count = reader.read_integer<std::uint8_t>();
+  if (job_count == kRequiredRateTag) {
+    reader.read_varint();
+    job_count = reader.read_integer<std::uint8_t>();
+  }
+  for (; job_count > 0; --job_count) {
     ObservedJob& job = request.jobs.emplace_back(ObservedJob{.id = reader.read_integer<std::uint16_t>()});
     reader.read_varint();  // Segment number.
     reader.skip_bytes(1);  // Part index.

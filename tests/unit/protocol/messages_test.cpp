@@ -123,6 +123,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
   request.known_segment = std::uint64_t{1} << 63;
   request.session_age = std::chrono::milliseconds{UINT32_MAX};
   request.timing = {UINT32_MAX, kMaxTrainInterval};
+  request.required_rate = DataRate::from_kbps(UINT32_MAX);
 
   const Request decoded = transcode_message(request);
   const auto get_fields = [](const Request& value) {
@@ -130,7 +131,7 @@ TEST(MessageTest, LargestRequestRoundTrips) {
                     value.address_token, value.desired_rate, value.pacing_rate, value.needs_status,
                     value.needs_announcements, value.is_playing, value.is_closing, value.report.path_loss,
                     value.report.other_paths_loss, value.report.has_corrupt_packet, value.report.played_count,
-                    value.report.skipped_count, value.canceled_jobs, value.known_segment,
+                    value.report.skipped_count, value.canceled_jobs, value.known_segment, value.required_rate,
                     value.timing.value().origin_time_us, value.timing.value().train_interval);
   };
   EXPECT_TRUE(get_fields(decoded) == get_fields(request));

@@ -46,6 +46,27 @@ TEST_P(UploadCapTest, UsesButNeverExceedsTheCapWithACoarseTimerAndControlTraffic
 
 INSTANTIATE_TEST_SUITE_P(Caps, UploadCapTest, testing::Values(1, 2.5, 30, 400, 24'000));
 
+TEST(RequiredRateTest, FullServerShedsOnlyLaterSessionsAndOnlyForTheRequiredRate) {
+  ServerHarness harness(100);
+  std::vector<TestClient> viewers;
+  for (std::uint64_t index = 0; index < 25; ++index) {
+    viewers.push_back(
+        harness.connect_client(4, {.token_id = index}, {.is_playing = true, .session_age = 1min + 1s * index}));
+  }
+  const auto request_grant = [&](Duration session_age, double required_mbps) {
+    harness.connect_client(
+        8, {.token_id = 100},
+        {.is_playing = true, .session_age = session_age, .required_rate = DataRate::from_mbps(required_mbps)});
+    return harness.opening_status.committed_rate;
+  };
+  EXPECT_EQ(request_grant(1s, 3), DataRate{});
+  EXPECT_EQ(request_grant(1h, 0), DataRate{});
+  EXPECT_EQ(harness.server.get_statistics().shed_viewer_count, 0);
+  EXPECT_EQ(request_grant(1h, 3), DataRate::from_mbps(4));
+  EXPECT_EQ(harness.request_status(viewers[0]).committed_rate, DataRate{});
+  EXPECT_EQ(harness.request_status(viewers[1]).committed_rate, DataRate::from_mbps(4));
+}
+
 TEST(ServerConfigTest, RejectsCapBelowMinimum) {
   EXPECT_THAT([] { ServerHarness harness(0.05); }, testing::ThrowsMessage<UserError>(testing::HasSubstr("0.05")));
 }
