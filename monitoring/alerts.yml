@@ -50,6 +50,8 @@ groups:
       # The audience: each viewer plays about one segment per second.
       - record: stream:braidcast_played_segments:rate30s
         expr: sum by (stream) (instance:braidcast_seeder_reported_played_segments:rate30s)
+      - record: stream:braidcast_viewer_connections:sum
+        expr: sum by (stream) (braidcast_seeder_viewer_connections)
       # The connections that a seeder would have if they followed capacity.
       - record: instance:braidcast_expected_connections:count
         expr: >-
@@ -122,11 +124,16 @@ groups:
         annotations:
           summary: Viewers skip over 0.1% of segments
       # Viewers that are cut off report no skips. `unless` also covers the loss of every seeder's metrics.
+      # A restarted seeder loses its count since the last scrape, so the connections must then confirm the drop.
       - alert: BraidcastAudienceDropped
         expr: >-
           max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2 > 2.5
           unless stream:braidcast_played_segments:rate30s
                  > max_over_time(stream:braidcast_played_segments:rate30s[5m]) / 2
+          unless (stream:braidcast_viewer_connections:sum
+                  > max_over_time(stream:braidcast_viewer_connections:sum[5m]) / 2
+                  and on (stream) (braidcast_seeder_reported_played_segments_total
+                                   and idelta(braidcast_seeder_reported_played_segments_total[5m]) < 0))
         for: 10s
         labels: {severity: critical}
         annotations:
@@ -156,8 +163,8 @@ groups:
         annotations:
           summary: "Seeder {{ $labels.instance }} has committed over 85% of its capacity or uses over 80% of its CPU"
       # Viewers that have left report nothing, so the seeder's own probes then show whether the loss continues.
-      # If they do not see it, the last report holds for a minute, in which the viewers of a small pool retry,
-      # and at least until the second sample without loss. Viewers that have just returned extend it.
+      # If they do not see it, the last report holds until viewers return. They retry within about 10 minutes.
+      # At a high loss, they all leave before their reports have lasted 15 s.
       - alert: BraidcastSeederLinkLossy
         expr: >-
           (avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
@@ -165,19 +172,22 @@ groups:
           or max_over_time(braidcast_seeder_reported_excess_loss_ratio[3h]) > 0.02
           and braidcast_seeder_probe_loss == 1
           and instance:braidcast_persistent_connections:count < 0.1 * instance:braidcast_expected_connections:count
-          or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
-              or braidcast_seeder_reported_excess_loss_ratio
-                 - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02
-              or braidcast_seeder_viewer_connections > 0)
-          and instance:braidcast_persistent_connections:count == 0
+          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[15m]) > 0.02
+          and instance:braidcast_persistent_connections:count
+              <= 0.1 * (instance:braidcast_expected_connections:count > 0)
           and on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
+          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02
+          and braidcast_seeder_viewer_connections == 0
+          and max_over_time(braidcast_seeder_viewer_connections[5m])
+              > 0.25 * (instance:braidcast_expected_connections:count >= 5)
+          and resets(braidcast_seeder_viewer_hellos_total[5m]) == 0
         for: 15s
         labels: {severity: warning}
         annotations:
           summary: "Viewers lose over 2% more from seeder {{ $labels.instance }} than from others"
       # Viewers probe seeders that they do not use, so a new or distant seeder still gets Hellos. So does one whose
       # replies are lost, which all viewers leave. A loss that its own probes see is BraidcastSeederLinkLossy's.
-      # Without loss, ordinary changes of senders can take a few viewers from a seeder.
+      # Ordinary changes of senders can take a few viewers from a seeder.
       # The value is the time since which this holds.
       - record: instance:braidcast_seeder_unreachable:timestamp_seconds
         expr: >-
@@ -188,8 +198,7 @@ groups:
                or instance:braidcast_persistent_connections:count == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count
-               and (max_over_time(braidcast_seeder_viewer_connections[10m]) >= 10
-                    or max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02)
+               and max_over_time(braidcast_seeder_viewer_connections[10m]) >= 10
                and resets(braidcast_seeder_viewer_hellos_total[10m]) == 0
                unless (max_over_time(braidcast_seeder_reported_excess_loss_ratio[10m]) > 0.02
                        and max_over_time(braidcast_seeder_probe_loss[10m]) == 1))

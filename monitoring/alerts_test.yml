@@ -297,7 +297,7 @@ tests:
       - <<: *no_alerts
         eval_time: 4m
         exp_samples:
-          - {labels: '{alertname="BraidcastSeederUnreachable", instance="s"}', value: 1}
+          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
 
   - name: one isolated seeder gets and refuses all Hellos of a settled audience
     interval: 5s

@@ -91,13 +91,41 @@ def test_one_sample_without_viewers_does_not_make_a_lossy_seeder_unreachable(tmp
 
 
 @pytest.mark.parametrize("earlier_count, loss_ratio, is_firing", [(4, 0, False), (4, 0.2, True), (10, 0, True)])
-def test_a_seeder_that_a_few_viewers_have_left_is_unreachable_only_after_loss(tmp_path, earlier_count, loss_ratio,
-                                                                              is_firing):
+def test_a_seeder_that_a_few_viewers_have_left_has_an_alert_only_after_loss(tmp_path, earlier_count, loss_ratio,
+                                                                            is_firing):
     series = make_lossy_seeder_series(lambda _: 0) | {
         'seeder_reported_excess_loss_ratio{instance="lossy"}': lambda time_s: loss_ratio * (120 <= time_s < 160),
         'seeder_viewer_connections{instance="lossy"}': lambda time_s: earlier_count * (time_s < 155),
         'seeder_viewer_connections{instance="other"}': lambda time_s: 12 - earlier_count * (time_s < 155)}
-    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', {300: is_firing})
+    check_alert_states(tmp_path, series, 5, 'instance="lossy"', {300: is_firing})
+
+
+@pytest.mark.parametrize("interval_s", [5, 120])
+@pytest.mark.parametrize("remaining_count", [0, 5])
+def test_a_seeder_stays_lossy_through_the_longest_retry_delay(tmp_path, interval_s, remaining_count):
+    states = dict.fromkeys(range(140, 760, 20), True) | {1200: False}
+    series = make_lossy_seeder_series(lambda _: remaining_count)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederLinkLossy"', states)
+
+
+def test_a_seeder_that_viewers_leave_before_its_loss_has_lasted_is_lossy(tmp_path):
+    series = make_lossy_seeder_series(lambda _: 0)
+    series['seeder_reported_excess_loss_ratio{instance="lossy"}'] = lambda time_s: 0.03 * (time_s == 150)
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederLinkLossy"', {175: True, 600: True})
+    states = dict.fromkeys(range(150, 600, 5), False)
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
+
+
+@pytest.mark.parametrize("interval_s", [30, 60])
+@pytest.mark.parametrize("has_audience_left", [False, True])
+def test_restarts_of_seeders_are_no_drop_of_an_audience_that_is_connected(tmp_path, interval_s, has_audience_left):
+    """30 viewers play. The counter restarts 5 s before the scrape at 360 s."""
+    def count_played_segments(time_s):
+        return 30 * time_s if time_s < 360 else 0 if has_audience_left else 30 * (time_s - 355)
+    series = {'seeder_reported_played_segments_total{instance="s"}': count_played_segments,
+              'seeder_viewer_connections{instance="s"}': lambda time_s: 120 * (time_s < 360 or not has_audience_left)}
+    states = dict.fromkeys(range(370, 480, 5), has_audience_left)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastAudienceDropped"', states)
 
 
 @pytest.mark.xfail(reason="no metric shows the repair until a viewer returns", strict=True, raises=AssertionError)
