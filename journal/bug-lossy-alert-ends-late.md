@@ -10,4 +10,7 @@ which the check expects the alert to end.
 [raised `BraidcastSeederUnreachable` instead](bug-lossy-seeder-called-unreachable.md). Viewers would have to retry a lossy seeder more often, at the
 risk of their playback, which was not attempted.
 
+Since the alert [holds until viewers return](bug-lossy-alert-lapses-between-retries.md), it outlasted those 45 s in one of two runs, at 8% loss.
+The hold also covers a seeder that keeps up to a tenth of its viewers, so this may be more frequent than before.
+
 **Expected failure.** `test_lossy_alert_ends_within_45_s_of_a_repair_before_any_viewer_retries`.
