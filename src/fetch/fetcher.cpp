@@ -193,6 +193,8 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   }
   // A Welcome that is too old for a connection still shows that its segment exists.
   if (welcome->newest_commit) receive_commit(now, *welcome->newest_commit);
+  if (ticket && welcome->available_rate == DataRate{} && find_path(datagram.source) == nullptr)
+    handle_empty_offer(now, *ticket);
 }
 
 void Fetcher::receive_commit(TimePoint now, const Commit& commit) {

@@ -101,6 +101,8 @@ class Fetcher {
   virtual bool receive_edge(TimePoint /*now*/, const Status& /*status*/) { return true; }
   // Returns whether the client acts on the verified `descriptor`.
   virtual bool adopt_epoch(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) { return true; }
+  // Takes the ticket of a seeder that is no sender and offers no rate.
+  virtual void handle_empty_offer(TimePoint /*now*/, const Ticket& /*ticket*/) {}
   // Whether a seeder of `epoch` will not get the segments that the client fetches.
   [[nodiscard]] virtual bool is_other_side(SegmentNumber /*epoch*/) const { return false; }
 
@@ -108,6 +110,11 @@ class Fetcher {
   void send_message(TimePoint now, Path& path, const ClientState& state) {
     path.send_message(now, state, handshaker_, output_);
     if (state.report.played_count + state.report.skipped_count > 0) report_retransmitter_.record_report(path);
+  }
+  // Uses `ticket` for one Status, of which only the edge and the commit count.
+  void request_status(TimePoint now, const Ticket& ticket) {
+    former_senders_.request_status(now, {ticket, credential_});
+    schedule_timeout(now);
   }
   // Whether a sender whose newest part is of `held_segment` is over a segment behind the others.
   [[nodiscard]] bool is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const;

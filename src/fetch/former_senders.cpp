@@ -21,21 +21,35 @@ bool needs_close(const Path& path) {
 
 void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport report, int close_count) {
   report.has_corrupt_packet = path.get_reputation().get_corruption_time() != kDistantPast;
-  std::erase_if(senders_, [&](const Sender& sender) { return now - sender.removal_time > kRetention; });
-  senders_.insert(senders_.begin(),
-                  {.endpoint = path.get_endpoint(),
-                   .process_id = path.get_process_id(),
-                   .budget = path.get_budget(),
-                   .connection = path.get_connection(),
-                   .removal_time = now,
-                   .close_time = needs_close(path) ? now : kNever,
-                   .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,
-                   .report = report});
+  insert_sender({.endpoint = path.get_endpoint(),
+                 .process_id = path.get_process_id(),
+                 .budget = path.get_budget(),
+                 .connection = path.get_connection(),
+                 .removal_time = now,
+                 .close_time = needs_close(path) ? now : kNever,
+                 .is_silent = path.get_unanswered_time() != kNever && !path.get_status().load.is_cpu_limited,
+                 .report = report});
   send_closes(now);
   for (int count = 1; count < close_count; ++count) {
     senders_.front().close_time = path.has_connection() ? now : kNever;
     send_closes(now);
   }
+}
+
+void FormerSenders::request_status(TimePoint now, ClientConnection connection) {
+  Request request{.needs_status = true};
+  connection.send_request(now, request, output_);
+  const Ticket& ticket = connection.get_ticket();
+  insert_sender({.endpoint = ticket.endpoint,
+                 .budget = get_budget(ticket.endpoint),
+                 .connection = connection,
+                 .removal_time = now,
+                 .close_time = now + ticket.rtt});
+}
+
+void FormerSenders::insert_sender(const Sender& sender) {
+  std::erase_if(senders_, [&](const Sender& each) { return sender.removal_time - each.removal_time > kRetention; });
+  senders_.insert(senders_.begin(), sender);
 }
 
 RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {

@@ -11,6 +11,8 @@ class FormerSenders {
 
   // The closing request carries the segment counts of `report`, and is sent `close_count` times at once.
   void add_sender(TimePoint now, const Path& path, ClientReport report = {}, int close_count = 1);
+  // Opens a connection without a grant for one Status, and closes it after a round trip.
+  void request_status(TimePoint now, ClientConnection connection);
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
   // That of the process of `ticket`, if it was last a sender at another address. Otherwise null.
@@ -31,6 +33,8 @@ class FormerSenders {
     bool is_silent = false;
     ClientReport report;
   };
+
+  void insert_sender(const Sender& sender);
 
   NodeOutput& output_;
   std::vector<Sender> senders_;  // Newest first.

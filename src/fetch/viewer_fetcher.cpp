@@ -20,6 +20,9 @@ constexpr Duration kStallMargin = 300ms;  // Beyond the time of two parts. It co
 constexpr PollIntervals kViewerPollIntervals{2200ms, 120ms, 600ms, 0.75};
 constexpr Duration kStalledRequestInterval = 600ms;  // To each sender of a stalled pool.
 constexpr Duration kRequestSpacing = 2500us;         // What a request with a few jobs takes on an uplink of 0.5 Mbit/s.
+// For the edge of a seeder that refuses the viewer. A segment is due seconds after it begins, so several can be lost.
+constexpr Duration kEdgeRequestInterval = 500ms;
+constexpr Duration kEdgeRequestDelay = 1s;  // Without a commit or an answer of a sender.
 
 // From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
 TimePoint compute_lag_time(const FetchState& state, const Path& path) {
@@ -121,6 +124,10 @@ TimePoint ViewerFetcher::get_commit_due_time() const {
                     get_newest_commit_time() + duration, get_newest_commit_time() + duration * 3 / 2);
 }
 
+bool ViewerFetcher::is_publication_stalled(TimePoint now) const {
+  return state_.has_played && now >= get_commit_due_time() + kEdgeRequestDelay;
+}
+
 void ViewerFetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
   state_.has_played = state_.has_played || is_played;
@@ -153,6 +160,16 @@ bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descript
   if (descriptor.epoch > state_.newest_epoch) epoch_time_ = now;
   state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
   return true;
+}
+
+// With under three seeders nothing is published, so only a Status shows the segments that the viewer must report.
+void ViewerFetcher::handle_empty_offer(TimePoint now, const Ticket& ticket) {
+  const auto is_answering = [&](const auto& path) { return path->get_silence(now) < kEdgeRequestDelay; };
+  if (!is_publication_stalled(now) || ticket.load.is_cpu_limited || ticket.clock.epoch < state_.newest_epoch ||
+      now - edge_request_time_ < kEdgeRequestInterval || std::ranges::any_of(state_.paths, is_answering))
+    return;
+  edge_request_time_ = now;
+  request_status(now, ticket);
 }
 
 void ViewerFetcher::update_jobs(TimePoint now) {

@@ -27,6 +27,8 @@ class ViewerFetcher final : public Fetcher {
   void supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes);
   // After this, the next commit is overdue. That is sooner if parts have stopped too.
   [[nodiscard]] TimePoint get_commit_due_time() const;
+  // Whether the viewer has played, and the next commit is long overdue.
+  [[nodiscard]] bool is_publication_stalled(TimePoint now) const;
   // When it adopted its epoch.
   [[nodiscard]] TimePoint get_epoch_time() const { return epoch_time_; }
   // The newest that a sender has announced. Its epoch is 0 if there is none.
@@ -58,6 +60,7 @@ class ViewerFetcher final : public Fetcher {
   void apply_status(TimePoint now, Path& path) override;
   bool receive_edge(TimePoint now, const Status& status) override;
   bool adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) override;
+  void handle_empty_offer(TimePoint now, const Ticket& ticket) override;
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const override { return epoch_gate_.is_other_side(epoch); }
 
   FetchState& state_ = get_mutable_state();
@@ -69,6 +72,7 @@ class ViewerFetcher final : public Fetcher {
   ClientReport unsent_report_;
   TimePoint epoch_time_ = kDistantPast;
   TimePoint uplink_idle_time_ = kDistantPast;
+  TimePoint edge_request_time_ = kDistantPast;
   bool is_playing_ = false;
 };
 

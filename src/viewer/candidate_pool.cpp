@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t kMaxCandidateCount = 60;
 // A probe fails with 19% on the worst link, so one failure means little.
 constexpr int kRetryProbeCount = 2;
+constexpr Duration kMaxWelcomeAge = 4s;  // Of a candidate that counts as responsive. Its retries fit into this.
 // While the pool is this small, each probe asks for a full sample of members.
 constexpr std::size_t kSmallCandidateCount = 24;
 constexpr int kRefreshMemberCount = 2;
@@ -71,6 +72,7 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
 void CandidatePool::add_welcome(const Ticket& ticket, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(ticket.endpoint)) {
     candidate->ticket = ticket;
+    candidate->answer_time = ticket.hello_time;
     candidate->unanswered_probe_count = 0;
     // Only a new trial can show that the seeder has been repaired.
     if (ticket.hello_time >= std::max(candidate->history_expiry_time, candidate->avoided_until)) {
@@ -118,24 +120,34 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   };
   const bool probes_only_spares = has_sessions_ && count == 1 && shortage == Shortage::kNone &&
                                   std::ranges::count_if(candidates_, is_spare) >= kSpareSessionCount;
-  // The last live seeders may be starting, and refuse at first. Their turn among the dead ones would take seconds, and
-  // only a connection announces the segments that too few seeders cannot publish.
-  const auto is_responsive = [](const Candidate& each) { return each.unanswered_probe_count <= kRetryProbeCount; };
-  bool prefers_responsive = fetcher.is_playing() && shortage == Shortage::kRate && count > 1 &&
-                            std::ranges::count_if(candidates_, is_responsive) < kMinHolderCount;
+  // The last live seeders may refuse while they start or are full. Their turn among the dead ones would take seconds,
+  // and only a connection announces the segments that too few seeders cannot publish.
+  const auto is_responsive = [&](const Candidate& each) { return each.answer_time > now - kMaxWelcomeAge; };
+  // Seeders that lack CPU time are silent although they live.
+  const bool has_few_live_seeders =
+      fetcher.get_state().pool_delay == 0ms && std::ranges::count_if(candidates_, is_responsive) < kMinHolderCount;
+  const auto is_refusing = [&](const Candidate& each) {
+    return is_responsive(each) && each.ticket.available_rate == DataRate{} && !each.ticket.load.is_cpu_limited &&
+           fetcher.find_path(each.get_endpoint()) == nullptr;
+  };
+  // A viewer that waits for capacity sends single probes, which must still find the seeders that return.
+  const bool needs_extra_probe = count == 1 && !fetcher.is_playing() && fetcher.is_publication_stalled(now) &&
+                                 has_few_live_seeders && std::ranges::any_of(candidates_, is_refusing);
+  if (needs_extra_probe) ++count;
+  bool prefers_refusing =
+      needs_extra_probe || (has_few_live_seeders && fetcher.is_playing() && shortage == Shortage::kRate && count > 1);
   for (; count > 0; --count) {
     const auto get_priority = [&](const Candidate& candidate) {
       const bool is_excluded = candidate.probe_time == now || !candidate.is_eligible(now, shortage) ||
                                (probes_only_spares && !is_spare(candidate)) ||
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
-      const bool is_preferred =
-          prefers_responsive && is_responsive(candidate) && fetcher.find_path(candidate.get_endpoint()) == nullptr;
+      const bool is_preferred = prefers_refusing && is_refusing(candidate);
       // The newest of those that were never probed may be a seeder that has just started.
       return std::tuple(is_excluded, !is_preferred, candidate.probe_time);
     };
     const auto candidate = std::ranges::min_element(candidates_.rbegin(), candidates_.rend(), {}, get_priority);
     if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;
-    prefers_responsive = false;
+    prefers_refusing = false;
     // A signature costs as much as 80 packets, so it is verified only before the address is first used.
     if (!candidate->is_verified && !verify_record(candidate->record, verifier_)) {
       candidates_.erase(std::next(candidate).base());

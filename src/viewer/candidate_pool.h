@@ -18,6 +18,7 @@ struct Candidate {
   int short_use_count = 0;                       // Successive uses as a sender that ended early.
   TimePoint history_expiry_time = kDistantPast;  // Of `excess_loss` and a past `avoided_until`.
   TimePoint probe_time = kDistantPast;
+  TimePoint answer_time = kDistantPast;    // Of the latest answered Hello. It outlasts the ticket.
   TimePoint avoided_until = kDistantPast;  // For loss, corruption or a false clock. Until then it is a last resort.
   TimePoint retrial_time = kDistantPast;   // From then on, too few senders are reason enough to use it.
   Ticket ticket;
