@@ -8,6 +8,8 @@ namespace {
 
 // Above the usual delay of a commit. It bounds how much earlier than its predecessor's a successor's deadlines are.
 constexpr Duration kMaxUnpublishedAge = 500ms;
+// From the end of the file's first segment. A primary that starts a little later has its first commit by then.
+constexpr Duration kMaxFirstCommitDelay = 2s;
 // Bounds the input that queues for the publisher's thread.
 constexpr Duration kMaxUnpacedDuration = 8s;
 // Beyond this size, the search ends once it has passed the stream's position and timestamp. Reading all of a large
@@ -179,6 +181,15 @@ Duration FileFollower::compute_unpaced_duration() const {
 ReadRequest FileFollower::get_read_request(TimePoint now) const {
   if (needs_restart_) return {.needs_restart = true};
   if (is_seeking()) return {.unpaced_duration = compute_unpaced_duration()};
+  // Between streams there is no live edge to keep, and the buffer would evict the file's start during an outage.
+  // A stream that it has missed must still be compared with the file.
+  if (const Commit* commit = locator_.get_newest_commit(); state_ == State::kUnrelated &&
+                                                           locator_.get_missed_timeline() == 0 &&
+                                                           (commit == nullptr || commit->flags.is_end_of_stream)) {
+    const std::deque<InputSegment>& segments = buffer_.get_segments();
+    return {.is_paused =
+                !segments.empty() && !buffer_.has_ended() && segments.front().finish_time < now - kMaxFirstCommitDelay};
+  }
   const auto awaits_commit = [&](const InputSegment& segment) {
     return segment.finish_time < now - kMaxUnpublishedAge &&
            segment.get_end_position() > get_target_position() + kMinFrameDuration;

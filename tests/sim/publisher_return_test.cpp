@@ -416,6 +416,53 @@ TEST(PublisherReturnTest, TakeoverByALaterCopyIsAnErrorOnlyAfterASkip) {
   EXPECT_GT(skip_count, 0);
 }
 
+// The standby has begun to read while it waited for a primary.
+TEST(PublisherReturnTest, FileOfAStandbyWaitsDuringAnOutageBeforeTheFirstCommit) {
+  for (const bool follows_stream : {false, true}) {
+    const Duration start_time = follows_stream ? 8s : 0s;
+    SuccessionPlan plan{.publishers = {{.kind = kFile,
+                                        .start_time = start_time,
+                                        .disconnect_time = start_time + 900ms,
+                                        .reconnect_time = start_time + 16s,
+                                        .input_duration = 20s,
+                                        .is_standby = true}},
+                        .duration = 55s,
+                        .viewer_outlives_stream = true};
+    if (follows_stream) plan.publishers.push_back({.kind = kPipe, .input_duration = 3s, .encoder = 1});
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 0), 20s) << result.log;
+    EXPECT_EQ(result.skipped_duration, 0s);
+    EXPECT_EQ(result.exits.at(0).error, "");
+  }
+}
+
+// Expected failure: the standby skips its overdue media, and never gets the other side's commits of it.
+TEST(PublisherReturnTest, KnownIssueStandbyFailsAfterASplitAlthoughTheStreamIsComplete) {
+  const SuccessionResult result = simulate_succession({.publishers = {{.kind = kPipe, .input_duration = 20s},
+                                                                      {.kind = kPipe,
+                                                                       .disconnect_time = 4500ms,
+                                                                       .reconnect_time = 10s,
+                                                                       .input_duration = 20s,
+                                                                       .is_standby = true}},
+                                                       .duration = 30s,
+                                                       .split_start_time = 5s,
+                                                       .split_end_time = 14s,
+                                                       .seeder_count = 7});
+  EXPECT_EQ(sum_played_duration(result, 0), 20s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exits.at(1).error, ""), "the stream lacks");
+}
+
+// Expected failure: the viewer cannot tell this restart from one on a live feed, which does lose the time in between.
+TEST(PublisherReturnTest, KnownIssueRestartBeforeTheFirstCommitOfAFileIsReportedAsAGap) {
+  Duration max_excess{};
+  for (Duration kill_time = 1200ms; kill_time < 1600ms; kill_time += 10ms) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kind = kFile, .start_time = 0s, .kill_time = kill_time}, {.kind = kFile, .start_time = 7s}}, 26s});
+    max_excess = std::max(max_excess, sum_played_duration(result, 0) + result.skipped_duration - 12s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_excess, 2s), "max_excess");
+}
+
 // No status agrees with both viewers.
 TEST(PublisherReturnTest, SameLateCommitIsPlayedOrSkippedDependingOnTheViewer) {
   SuccessionPlan plan{{{.kind = kPipe, .disconnect_time = 11'500ms, .reconnect_time = 14'400ms}}};

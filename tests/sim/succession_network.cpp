@@ -123,7 +123,7 @@ class SuccessionNetwork {
           in_flight_.push_back(std::move(packet));
           continue;
         }
-        if (is_disconnected(packet.source) || is_disconnected(packet.destination)) continue;
+        if (is_disconnected(packet.source) || is_disconnected(packet.destination) || crosses_split(packet)) continue;
         if (const Host& host = hosts_.at(packet.destination.port - 1); host.node && !host.is_paused)
           host.node->receive_datagram(now, {packet.source, packet.payload, nullptr, now});
       }
@@ -176,6 +176,12 @@ class SuccessionNetwork {
     if (endpoint.port > plan_.publishers.size()) return false;
     const PublisherPlan& plan = plan_.publishers[endpoint.port - 1];
     return time_ >= plan.disconnect_time && time_ < plan.reconnect_time;
+  }
+
+  [[nodiscard]] bool crosses_split(const Packet& packet) const {
+    return time_ >= plan_.split_start_time && time_ < plan_.split_end_time &&
+           std::max(packet.source.port, packet.destination.port) < hosts_.size() &&
+           packet.source.port % 2 != packet.destination.port % 2;
   }
 
   void update_publisher(Host& host) {

@@ -40,7 +40,9 @@ struct SuccessionPlan {
   Duration keyframe_interval = 1s;
   Duration outage_start_time = kNoTime;  // All seeders are killed then, and restart at the next time.
   Duration outage_end_time = kNoTime;
-  bool is_outage_pause = false;  // The seeders keep their state instead.
+  bool is_outage_pause = false;         // The seeders keep their state instead.
+  Duration split_start_time = kNoTime;  // Until the next time, servers reach only those whose index has their parity.
+  Duration split_end_time = kNoTime;
   Duration viewer_start_time = -5s;
   Duration viewer_live_delay = 4s;
   bool viewer_outlives_stream = false;
