@@ -5,6 +5,8 @@ publisher was waiting on an empty pipe.
 
 **Cause.** Only `--standby` needed input for a takeover. The resumed publisher stepped down, and its open segment expired before it took over again.
 
-**Fix.** During a stream, any standby that has never had input waits 3 s.
+**Fix.** During a stream, any standby that has never had input waits 3 s. An independent test of the operator's tools showed the same skip
+beside a publisher whose feed had stopped, and at a live delay of 6 s. The wait now also applies to a silent feed, and is 1 s less than the live delay.
 
-**Test.** `PublisherReturnTest.PublisherWithoutInputDoesNotDisplaceOneThatReturnsInTime`.
+**Tests.** `PublisherReturnTest.PublisherWithoutInputDoesNotDisplaceOneThatReturnsInTime`,
+`PublisherWhoseFeedHasStoppedDoesNotDisplaceOneThatReturnsInTime` and `PublisherWithoutInputWaitsLongerAtALongerLiveDelay`.

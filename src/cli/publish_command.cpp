@@ -33,6 +33,9 @@ int run_publish_command(const PublishOptions& options) {
   EpochFile discontinuity_file(state_directory, public_key, "discontinuity-count", UINT32_MAX);
   config.saved_discontinuity_count = static_cast<std::uint32_t>(discontinuity_file.load_epoch());
   config.save_discontinuity_count = std::bind_front(&EpochFile::save_epoch, &discontinuity_file);
+  EpochFile end_file(state_directory, public_key, "end-segment");
+  config.saved_end_segment = end_file.load_epoch();
+  config.save_end_segment = std::bind_front(&EpochFile::save_epoch, &end_file);
   RevocationFile revocation_file(state_directory, public_key);
   config.revocation_storage = &revocation_file;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);

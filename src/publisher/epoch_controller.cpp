@@ -19,8 +19,8 @@ constexpr Duration kStandbyConfirmationDelay = 1s;
 constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
 // An open segment and the detection of a failure. With less input than this, a takeover loses media.
 constexpr Duration kSufficientInputDuration = 2s;
-// With the default live delay, the open segment of a silent publisher has expired by then.
-constexpr Duration kReturnTimeout = 3s;
+// A silent publisher that returns with less of the live delay left cannot deliver its open segment.
+constexpr Duration kMinDeliveryDuration = 1s;
 // A takeover loads the successor and the pool, whose delays must not cause the next one.
 constexpr Duration kMinEarlyTakeoverInterval = 5s;
 constexpr Duration kMinTakeoverRetryDelay = 30s;
@@ -58,13 +58,17 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
       commit && (!newest_commit_ || commit->descriptor.segment > newest_commit_->descriptor.segment) &&
       verify_record(*commit, verifier_)) {
     raise_epoch(commit->descriptor.epoch);
-    set_newest_commit(*commit);
+    // A viewer that has missed an end passes an earlier commit to restarted seeders.
+    const bool is_stale =
+        commit->descriptor.segment < config_.saved_end_segment && heartbeat.activity != PublisherActivity::kIngesting;
+    if (!is_stale) set_newest_commit(*commit);
   }
   if (const auto& record = heartbeat.ingest_record;
       record && newest_commit_ && record->descriptor.epoch == newest_commit_->descriptor.epoch &&
       record->descriptor.segment > announced_segment_.segment && verify_record(*record, verifier_)) {
     announced_segment_ = record->descriptor;
   }
+  save_confirmed_end(heartbeat);
   // The seeders that have only just learned of that epoch may be the first to report it.
   is_rival_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
@@ -161,10 +165,11 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   if (highest_epoch_ == 0) return true;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
   if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
-  // Without any input, it would only delay the return of a publisher whose stream is unfinished.
+  // Without input, it would only delay the return of a publisher whose stream is unfinished.
   const bool is_stream_unfinished = newest_commit_ && !newest_commit_->flags.is_end_of_stream;
-  if (is_on_standby_ && input.first_arrival_time == kNever && is_stream_unfinished &&
-      now - other_active_time_ < kReturnTimeout)
+  const bool lacks_input = input.first_arrival_time == kNever || (!input.is_flowing(now) && !input.has_ended);
+  if (is_on_standby_ && lacks_input && is_stream_unfinished &&
+      now - other_active_time_ < config_.live_delay - kMinDeliveryDuration)
     return false;
   // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
   const bool is_takeover_costly =
@@ -221,6 +226,14 @@ void EpochController::raise_epoch(SegmentNumber epoch) {
   if (epoch > highest_epoch_) is_rival_stopped_ = false;
   highest_epoch_ = std::max(highest_epoch_, epoch);
   save_number(epoch);
+}
+
+// Before a seeder has the end, a restart must still continue the stream.
+void EpochController::save_confirmed_end(const Heartbeat& heartbeat) {
+  if (!newest_commit_ || !newest_commit_->flags.is_end_of_stream || !config_.save_end_segment) return;
+  const SegmentNumber segment = newest_commit_->descriptor.segment;
+  if (segment > saved_end_segment_ && segment == heartbeat.newest_commit_segment)
+    config_.save_end_segment(saved_end_segment_ = segment);
 }
 
 void EpochController::set_newest_commit(const Commit& commit) {

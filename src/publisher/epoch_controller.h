@@ -15,6 +15,9 @@ struct EpochConfig {
   SegmentNumber saved_epoch = 0;
   std::function<void(SegmentNumber)> save_epoch;
   std::function<void(std::uint32_t)> save_discontinuity_count;
+  SegmentNumber saved_end_segment = 0;
+  std::function<void(SegmentNumber)> save_end_segment;
+  Duration live_delay = 4s;
 };
 
 struct InputState {
@@ -93,6 +96,7 @@ class EpochController {
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
+  void save_confirmed_end(const Heartbeat& heartbeat);
   void set_newest_commit(const Commit& commit);
   void raise_epoch(SegmentNumber epoch);
   void begin_epoch(StreamTime stream_time, SegmentNumber previous_segment);
@@ -107,6 +111,7 @@ class EpochController {
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber saved_number_ = config_.saved_epoch;
   std::uint32_t saved_discontinuity_count_ = 0;
+  SegmentNumber saved_end_segment_ = config_.saved_end_segment;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
   SegmentDescriptor announced_segment_;

@@ -61,7 +61,8 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
       uplink_(control_key_, config.upload_cap, delivery_meter_, server_, registry_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
       epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
-                         config.saved_epoch, config.save_epoch, config.save_discontinuity_count},
+                         config.saved_epoch, config.save_epoch, config.save_discontinuity_count,
+                         config.saved_end_segment, config.save_end_segment, input_config_.max_segment_age},
                         signer_, registry_),
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_,
                 config.saved_discontinuity_count, output),
@@ -88,7 +89,7 @@ PublisherStatistics Publisher::get_statistics() const {
               has_holder_count ? std::optional(count_holders(newest_commit->descriptor.segment)) : std::nullopt,
           .published_count = published_count_,
           .unpublished_count = pipeline_.get_unpublished_count(),
-          .stream_rate = pipeline_.get_stream_rate(),
+          .stream_rate = pipeline_.get_window().get_media_rate(),
           .server = server_.get_statistics()};
 }
 

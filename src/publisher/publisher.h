@@ -32,6 +32,9 @@ struct PublisherConfig {
   // The same for a bound on the discontinuity counts of all HLS playlists. A new timeline starts at or above it.
   std::uint32_t saved_discontinuity_count = 0;
   std::function<void(std::uint32_t)> save_discontinuity_count;  // Optional. Called about every 20 s.
+  // The same for the last segment of a stream that has ended. It does not continue that stream.
+  SegmentNumber saved_end_segment = 0;
+  std::function<void(SegmentNumber)> save_end_segment;  // Optional.
 };
 
 struct PublisherStatistics {

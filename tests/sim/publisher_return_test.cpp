@@ -281,6 +281,23 @@ TEST(PublisherReturnTest, PublisherWithoutInputDoesNotDisplaceOneThatReturnsInTi
   EXPECT_EQ(sum_played_duration(result, 0), 12s);
 }
 
+TEST(PublisherReturnTest, PublisherWhoseFeedHasStoppedDoesNotDisplaceOneThatReturnsInTime) {
+  const SuccessionResult result = simulate_succession({{{.disconnect_time = 8500ms, .reconnect_time = 10'300ms},
+                                                        {.start_time = 1s, .input_duration = 3s, .encoder = 1}}});
+  EXPECT_THAT(result.log, testing::Not(testing::HasSubstr("taking over")));
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+}
+
+TEST(PublisherReturnTest, PublisherWithoutInputWaitsLongerAtALongerLiveDelay) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.disconnect_time = 4500ms, .reconnect_time = 9s}, {.kind = kPipe, .start_time = 1s, .lag = 1h}},
+       .duration = 24s,
+       .viewer_live_delay = 8s,
+       .publisher_live_delay = 8s});
+  EXPECT_THAT(result.log, testing::Not(testing::HasSubstr("taking over")));
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+}
+
 TEST(PublisherReturnTest, PipeThatBeginsJustBeforeTheEndKeepsItsStart) {
   const SuccessionResult result =
       simulate_succession({{{.kind = kPipe, .input_duration = 6s},

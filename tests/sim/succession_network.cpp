@@ -192,10 +192,13 @@ class SuccessionNetwork {
                           .entropy = {++start_count_},
                           .unix_time_offset = kUnixTimeOffset,
                           .is_standby = plan.is_standby,
+                          .live_delay = plan_.publisher_live_delay,
                           .is_input_finite = plan.kind != InputKind::kNetwork,
                           .can_pause_input = plan.kind == InputKind::kFile,
                           .saved_epoch = plan.has_saved_epoch ? saved_epoch_ : 0,
-                          .save_epoch = [this](SegmentNumber epoch) { saved_epoch_ = epoch; }},
+                          .save_epoch = [this](SegmentNumber epoch) { saved_epoch_ = epoch; },
+                          .saved_end_segment = plan.has_saved_epoch ? saved_end_segment_ : 0,
+                          .save_end_segment = [this](SegmentNumber segment) { saved_end_segment_ = segment; }},
           host);
       host.input.emplace(plan, plan_.keyframe_interval);
     }
@@ -257,6 +260,7 @@ class SuccessionNetwork {
   Duration time_ = kStartTime;
   std::uint8_t start_count_ = 0;
   SegmentNumber saved_epoch_ = 0;
+  SegmentNumber saved_end_segment_ = 0;
   std::vector<Packet> in_flight_;
   SuccessionResult result_;
   Duration skipped_duration_{};

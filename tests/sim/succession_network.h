@@ -45,6 +45,7 @@ struct SuccessionPlan {
   Duration split_end_time = kNoTime;
   Duration viewer_start_time = -5s;
   Duration viewer_live_delay = 4s;
+  Duration publisher_live_delay = 4s;
   bool viewer_outlives_stream = false;
   std::optional<Commit> recorded_commit;  // Of an earlier process of the viewer.
   std::size_t seeder_count = 4;

@@ -271,6 +271,32 @@ TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) 
   EXPECT_EQ(result.skipped_duration, 3s) << result.log;  // `watch` omits the recorded media from its events.
 }
 
+// The recorder has the first 3 s of a file's stream, and restarts with the seeders after its end.
+SuccessionResult simulate_stale_recorder(Duration start_time, bool has_saved_epoch) {
+  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms},
+                                     {.kind = kFile, .start_time = start_time, .has_saved_epoch = has_saved_epoch}},
+                      .duration = 50s,
+                      .outage_start_time = 20s,
+                      .outage_end_time = 21s,
+                      .viewer_start_time = 21s};
+  plan.recorded_commit = simulate_succession(plan).commits.at(2);
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, RecorderThatMissedTheEndDoesNotShortenTheNextStream) {
+  for (const Duration start_time : {21s, 25s}) {
+    const SuccessionResult result = simulate_stale_recorder(start_time, /*has_saved_epoch=*/true);
+    EXPECT_EQ(sum_published_duration(result), 24s) << result.log;
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+  }
+}
+
+// Expected failure: no running process knows of the end, so this looks like a restart within the stream.
+TEST(SuccessionTest, KnownIssueRecorderShortensTheNextStreamOfAPublisherWithoutState) {
+  const Duration played_duration = sum_played_duration(simulate_stale_recorder(25s, /*has_saved_epoch=*/false), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 12s), "played_duration");
+}
+
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
   for (const Duration duration : {5s, 6s, 24s}) {
     const SuccessionResult result = simulate_succession(

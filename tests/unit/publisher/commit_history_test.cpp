@@ -18,5 +18,16 @@ TEST_F(PublisherTest, CommitsNameThePreviousStreamsEndAndTheLastPause) {
   EXPECT_EQ(get_published().at(1).commit.history, (StreamHistory{sample::kEpoch, 10s, 5s}));
 }
 
+TEST_F(PublisherTest, ReportsTheStreamRateFromItsFirstCommits) {
+  start_pool(3);
+  for (int index = 0; index < 4; ++index) {
+    acknowledge_by_all(ingest_segment({.starts_with_keyframe = true}));
+    advance_time(1s, /*has_input=*/true);
+  }
+  const Commit commit = get_published().at(0).commit;
+  EXPECT_NEAR(publisher_.get_statistics().stream_rate.bytes_per_second, commit.media_size / to_seconds(commit.duration),
+              1);
+}
+
 }  // namespace
 }  // namespace braidcast
