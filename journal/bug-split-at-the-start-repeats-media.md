@@ -14,7 +14,8 @@ A running viewer now also drops what a publisher repeats after an immediate rest
 
 Taking equal timestamps at position 0 as the evidence was rejected untried: every ffmpeg starts at 1.4 s.
 
-**Open.** A lag of over 12 s, and timelines of which the viewer has seen no common segment.
+**Open.** A lag of over 12 s, and timelines of which the viewer has seen no common segment
+(`LaggingTimelineTest.KnownIssueGapBeforeALeadingTimelineIsUnderstated`). A digest of the input's start in every commit would cover both, but a commit has no space left.
 
 **Tests.** `LaggingTimelineTest.PlaysEachSegmentOnce`, `SuccessionTest.ViewerDropsWhatAnImmediateRestartOfAllServersRepeats` and
 `TwoStreamTest.PlaysTheSameBytesAgainAsTheNextStream`.

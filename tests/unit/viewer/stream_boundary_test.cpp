@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -99,6 +101,15 @@ TEST_P(LaggingTimelineTest, PlaysEachSegmentOnce) {
   for (int index = 14 - lag_s; index < 17; ++index) deliver_segment(seal_feed(index, kNewEpoch, lag_s));
   EXPECT_EQ(sum_reports_until(40s), 0s);
   EXPECT_EQ(playout.get_played_count(), 17);
+}
+
+// Expected failure: without a common segment, the other timeline could be another encoder's.
+TEST_F(LaggingTimelineTest, KnownIssueGapBeforeALeadingTimelineIsUnderstated) {
+  for (int index = 0; index < 3; ++index) deliver_segment(seal_feed(index, kOldEpoch, 6));
+  deliver_segment(seal_feed(9, kNewEpoch, 0));
+  const Duration reported_duration = sum_reports_until(40s);
+  ASSERT_EQ(playout.get_played_count(), 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 6s), "reported_duration");
 }
 
 INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));
