@@ -16,6 +16,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kTokenIdDigitCount = 16;
+constexpr std::string_view kTokenPrefix = "braidcast-viewer-v";
 constexpr std::size_t kMaxTokenCount = 2'000'000;
 
 struct RevokeOptions {
@@ -34,6 +35,8 @@ std::uint64_t parse_token_id(std::string_view text, const std::string& source, c
   const bool has_id = digit_count == kTokenIdDigitCount;
   if (has_id) text.remove_prefix(digit_count);
   if (has_id && text.empty()) return token_id;
+  if (text.find(kTokenPrefix) != text.rfind(kTokenPrefix))
+    throw UserError("{} has several tokens, so nothing was revoked; expected one", source);
   if (const std::size_t index = text.find("#braidcast-"); index != std::string_view::npos)
     text.remove_prefix(index + 1);
   try {

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
@@ -38,7 +39,11 @@ std::function<ViewerToken(std::uint64_t token_id)> make_issuer(const TokenOption
 }
 
 int issue_tokens(const TokenOptions& options) {
-  for (const std::string& seeder : options.seeders) parse_host_and_port("--seeders", seeder);
+  std::vector<std::string> seeders = options.seeders;
+  for (std::string& seeder : seeders) {
+    absl::StripAsciiWhitespace(&seeder);
+    parse_host_and_port("--seeders", seeder);
+  }
   const auto issue_token = make_issuer(options);
   std::string text;
   for (int index = 0; index < options.count; ++index) {
@@ -46,7 +51,7 @@ int issue_tokens(const TokenOptions& options) {
     const ViewerToken token = issue_token(token_id);
     if (index > 0) text += '\n';
     if (options.prints_ids) text += fmt::format("{:016x} ", token_id);
-    text += options.seeders.empty() ? format_key(token) : format_stream_link({options.seeders, token});
+    text += seeders.empty() ? format_key(token) : format_stream_link({seeders, token});
   }
   options.output_path.empty() ? print_result(text += '\n') : create_secret_file(options.output_path, std::move(text));
   return kExitSuccess;

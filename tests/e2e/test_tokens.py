@@ -85,6 +85,12 @@ def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, t
         assert "revoked 1 tokens" in revoke_tokens(deployment, seeder.address, "--token-file", "-", stdin=file).stderr
     result = revoke_tokens(deployment, seeder.address, f"0123456789abcdef {token}")
     assert result.returncode == 2 and "its token has the ID" in result.stderr
+    result = revoke_tokens(deployment, seeder.address, f"{list_path.read_text().split()[1]} https://localhost/#{token}")
+    assert result.returncode == 2 and "several tokens" in result.stderr
+
+
+def test_link_omits_the_spaces_of_a_seeder_list(deployment):
+    assert issue_token(deployment, "fan", "--seeders", "a:1, b:2 ").read_text().startswith("braidcast://a:1,b:2/")
 
 
 def test_revocation_and_viewer_limit_with_version_1_keys(deployment, long_sample_path, tmp_path):
