@@ -5,6 +5,7 @@ on one idle machine, in alternating runs. No run skipped a segment.
 
 | runs | 0.2.0 | with the fixes |
 | --- | --- | --- |
+| 1a014f5 | 5,044, 4,987, 4,975 | 4,712, 4,984, 4,960 |
 | d5e831a | 5,171, 4,994, 5,184 | 5,116, 4,476, 4,330 |
 | Their warm-up | 4,558 | 4,809 |
 | 189b85c, on another machine | 4,955, 4,261 | 4,459, 4,772 |
