@@ -53,6 +53,8 @@ void PartReuse::revoke_wrong_parts(TimePoint now, TimelineEntry& entry) {
   for (PartPointer& part : entry.parts) {
     if (is_foreign(part, entry)) part.reset();
   }
+  // The segment may have fewer parts than were reused, and a null part after its last would keep it incomplete.
+  while (!entry.parts.empty() && !entry.parts.back()) entry.parts.pop_back();
   entry.can_reuse_parts = false;
   fetcher_.remove_segment(now, entry.segment);
 }

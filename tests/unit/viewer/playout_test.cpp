@@ -313,6 +313,12 @@ TEST_F(PartReuseTest, PrefersTheWholeSegmentToOneThatALostFeedCutShort) {
   expect_played_media(1, 2 * kMediaSize);
 }
 
+TEST_F(PartReuseTest, PlaysAReplacementWithFewerPartsThanWereReused) {
+  playout.add_descriptor(now, new_descriptor);
+  deliver_segment(seal_segment(new_descriptor, 0, kPartMediaSize / 2));
+  expect_played_media(1, kPartMediaSize / 2);
+}
+
 TEST_F(PlayoutTest, ReleasesEarlierAfterALateTimeoutSoThatTheNextStallCostsNothing) {
   deliver_segment(seal_segment(describe_segment(0, kOldEpoch)));
   playout.process_timeouts(now);
