@@ -480,6 +480,15 @@ TEST(PublisherReturnTest, KnownIssueRestartBeforeTheFirstCommitOfAFileIsReported
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_excess, 2s), "max_excess");
 }
 
+// Expected failure: the primary has no commit of its own, so its input counts only from its first match.
+TEST(PublisherReturnTest, KnownIssueMissingStartIsNoErrorAfterAnEpochWithoutACommit) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .start_time = -2s, .disconnect_time = 600ms, .reconnect_time = 7s},
+                            {.kind = kPipe, .start_time = 3s, .is_standby = true}}});
+  ASSERT_EQ(sum_published_duration(result), 9s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exits.at(0).error, ""), "error");
+}
+
 // No status agrees with both viewers.
 TEST(PublisherReturnTest, SameLateCommitIsPlayedOrSkippedDependingOnTheViewer) {
   SuccessionPlan plan{{{.kind = kPipe, .disconnect_time = 11'500ms, .reconnect_time = 14'400ms}}};
