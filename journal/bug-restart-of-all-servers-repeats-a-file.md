@@ -20,5 +20,4 @@ on a live feed, which would lose media or add delay. A viewer that is cut off fo
 on disk was rejected untried: a file that is started again for a new audience would begin in its middle.
 
 **Tests.** `SuccessionTest.ViewersTellARestartedPoolWhereTheStreamHasStopped`, `ImmediateRestartOfAllServersContinuesAFile` and
-`KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsALongFile`. Running viewers
-[drop a repetition of up to 12 s](bug-split-at-the-start-repeats-media.md) themselves.
+`KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile`.

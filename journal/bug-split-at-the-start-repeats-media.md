@@ -8,14 +8,21 @@ every viewer played 1 to 2 s twice. If it was ahead, they dropped 2 s and report
 **Cause.** A viewer related two timelines by the stream's timestamps only if the ingest times agreed within 1 s. That limit
 is right for two encoders, whose timestamps are unrelated, but a file or a late copy exceeds it.
 
-**Fix.** `FeedMatcher` keeps the digests of 30 s of commits. Once two timelines share one, the limit is the 12 s that publishers
-allow a copy. A stream that follows an end is never matched with its predecessor. Both scripts pass on real processes.
-A running viewer now also drops what a publisher repeats after an immediate restart of all servers, which had two expected failures.
+**Fix.** `FeedMatcher` keeps the digests of 30 s of commits. Two timelines that ran at the same time and share a digest at one
+position are related by their positions, up to the 12 s that publishers allow a copy.
+
+**What failed.** The first version accepted any common digest, and then trusted the timestamps within 12 s. That also dropped what a
+publisher repeats after an immediate restart of all servers. An independent test showed two silent losses: the first 6 s of a clip that
+was sent again after a restart of the seeders, and one iteration of a looped clip. The rules of concurrency and of equal positions exclude
+them, and the repetition after a restart stays open.
 
 Taking equal timestamps at position 0 as the evidence was rejected untried: every ffmpeg starts at 1.4 s.
 
-**Open.** A lag of over 12 s, and timelines of which the viewer has seen no common segment
+The same test found that the other side's copy of a stream of under 2 s passed for the next stream, so its last segment played twice. A matched
+timeline is now no next stream (`TwoStreamTest.OtherSidesCopyOfAShortStreamIsNoNextStream`).
+
+**Open.** With the primary 1.5 s late, one viewer of six still repeated media in 2 of 3 runs on real processes; that was not traced. Also a lag of over 12 s, and timelines of which the viewer has seen no common segment
 (`LaggingTimelineTest.KnownIssueGapBeforeALeadingTimelineIsUnderstated`). A digest of the input's start in every commit would cover both, but a commit has no space left.
 
-**Tests.** `LaggingTimelineTest.PlaysEachSegmentOnce`, `SuccessionTest.ViewerDropsWhatAnImmediateRestartOfAllServersRepeats` and
+**Tests.** `LaggingTimelineTest.PlaysEachSegmentOnce`, `PlaysAClipAgainThatBeginsAfterTheLastCommit`, `PlaysEveryIterationOfALoopedClip` and
 `TwoStreamTest.PlaysTheSameBytesAgainAsTheNextStream`.

@@ -10,7 +10,7 @@ again. Every viewer got only its last 12 s, without a report.
 **Fix.** A publisher saves the number of an end once a seeder reports that commit, and after a restart ignores earlier commits unless a publisher is
 ingesting. Saving it earlier would replay a file whose end no seeder has. [A recorder that has seen the end](bug-recorder-forgets-a-reported-end.md) sends nothing.
 
-**Remains.** A publisher with another state directory cannot know the end. The recorder itself measures its gap by the wall clock, 21.7 s for 12 s,
+**Remains.** A publisher with another state directory, or one that was down at the end, cannot know the end. The recorder itself measures its gap by the wall clock, 21.7 s for 12 s,
 as for any file that starts over (`RecordingEndTest.KnownIssueMeasuresAGapBeforeAFileThatStartsOver`).
 
 **Tests.** `SuccessionTest.RecorderThatMissedTheEndDoesNotShortenTheNextStream` and `KnownIssueRecorderShortensTheNextStreamOfAPublisherWithoutState`.

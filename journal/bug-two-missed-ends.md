@@ -12,8 +12,15 @@ media in between, for any number of ends. Streams that the viewer has wholly mis
 
 **What failed.** Two more 64-bit fields, one of which identified the sequence of streams, made a commit 16 bytes longer. A full
 Welcome has 2 bytes left, and the padding of each Hello grew. The four durations of a history now have 48 bits each, so the size
-is unchanged. That limits a position in a history to 4.4 years. Without the identifier, a stream that stopped without an end is
-detected only if the total is too small, so a gap over that and three more streams can still be understated.
+is unchanged. That limits a position in a history to 4.4 years. Without the identifier, an independent test made a recorder understate
+its gap by 7.4 s across a restart of the seeders. Each sequence's total now starts at a hash of its first timeline, so two sequences
+pass for one in about 0.1% of such cases.
+
+It also found that the announced first segment of a missed stream was reported twice
+(`TwoStreamTest.ReportsTheAnnouncedStartOfAMissedStreamOnce`).
+
+**Open.** Across such a restart, nothing tells a running viewer the length of its stream
+(`TwoStreamTest.KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnotherEnd`).
 
 **Tests.** `TwoStreamTest.ReportsTheRestOfItsStreamAndTheStreamsThatItMissed`, `ReportsTwoStreamsThatItMissedAfterAnEnd` and
 `StreamHistoryTest.MeasuresAnyNumberOfEndedStreams`.

@@ -46,7 +46,17 @@ bool verify_statement(const Record& record, const Verifier& verifier) {
   return verifier.verify_signature(encode_statement(record, buffer), record.signature);
 }
 
-Duration get_stream_offset(const Commit& commit) { return commit.history.ended_offset + commit.history.ended_position; }
+// Each sequence of streams starts at a hash of its first timeline, so offsets of two sequences are far apart.
+Duration compute_initial_offset(SegmentNumber timeline) {
+  return Duration{static_cast<std::int64_t>((timeline * 0x9E3779B97F4A7C15) >> 18)};
+}
+
+Duration get_stream_offset(const Commit& commit) {
+  const StreamHistory& history = commit.history;
+  if (history.ended_timeline == 0) return compute_initial_offset(commit.descriptor.timeline);
+  return history.ended_position +
+         (history.ended_offset == 0s ? compute_initial_offset(history.ended_timeline) : history.ended_offset);
+}
 
 }  // namespace
 
@@ -81,7 +91,7 @@ StreamHistory compute_stream_history(const std::optional<Commit>& previous, cons
   if (!previous || !previous->flags.is_end_of_stream) return {};
   return {.ended_timeline = previous->descriptor.timeline,
           .ended_position = previous->get_end_position(),
-          .ended_offset = get_stream_offset(*previous)};
+          .ended_offset = previous->history.ended_timeline == 0 ? 0s : get_stream_offset(*previous)};
 }
 
 std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commit& later) {
@@ -89,7 +99,11 @@ std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commi
   if (history.ended_timeline == 0) return std::nullopt;
   if (history.ended_timeline == earlier.descriptor.timeline) return history.ended_position;
   const Duration duration = history.ended_offset - get_stream_offset(earlier);
-  if (history.ended_timeline < earlier.descriptor.timeline || duration < earlier.get_end_position())
+  // Timelines count the microseconds of the wall clock, which may have stepped back.
+  const Duration max_duration =
+      Duration{static_cast<std::int64_t>(history.ended_timeline - earlier.descriptor.timeline)} + 24h;
+  if (history.ended_timeline < earlier.descriptor.timeline || duration < earlier.get_end_position() ||
+      duration > max_duration)
     return std::nullopt;
   return duration + history.ended_position;
 }

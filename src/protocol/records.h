@@ -37,7 +37,7 @@ struct StreamHistory {
   Duration ended_position{};         // The end of that stream.
   Duration resume_position{};        // Where the input last resumed after a pause on this timeline, or 0.
   Duration input_origin{};           // The position of the input's first byte, as far as known. May be negative.
-  Duration ended_offset{};           // The total length of the streams whose ends led up to `ended_timeline`.
+  Duration ended_offset{};           // Grows by each earlier stream's length. 0 if none led up to the ended one.
 
   bool operator==(const StreamHistory&) const = default;
 };

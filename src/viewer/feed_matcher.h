@@ -7,7 +7,8 @@
 
 namespace braidcast {
 
-// Finds two timelines with the same bytes. The sides of a split network begin them if they start on one feed.
+// Finds two concurrent timelines with the same bytes at the same positions. The sides of a split network begin them if
+// both start on one feed.
 class FeedMatcher {
  public:
   void add_commit(const Commit& commit);
@@ -18,11 +19,14 @@ class FeedMatcher {
  private:
   struct Sample {
     SegmentNumber timeline = 0;
-    SegmentNumber ended_timeline = 0;
-    Duration position{};
+    Duration end_position{};
+    StreamTime start_time{};
+    StreamTime end_time{};
     MediaDigest digest = 0;
     MediaTimestamp end_timestamp = 0;
   };
+
+  [[nodiscard]] bool are_concurrent(SegmentNumber earlier_timeline, SegmentNumber later_timeline) const;
 
   std::vector<Sample> samples_;                                // By arrival.
   std::pair<SegmentNumber, SegmentNumber> matched_timelines_;  // The latest, in ascending order.

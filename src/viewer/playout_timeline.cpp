@@ -50,6 +50,7 @@ bool PlayoutTimeline::add_descriptor(TimePoint now, const SegmentDescriptor& des
   if (is_newest) {
     const SegmentNumber predecessor = descriptor.previous_epoch_last_segment;
     if (predecessor - newest_.segment < kMaxEpochGap) add_entries(now, newest_.epoch, predecessor);
+    if (descriptor.timeline != newest_.timeline) previous_timeline_ = newest_.timeline;
     newest_ = descriptor;
     newest_ingest_duration_.reset();
   }
@@ -89,7 +90,9 @@ void PlayoutTimeline::add_missed_end(const Commit& previous, const Commit& next)
   if (!previous.flags.is_end_of_stream) {
     add_end({previous.descriptor.timeline, position, last_segment});
   } else if (position > previous.get_end_position()) {
-    add_end({last_segment, position - previous.get_end_position(), last_segment});
+    // The start of an announced stream may have been reported.
+    const bool is_announced = previous_timeline_ > previous.descriptor.timeline && previous_timeline_ <= last_segment;
+    add_end({is_announced ? previous_timeline_ : last_segment, position - previous.get_end_position(), last_segment});
   }
 }
 

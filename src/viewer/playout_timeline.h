@@ -86,6 +86,7 @@ class PlayoutTimeline {
   SegmentNumber first_segment_ = 0;  // 0 until the timeline starts.
   SegmentNumber min_segment_ = 0;    // Above all that were removed.
   SegmentDescriptor newest_;
+  SegmentNumber previous_timeline_ = 0;  // Before that of `newest_`.
   Commit newest_commit_;
   std::optional<Duration> newest_ingest_duration_;
   std::map<SegmentNumber, StreamEnd> ends_;  // By timeline.

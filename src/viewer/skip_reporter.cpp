@@ -52,7 +52,8 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
   const bool follows_end =
       origin.ingest_time > end_time_ - kMaxOriginError || (newest_commit_.descriptor.timeline == origin.timeline &&
                                                            newest_commit_.history.ended_timeline >= ended_timeline_);
-  if (origin.timeline > ended_timeline_ && follows_end) begin_at_origin(origin);
+  const bool is_copy = feed_matcher_.has_same_feed(origin.timeline, ended_timeline_.value_or(0));
+  if (origin.timeline > ended_timeline_ && follows_end && !is_copy) begin_at_origin(origin);
 }
 
 void SkipReporter::add_position(const SegmentDescriptor& descriptor, Duration position) {
@@ -231,12 +232,14 @@ Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
 Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   Duration gap = find_ingest_time(entry).value() - ingest_time_;
+  const Duration position_gap = descriptor.position - position_;
+  if (feed_matcher_.has_same_feed(timeline_.value_or(0), descriptor.timeline) && abs(position_gap - gap) <= kMaxCopyLag)
+    return position_gap;
   if (timestamp_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
     const Duration known_duration =
         position_ - timestamp_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
-    const bool is_copy = feed_matcher_.has_same_feed(timestamp_commit_.descriptor.timeline, descriptor.timeline);
-    const auto step = measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp,
-                                             gap + known_duration, is_copy ? kMaxCopyLag : kMaxArrivalError);
+    const auto step =
+        measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
     if (step) gap = *step - known_duration;
   }
   return gap;

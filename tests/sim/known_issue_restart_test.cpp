@@ -6,6 +6,17 @@
 namespace braidcast {
 namespace {
 
+// Expected failure: on a live feed, the publisher does not wait for the viewers to remind the restarted seeders.
+TEST(KnownIssueRestartTest, ImmediateRestartOfAllServersRepeatsALaterLiveCopy) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kill_time = 6500ms}, {.start_time = 7s, .lag = 6s, .has_saved_epoch = true}},
+       .duration = 30s,
+       .outage_start_time = 6500ms,
+       .outage_end_time = 7s});
+  const Duration played_duration = sum_played_duration(result, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
+}
+
 // Expected failure: the second publisher gets the bytes and times of a copy that lags by under kMaxCopyLag.
 TEST(KnownIssueRestartTest, ClipThatIsSentAgainWithinTheLagOfACopyIsDiscarded) {
   const SuccessionResult result = simulate_succession(

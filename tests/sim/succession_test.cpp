@@ -640,25 +640,11 @@ TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
   EXPECT_EQ(sum_played_duration(result, 0), 12s);
 }
 
-// The publisher begins a new timeline before any viewer has reminded the seeders.
-TEST(SuccessionTest, ViewerDropsWhatAnImmediateRestartOfAllServersRepeats) {
-  for (const InputKind kind : {kFile, kNetwork}) {
-    const SuccessionResult result = simulate_total_restart(kind, 7s);
-    expect_exact_reports(result);
-    EXPECT_EQ(sum_played_duration(result, 0) + result.skipped_duration, 12s);
-  }
-}
-
-// Expected failure: a viewer takes bytes that come over kMaxCopyLag later for a clip that is sent again.
-TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsALongFile) {
-  const SuccessionResult result = simulate_succession(
-      {.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 16'500ms, .input_duration = 20s},
-                      {.kind = kFile, .start_time = 17s, .input_duration = 20s}},
-       .duration = 45s,
-       .outage_start_time = 16'500ms,
-       .outage_end_time = 17s});
-  const Duration played_duration = sum_played_duration(result, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 20s), "played_duration");
+// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
+// seeders.
+TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
+  const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
 }
 
 TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {

@@ -309,8 +309,12 @@ TEST(RecordingEndTest, KnownIssueMeasuresAGapBeforeAFileThatStartsOver) {
 // The recorded stream had 8 s more, and the next one 2 s.
 TEST(RecordingEndTest, GapOverTwoStreamEndsOmitsTheIdleTime) {
   const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
-  const Commit next{.descriptor = {.timeline = 900},
-                    .history = {.ended_timeline = 500, .ended_position = 2s, .ended_offset = 18s}};
+  Commit next{.descriptor = {.timeline = 1}, .duration = 18s};
+  for (const SegmentNumber timeline : {500, 900}) {
+    next.flags.is_end_of_stream = true;
+    const Commit previous = std::exchange(next, {.descriptor = {.timeline = timeline}, .duration = 2s});
+    next.history = compute_stream_history(previous, next);
+  }
   EXPECT_EQ(end.measure_gap(next, 125s), 10s);
 }
 

@@ -42,7 +42,10 @@ TEST(StreamHistoryTest, MeasuresNothingAcrossAStreamWithoutAnEnd) {
   Commit second = append_commit(first, 2, 20s);
   EXPECT_EQ(measure_ended_streams(first, second), std::nullopt);
   second.flags.is_end_of_stream = true;
-  EXPECT_EQ(measure_ended_streams(first, append_commit(second, 3, 0s)), std::nullopt);
+  Commit third = append_commit(second, 3, 0s);
+  EXPECT_EQ(measure_ended_streams(first, third), std::nullopt);
+  third.flags.is_end_of_stream = true;
+  EXPECT_EQ(measure_ended_streams(first, append_commit(third, 4, 0s)), std::nullopt);
 }
 
 TEST(StreamHistoryTest, OnlyALongGapSetsTheResumePosition) {

@@ -64,8 +64,24 @@ TEST_F(TwoStreamTest, IgnoresAnEndThatASecondPublisherRepeats) {
 
 // The first stream had 3 s, the second 2 s and the third 4 s.
 Segment follow_missed_streams(Segment segment) {
-  segment.commit.history = {.ended_timeline = kNewEpoch - 200'000, .ended_position = 4s, .ended_offset = 5s};
+  Commit end{.descriptor = {.timeline = kOldEpoch}, .duration = 3s, .flags = {.is_end_of_stream = true}};
+  for (const auto& [timeline, duration] : {std::pair(kNewEpoch - 400'000, 2s), std::pair(kNewEpoch - 200'000, 4s)}) {
+    Commit next{.descriptor = {.timeline = timeline}, .duration = duration, .flags = end.flags};
+    next.history = compute_stream_history(end, next);
+    end = next;
+  }
+  segment.commit.history = compute_stream_history(end, segment.commit);
   return segment;
+}
+
+// Expected failure: its stream had 9 s more, but the seeders then restarted, so no commit leads back to it.
+TEST_F(TwoStreamTest, KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnotherEnd) {
+  deliver_segment(seal_first_stream(0));
+  Segment next = seal_second_stream(0, 30);
+  next.commit.history = {kNewEpoch - 200'000, 4s};
+  deliver_segment(next);
+  const Duration reported_duration = sum_reports_until(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reported_duration, 13s), "reported_duration");
 }
 
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
@@ -80,6 +96,17 @@ TEST_F(TwoStreamTest, ReportsTwoStreamsThatItMissedAfterAnEnd) {
   deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
   EXPECT_EQ(sum_reports_until(40s), 6s);
   EXPECT_EQ(playout.get_played_count(), 4);
+}
+
+TEST_F(TwoStreamTest, ReportsTheAnnouncedStartOfAMissedStreamOnce) {
+  for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
+  constexpr SegmentNumber kTimeline = kNewEpoch - 400'000;
+  fetcher.add_sender(now, make_ticket(now, 3, kTimeline), DataRate::from_mbps(5));
+  advance_time(8s);
+  playout.add_descriptor(now, {kTimeline, kTimeline, kOldEpoch + 2, StreamTime{now.time_since_epoch()}, kTimeline, 0s});
+  ASSERT_EQ(sum_reports_until(20s), 1s);
+  deliver_segment(follow_missed_streams(seal_second_stream(0, 30)));
+  EXPECT_EQ(sum_reports_until(40s), 6s);
 }
 
 // Both sides of a split began the feed on a timeline of their own, and the one that remains is `lag` behind.
@@ -112,6 +139,29 @@ TEST_F(LaggingTimelineTest, KnownIssueGapBeforeALeadingTimelineIsUnderstated) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 6s), "reported_duration");
 }
 
+TEST_F(LaggingTimelineTest, PlaysAClipAgainThatBeginsAfterTheLastCommit) {
+  for (int index = 0; index < 5; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
+  const auto timeline =
+      static_cast<SegmentNumber>((kStartTime + 8s).time_since_epoch() / kOldEpoch / 1us + 1) * kOldEpoch;
+  fetcher.add_sender(now, make_ticket(now, 3, timeline), DataRate::from_mbps(5));
+  for (int index = 0; index < 7; ++index) deliver_segment(seal_feed(index, timeline, 9));
+  advance_time(40s);
+  EXPECT_EQ(playout.get_played_count(), 12);
+}
+
+TEST_F(LaggingTimelineTest, PlaysEveryIterationOfALoopedClip) {
+  for (int index = 0; index < 12; ++index) {
+    const SegmentNumber timeline = index < 6 ? kOldEpoch : kNewEpoch;
+    SegmentDescriptor descriptor = describe_segment(index, timeline + index);
+    descriptor.timeline = timeline;
+    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize, index % 3), descriptor);
+    segment.commit.end_timestamp = 90'000 * (index % 3 + 2);
+    deliver_segment(segment);
+  }
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 12);
+}
+
 INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));
 
 TEST_F(TwoStreamTest, PlaysTheSameBytesAgainAsTheNextStream) {
@@ -130,6 +180,20 @@ TEST_F(TwoStreamTest, PlaysTheSameBytesAgainAsTheNextStream) {
   }
   EXPECT_EQ(sum_reports_until(20s), 0s);
   EXPECT_EQ(playout.get_played_count(), 6);
+}
+
+TEST_F(TwoStreamTest, OtherSidesCopyOfAShortStreamIsNoNextStream) {
+  for (const SegmentNumber timeline : {kOldEpoch, kNewEpoch}) {
+    SegmentDescriptor descriptor = describe_segment(0, timeline);
+    descriptor.timeline = timeline;
+    Segment segment = seal_segment(descriptor);
+    segment.commit.end_timestamp = 90'000;
+    segment.commit.flags.is_end_of_stream = true;
+    deliver_segment(segment);
+  }
+  EXPECT_THAT(list_reports_until(20s), IsEmpty());
+  EXPECT_EQ(playout.get_played_count(), 1);
+  EXPECT_EQ(count_ends(), 1);
 }
 
 TEST_F(TwoStreamTest, OtherSideOfASplitIsNoNextStream) {
