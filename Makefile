@@ -9,7 +9,8 @@ export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = true
 export JOBS
 
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 600
+# The timeout only ends a hung test. The longest simulations take 10 minutes under AddressSanitizer on a busy machine.
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 
 .PHONY: build browser demo package test lint test-asan test-tsan test-audit fuzz clean
 .PHONY: dependencies compile-release compile-asan compile-tsan compile-fuzz
