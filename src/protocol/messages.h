@@ -75,8 +75,6 @@ struct ServerLoad {
 
 // The utilization up to which a server commits rates to playing viewers.
 inline constexpr double kMaxGrantedUtilization = 0.96;
-// New viewers are admitted up to this. The rest of kMaxGrantedUtilization is for viewers whose sender has failed.
-inline constexpr double kNewViewerUtilization = 0.90;
 
 inline constexpr int kMaxWelcomeMemberCount = 10;
 inline constexpr Duration kWelcomeLifetime = 30s;

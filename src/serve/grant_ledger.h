@@ -9,8 +9,9 @@
 
 namespace braidcast {
 
-// As kNewViewerUtilization for the CPU, of which a stall or a restart takes much for messages. Above it, their backlog
-// may not drain.
+// New viewers are admitted up to this. The rest of kMaxGrantedUtilization is for viewers whose sender has failed.
+inline constexpr double kNewViewerUtilization = 0.90;
+// The same for the CPU, of which a stall or a restart takes much for messages. Above it, their backlog may not drain.
 inline constexpr double kNewViewerCpuUtilization = 0.85;
 
 struct Grant {

@@ -15,8 +15,8 @@ constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
 // Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
 constexpr Duration kMaxReturnDelay = 700ms;
-constexpr double kMinFullUtilization = 0.8;       // Below the limits at which a seeder refuses new viewers.
-constexpr Duration kMinDeficitDuration = 1500ms;  // The live delay absorbs a shorter lack of grants.
+constexpr double kMinFullUtilization = 0.8;   // Below the limits at which a seeder refuses new viewers.
+constexpr Duration kMinDeficitDuration = 3s;  // Shedding sooner adds skips to a burst of the bitrate.
 // If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
 constexpr Duration kSeederReturnTimeout = 5s;
 constexpr Duration kLagMemory = 3s;
@@ -28,20 +28,6 @@ bool is_download_late(TimePoint now, const Download& download, Duration segment_
 }
 
 constexpr auto is_draining = [](const auto& path) { return path->get_status().load.is_draining; };
-
-// Whether the known seeders are above the admission limit on average. The offer of one that has returned is then needed
-// for the shares that failed over. Each has the same weight, so that a false upload cap cannot keep viewers out.
-bool is_failover_reserve_in_use(TimePoint now, CandidatePool& pool) {
-  double excess_utilization = 0;
-  for (const Candidate& candidate : pool.get_candidates()) {
-    const Ticket& ticket = candidate.ticket;
-    if (!ticket.is_valid(now)) continue;
-    // The utilization of a CPU is no measure of the grants.
-    const double max_utilization = ticket.load.is_cpu_limited ? kNewViewerUtilization : kMaxGrantedUtilization;
-    excess_utilization += std::min<double>(ticket.load.utilization, max_utilization) - kNewViewerUtilization;
-  }
-  return excess_utilization > 0;
-}
 
 bool is_mostly_fetched(const Download& download) {
   int stored_count = 0;
@@ -131,9 +117,7 @@ bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun
   // Before its playout has begun, it omits that segment instead.
   if (!is_pool_overloaded() || (has_playout_begun && std::ranges::any_of(state.downloads, is_mostly_fetched)))
     return true;
-  const bool has_offers =
-      !state.paths.empty() || (compute_available_rate(now) >= compute_demand(state) &&
-                               (state.has_played || !is_failover_reserve_in_use(now, senders_.get_pool())));
+  const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
   start_waiting(now);
   return false;
