@@ -122,3 +122,9 @@ A further model that wrote none of them undid each fix's logic, and ran its test
 | `SavesOnlyTheReportsThatFollowTheLastSegment` expects a later skip to clear the end of the stream. | As strict: the former value was the bug, and it still compares both fields, now before that skip too. |
 | The new tests of b2d87dc, accd647, c02e36e, 9277535 and 2663fb2. | Each regression test fails without its fix. |
 | `SkipsEndAfterASlowdownBehindAShaper` | It still passed without 79793b4. It has a second link now, with 3 late skips without the fix. `FewSkipsOutlastASlowdownOfALossyLinkBehindAShaper` has 28 without it and 2 with it, and permits 12. Both links were chosen from 48 for that difference. |
+
+## The change of f0daf98
+
+| what had changed | verdict |
+| --- | --- |
+| A case of monitoring/alerts_test.yml expects `BraidcastSeederLinkLossy` instead of `BraidcastSeederUnreachable`. | Weaker, as a review found: no case required the latter after a loss. Two new ones do, after viewers have returned. That in which the Hellos stop fails with the rules of f0daf98. That in which all leave 7 minutes later fails without the rule's condition on `braidcast_seeder_probe_loss`. |

@@ -59,6 +59,9 @@ groups:
           * on (stream) group_left ()
           (sum by (stream) (braidcast_seeder_viewer_connections)
            / sum by (stream) (braidcast_server_capacity_bytes_per_second and braidcast_seeder_viewer_connections))
+      # The Hellos of the last 30 s, for seeders that expect enough viewers for their absence to show a fault.
+      - record: instance:braidcast_hellos_per_expected_connection:ratio
+        expr: 30 * instance:braidcast_seeder_viewer_hellos:rate30s / (instance:braidcast_expected_connections:count >= 5)
       # Viewers retry a seeder that they have left, which must not end its alert. While one fires, this is the lowest
       # count of the last 15 s, or of the last two samples. Otherwise it is the current count.
       - record: instance:braidcast_persistent_connections:count
@@ -165,6 +168,7 @@ groups:
       # Viewers that have left report nothing, so the seeder's own probes then show whether the loss continues.
       # If they do not see it, the last report holds until viewers return. They retry within about 10 minutes.
       # At a high loss, they all leave before their reports have lasted 15 s.
+      # Loss explains neither an absence of Hellos nor a much later departure: those are BraidcastSeederUnreachable's.
       - alert: BraidcastSeederLinkLossy
         expr: >-
           (avg_over_time(braidcast_seeder_reported_excess_loss_ratio[20s])
@@ -176,11 +180,15 @@ groups:
           and instance:braidcast_persistent_connections:count
               <= 0.1 * (instance:braidcast_expected_connections:count > 0)
           and on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
-          or max_over_time(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02
+          unless instance:braidcast_hellos_per_expected_connection:ratio < 0.01
+          or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
+              or braidcast_seeder_reported_excess_loss_ratio
+                 - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02)
           and braidcast_seeder_viewer_connections == 0
           and max_over_time(braidcast_seeder_viewer_connections[5m])
               > 0.25 * (instance:braidcast_expected_connections:count >= 5)
           and resets(braidcast_seeder_viewer_hellos_total[5m]) == 0
+          unless instance:braidcast_hellos_per_expected_connection:ratio < 0.01
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -194,7 +202,7 @@ groups:
           (instance:braidcast_seeder_unreachable:timestamp_seconds or time() + 0 * braidcast_healthy)
           and instance:braidcast_persistent_connections:count < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
-          and (30 * instance:braidcast_seeder_viewer_hellos:rate30s < 0.01 * instance:braidcast_expected_connections:count
+          and (instance:braidcast_hellos_per_expected_connection:ratio < 0.01
                or instance:braidcast_persistent_connections:count == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count

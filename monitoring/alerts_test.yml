@@ -299,6 +299,54 @@ tests:
         exp_samples:
           - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
 
+  - name: viewers return after a loss, and then the Hellos stop
+    interval: 5s
+    input_series:
+      - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 1+5x84}
+      - {series: 'braidcast_seeder_reported_excess_loss_ratio{instance="s"}', values: 0x24 0.2x6 0x52}
+      - {series: 'braidcast_seeder_probe_loss{instance="s"}', values: 0x84}
+      - {series: 'braidcast_healthy{instance="s"}', values: 1x84}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+5x60 300x23}
+      - {series: 'braidcast_seeder_viewer_connections{instance="s"}', values: 100x30 0x8 100x20 0x23}
+      - {series: 'braidcast_seeder_viewer_connections{instance="t"}', values: 100x30 200x8 100x20 200x23}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="s"}', values: 1000x84}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="t"}', values: 1000x84}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
+      - {<<: *no_alerts, eval_time: 5m}
+      - <<: *no_alerts
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="s"}', value: 1}
+
+  - name: viewers return after a loss, and 7 minutes later all leave while the Hellos continue
+    interval: 5s
+    input_series:
+      - {series: 'braidcast_publisher_published_segments_total{instance="a"}', values: 1+5x132}
+      - {series: 'braidcast_seeder_reported_excess_loss_ratio{instance="s"}', values: 0x24 0.2x6 0x100}
+      - {series: 'braidcast_seeder_probe_loss{instance="s"}', values: 0x132}
+      - {series: 'braidcast_healthy{instance="s"}', values: 1x132}
+      - {series: 'braidcast_seeder_viewer_hellos_total{instance="s"}', values: 0+5x132}
+      - {series: 'braidcast_seeder_viewer_connections{instance="s"}', values: 100x30 0x8 100x75 0x16}
+      - {series: 'braidcast_seeder_viewer_connections{instance="t"}', values: 100x30 200x8 100x75 200x16}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="s"}', values: 1000x132}
+      - {series: 'braidcast_server_capacity_bytes_per_second{instance="t"}', values: 1000x132}
+    promql_expr_test:
+      - *no_alerts
+      - <<: *no_alerts
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederLinkLossy", instance="s"}', value: 1}
+      - {<<: *no_alerts, eval_time: 9m}
+      - <<: *no_alerts
+        eval_time: 10m30s
+        exp_samples:
+          - {labels: '{alertname="BraidcastSeederUnreachable", instance="s"}', value: 1}
+
   - name: one isolated seeder gets and refuses all Hellos of a settled audience
     interval: 5s
     input_series:

@@ -116,6 +116,22 @@ def test_a_seeder_that_viewers_leave_before_its_loss_has_lasted_is_lossy(tmp_pat
     check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
 
 
+@pytest.mark.parametrize("interval_s", [5, 15, 60])
+def test_a_lossy_seeder_becomes_unreachable_when_its_hellos_stop(tmp_path, interval_s):
+    series = make_lossy_seeder_series(lambda _: 0)
+    series['seeder_viewer_hellos_total{instance="lossy"}'] = lambda time_s: min(time_s, 160)
+    check_alert_states(tmp_path, series, interval_s, 'instance="lossy"', dict.fromkeys(range(150, 900, 5), True))
+    states = dict.fromkeys(range(200 + 2 * interval_s, 900, 20), True)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
+
+
+@pytest.mark.parametrize("interval_s", [5, 15])
+def test_a_repaired_loss_does_not_explain_a_later_departure_of_all_viewers(tmp_path, interval_s):
+    series = make_lossy_seeder_series(lambda time_s: 100 * (180 <= time_s < 270))
+    states = {265: False} | dict.fromkeys(range(300, 600, 20), True)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
+
+
 @pytest.mark.parametrize("interval_s", [30, 60])
 @pytest.mark.parametrize("has_audience_left", [False, True])
 def test_restarts_of_seeders_are_no_drop_of_an_audience_that_is_connected(tmp_path, interval_s, has_audience_left):
