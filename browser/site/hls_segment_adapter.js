@@ -32,11 +32,11 @@ export class HlsSegmentAdapter {
     let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
     // Returns null if `media` needs a new instance.
     const adaptSegment = (media, { cc, sn }) => {
-      selectProgram(media);
+      const isDiscontinuity = cc > previous?.cc;
+      const programNumber = selectProgram(media, isDiscontinuity ? undefined : previous?.programNumber);
       const tracks = describeTracks(media, IS_CHROMIUM);
       const hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
       const hasAacChanged = aacFilter.hideOtherConfigurations(media);
-      const isDiscontinuity = cc > previous?.cc;
       // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
       const canRestart = isDiscontinuity || startsWithKeyframe(media);
       const startsDecoder = !previous || isDiscontinuity || sn !== previous.sn + 1;
@@ -47,7 +47,7 @@ export class HlsSegmentAdapter {
       adaptsKeyframes ||= replacement !== null;
       hlsConfig.forceKeyFrameOnDiscontinuity = !adaptsKeyframes; // hls.js takes no recovery point for a keyframe.
       if (canRestart && (hasAacChanged || (tracks && tracks !== firstTracks))) return null;
-      previous = { cc, sn };
+      previous = { cc, sn, programNumber };
       this.hiddenCodec = hiddenCodec;
       this.restartSequenceNumber = canRestart ? sn : undefined;
       return replacement ?? joined;

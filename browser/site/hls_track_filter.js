@@ -54,15 +54,20 @@ function* listPmtEntries(starts, patEntries = [...listPatEntries(starts)]) {
   }
 }
 
-// hls.js reads only the first entry of a PAT. Replaces all with the lowest-numbered program, preferably one with H.264.
-export function selectProgram(media) {
+// hls.js reads only the first entry of a PAT. Replaces all with the lowest-numbered program, preferably one with H.264 packets.
+// Returns its number if it has had such packets. As `previousNumber`, that keeps the choice through media without a frame.
+export function selectProgram(media, previousNumber) {
   const starts = collectUnitStarts(media);
   const entries = [...listPatEntries(starts)];
   const readNumber = ([high, low]) => (high << 8) | low; // 0 is the network table.
   const programs = entries.filter(readNumber).sort((left, right) => readNumber(left) - readNumber(right));
-  const hasVideo = (program) => [...listPmtEntries(starts, [program])].some(([type]) => type === H264_TYPE);
-  const selected = programs.find(hasVideo) ?? programs[0];
+  const findVideoEntry = (program) => [...listPmtEntries(starts, [program])].find(([type]) => type === H264_TYPE);
+  const videoPrograms = programs.filter(findVideoEntry);
+  const active = videoPrograms.find((program) => readNumber(program) === previousNumber)
+    ?? videoPrograms.find((program) => starts.has(readPid(findVideoEntry(program), 1)));
+  const selected = active ?? videoPrograms[0] ?? programs[0];
   if (selected) entries.forEach((entry) => entry.set(selected));
+  return active ? readNumber(active) : previousNumber;
 }
 
 // Changes the stream types in the PMTs of `media`, whose CRC hls.js ignores. Returns the name of a hidden codec, or ''.
