@@ -130,11 +130,11 @@ TEST(FullPoolTest, KnownIssueViewerWaitsAlthoughALargeSeederHasCapacity) {
 
 TEST(FullPoolTest, LossOfSeedersAfterADropOfTheBitrateCausesNoSkip) {
   Scenario scenario = parse_scenario(R"(duration_s = 60
-      seeders = [{name = "edge", count = 6, upload_cap_mbps = 13}]
-      viewers = [{name = "early", count = 14, join_s = [0, 4], rtt_ms = [40, 200], loss_percent = [0, 5]},
-                 {name = "late", count = 6, join_s = [26, 28], rtt_ms = [40, 200], loss_percent = [0, 5]}]
+      seeders = [{name = "edge", count = 6, upload_cap_mbps = 10}]
+      viewers = [{name = "early", count = 10, join_s = [0, 4], rtt_ms = [40, 200], loss_percent = [0, 5]},
+                 {name = "late", count = 8, join_s = [26, 28], rtt_ms = [40, 200], loss_percent = [0, 5]}]
       faults = [{at_s = 38, action = "kill", target = "edge", count = 2}])");
-  scenario.stream.size_factors.resize(16, 1);
+  scenario.stream.size_factors.resize(22, 1);
   scenario.stream.size_factors.resize(60, 0.375);
   const SimulationResult result = simulate_scenario(scenario);
   for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer)
