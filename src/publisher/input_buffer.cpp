@@ -66,6 +66,9 @@ void InputBuffer::split_segment(InputOffset offset, Duration position) {
                     .flags = {.is_end_of_stream = head->flags.is_end_of_stream},
                     .end_timestamp = std::exchange(head->end_timestamp, 0)};
   if (!head->is_finished()) split_duration_ += head_duration;
+  // After a cut in the last frame, the tail ends later than the whole segment did.
+  const Duration excess_duration = tail.get_end_position() - head->get_end_position();
+  for (auto later = head + 1; later != segments_.end(); ++later) later->position += excess_duration;
   head->media.resize(offset - head->offset);
   head->finish_time = tail.media.empty() ? head->arrivals.back().time : tail.get_ingest_time();
   head->duration = head_duration;
