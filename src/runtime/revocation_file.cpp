@@ -195,7 +195,9 @@ void RevocationFile::run_thread(const std::stop_token& stop) {
       for (; hashed_count < entries_.size(); ++hashed_count)
         entries_[hashed_count].line_hash =
             std::hash<std::string>{}(format_revocation_line(*entries_[hashed_count].revocation));
-      if (entries_.empty() || complete_file()) finished_sync_ = sync_number;
+      // Written lines are read back in the same pass, since a later revocation would pass for an unreadable one.
+      unverified_version_.reset();
+      if (entries_.empty() || complete_file() || (unverified_version_ && complete_file())) finished_sync_ = sync_number;
       has_failed = false;
     } catch (const std::exception& error) {
       durable_count_ = 0;

@@ -13,10 +13,12 @@
 
 namespace {
 std::atomic<bool> fails_next_fsync = false;
+std::function<void()> handle_fsync;
 }  // namespace
 
 // Replaces the C library's in this executable.
 extern "C" int fsync(int fd) {
+  if (handle_fsync) handle_fsync();
   if (!fails_next_fsync.exchange(false)) return static_cast<int>(syscall(SYS_fsync, fd));
   errno = EIO;
   return -1;
@@ -124,6 +126,22 @@ TEST_F(RevocationFileTest, WritesAgainAfterAFailedFsync) {
   EXPECT_FALSE(fails_next_fsync);
   write_file(std::string(format_line(1).size() + 2, '\0'), std::ios::in);  // The first write, after a reboot.
   EXPECT_THAT(load_token_ids(), testing::ElementsAre(1));
+}
+
+TEST_F(RevocationFileTest, ConfirmsWhileRevocationsArriveDuringEachFsync) {
+  constexpr int kMaxTokenCount = 100;
+  int token_count = 1;
+  {
+    RevocationFile file(directory_, key_);
+    handle_fsync = [&] {
+      if (file.get_finished_sync() == 0 && token_count < kMaxTokenCount)
+        file.save_revocation(std::make_shared<Revocation>(make_revocation(++token_count)));
+    };
+    save_token(file, 1);
+  }
+  handle_fsync = nullptr;
+  EXPECT_LT(token_count, kMaxTokenCount);
+  EXPECT_EQ(load_token_ids().size(), token_count);
 }
 
 TEST_F(RevocationFileTest, AcceptsZerosWithinALineOnlyAfterARepair) {
