@@ -1,8 +1,10 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/strip.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <cstring>
 #include <fstream>
 
 #include "cli/key_files.h"
@@ -27,6 +29,18 @@ struct RevokeOptions {
   double timeout_s = 10;
 };
 
+// Returns the fragment if `text` is one URL. Any other text before a `#` stays, because it may name another token.
+std::string_view strip_page_address(std::string_view text) {
+  const std::size_t index = text.find("#braidcast-");
+  std::string_view address = text.substr(0, index);
+  for (const char* scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase(std::string(address), scheme)) address.remove_prefix(std::strlen(scheme));
+  }
+  const bool is_one_url =
+      address.find("://") == std::string_view::npos && address.find_first_of(" \t\r\n,;|") == std::string_view::npos;
+  return is_one_url && index != std::string_view::npos ? text.substr(index + 1) : text;
+}
+
 // `text` is a token ID, a token, a link, a page's address or a line of `token --with-id`. `source` names it in an
 // error.
 std::uint64_t parse_token_id(std::string_view text, const std::string& source, const IssuerKey& key) {
@@ -35,10 +49,10 @@ std::uint64_t parse_token_id(std::string_view text, const std::string& source, c
   const bool has_id = digit_count == kTokenIdDigitCount;
   if (has_id) text.remove_prefix(digit_count);
   if (has_id && text.empty()) return token_id;
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  text = strip_page_address(text);
   if (text.find(kTokenPrefix) != text.rfind(kTokenPrefix))
     throw UserError("{} has several tokens, so nothing was revoked; expected one", source);
-  if (const std::size_t index = text.find("#braidcast-"); index != std::string_view::npos)
-    text.remove_prefix(index + 1);
   try {
     const ViewerToken token = parse_stream_link(text).token;
     if (token.publisher_public_key != key.publisher_public_key) throw UserError("it belongs to another set of keys");
