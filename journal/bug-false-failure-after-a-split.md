@@ -5,6 +5,9 @@ part of its pipe, and kept the stream after the split. It exited with 1, althoug
 
 **Cause.** `InputCoverage` counts the skipped bytes as missing, and nothing brings the lower epoch's commits to the publisher of the higher.
 
-No fix was tried. It needs a way to fetch those commits after the split, and status 0 without them would hide real losses.
+**Why those commits would not suffice.** The standby's own epoch signs the gap, so a viewer that reaches only its side skips that part.
+In the simulator, all commits of both sides are identical whether the viewer plays all 20 s or skips 4 s
+(`PublisherReturnTest.ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSidePublished`). No record tells a publisher which seeders a
+viewer reached, so status 0 would hide that loss.
 
 **Test.** The expected failure `PublisherReturnTest.KnownIssueStandbyFailsAfterASplitAlthoughTheStreamIsComplete`.

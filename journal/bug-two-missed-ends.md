@@ -20,7 +20,10 @@ It also found that the announced first segment of a missed stream was reported t
 (`TwoStreamTest.ReportsTheAnnouncedStartOfAMissedStreamOnce`).
 
 **Open.** Across such a restart, nothing tells a running viewer the length of its stream
-(`TwoStreamTest.KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnotherEnd`).
+(`TwoStreamTest.KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnotherEnd`). The commits after the restart are identical, signatures
+included, whether that stream had 4 or 12 s (`PublisherReturnTest.CommitsAfterARestartOfAllSeedersDoNotDependOnTheEarlierStreamsLength`).
+An attempt ignored an end whose history does not lead back to the viewer's stream, and measured the gap by the ingest times. That covers the
+rest, but counts the idle time between the streams as media, and discards the end at which a recorder exits. It was reverted.
 
 **Tests.** `TwoStreamTest.ReportsTheRestOfItsStreamAndTheStreamsThatItMissed`, `ReportsTwoStreamsThatItMissedAfterAnEnd` and
 `StreamHistoryTest.MeasuresAnyNumberOfEndedStreams`.

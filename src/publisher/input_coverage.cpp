@@ -21,20 +21,23 @@ bool passes_over_commit(const Commit& commit, const Commit& previous) {
 
 void InputCoverage::add_located_commits(const CommitLocator& locator, InputOffset input_size) {
   const auto& records = locator.get_records();
-  if (!records.contains(checkpoint_.commit.descriptor.segment)) checkpoint_ = state_;
+  const SegmentDescriptor oldest = lacks_first_commits() ? first_match_ : checkpoint_.commit.descriptor;
+  if (!records.contains(oldest.segment)) checkpoint_ = state_;
   state_ = checkpoint_;
   continued_offset_ = 0;
   // Commits that this publisher has not received leave a range unmatched too, so only a signed gap is a certain loss.
   bool has_gap = false;
   bool may_have_gap = false;
   bool lacks_commits = false;
+  SegmentDescriptor gap_end;  // Of the latest signed gap.
   const Commit* previous = &state_.commit;
   for (auto entry = records.upper_bound(previous->descriptor.segment); entry != records.end(); ++entry) {
     const Commit& commit = entry->second.commit;
     const std::optional<CommitLocator::Location>& location = entry->second.location;
     // The next stream may have begun while this publisher was cut off.
     const SegmentNumber timeline = commit.descriptor.timeline;
-    if (timeline != state_.commit.descriptor.timeline && timeline != locator.get_missed_timeline() &&
+    const SegmentNumber matched_timeline = (has_matched_stream() ? state_.commit.descriptor : first_match_).timeline;
+    if (timeline != matched_timeline && timeline != locator.get_missed_timeline() &&
         timeline != locator.get_newest_commit()->descriptor.timeline) {
       continue;
     }
@@ -44,9 +47,16 @@ void InputCoverage::add_located_commits(const CommitLocator& locator, InputOffse
       if (passes_over_commit(commit, state_.commit)) state_.is_commit_lost = true;
     }
     previous = &commit;
+    if (commit.previous_digest == 0) gap_end = commit.descriptor;
     // An empty end marker has no location.
     if (has_gap && commit.media_size == 0 && locator.has_reached_stream()) record_discard(input_size);
     if (!location) continue;
+    if (uncommitted_start_ && !has_matched_stream()) {
+      first_match_ = commit.descriptor;
+      const Duration begin_position = gap_end.timeline == timeline ? gap_end.position : 0s;
+      may_have_gap =
+          timeline > uncommitted_start_->timeline && has_start_before(begin_position - location->position_offset);
+    }
     const bool is_playable = !has_gap || commit.flags.starts_with_keyframe;
     const std::uint64_t unmatched_size =
         count_unpublished(location->end_offset - (is_playable ? commit.media_size : 0));
@@ -74,6 +84,14 @@ void InputCoverage::record_resume_point(InputOffset offset) {
   state_.published_offset = offset;
   checkpoint_ = state_;
   continued_offset_ = 0;
+}
+
+void InputCoverage::record_own_timeline(const InputSegment& segment, SegmentNumber timeline) {
+  if (!has_matched_stream() && !uncommitted_start_) uncommitted_start_ = UncommittedStart{segment.position, timeline};
+}
+
+void InputCoverage::record_continuation(Duration position_offset) {
+  if (!has_start_before(-position_offset)) uncommitted_start_.reset();
 }
 
 void InputCoverage::record_commit(const Commit& commit, InputOffset end_offset, bool is_late) {

@@ -208,11 +208,16 @@ bool InputSequencer::resume_stream(TimePoint now) {
   const bool continues_timeline = commit != nullptr && point->position;
   const bool is_restart = std::exchange(resume_offset_, point->offset) == point->offset;
   offset_ = point->offset;
-  coverage_.record_resume_point(point->offset);
   timeline_ = continues_timeline ? commit->descriptor.timeline : epoch_;
   // A new timeline includes a gap at the very start of the input.
   const Duration input_position = buffer_.find_segment(point->offset)->position;
   position_offset_ = point->position.value_or(point->offset == 0 ? input_position : 0s) - input_position;
+  if (ended_position > 0s) {
+    coverage_.record_continuation(0s);  // The ended stream has the input from its first byte.
+  } else if (continues_timeline && point->position == commit->get_end_position() && !point->is_input_short) {
+    coverage_.record_continuation(position_offset_);
+  }
+  coverage_.record_resume_point(point->offset);
   is_contiguous_ = point->is_contiguous;
   // A live copy may have joined the predecessor's input at any point.
   const bool is_live_copy = !config_.can_pause_input && commit != nullptr && locator_.find_anchor(timeline_) != nullptr;
@@ -292,6 +297,7 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
   ingest_time_ = std::max(ingest_time_, is_late_marker || is_late_file ? now : time);
   offer_time_ = now;
   fed_size_ = 0;
+  if (timeline_ == epoch_ && !config_.is_standby) coverage_.record_own_timeline(segment, timeline_);
   pipeline_.open_segment(ingest_time_, timeline_, segment.position + position_offset_,
                          is_contiguous_ && segment.gap == 0s && segment.offset == offset_);
 }

@@ -16,6 +16,7 @@ struct SequencerConfig {
   Duration max_segment_age{};  // No viewer can play a segment that is published later after its first byte.
   bool is_input_finite = false;
   bool can_pause_input = false;
+  bool is_standby = false;
 };
 
 class InputSequencer {
@@ -77,6 +78,7 @@ class InputSequencer {
   [[nodiscard]] std::uint64_t get_unconfirmed_size(bool includes_end) const {
     return coverage_.get_unconfirmed_size(includes_end ? buffer_.get_end_offset() : 0);
   }
+  [[nodiscard]] bool lacks_first_commits() const { return coverage_.lacks_first_commits(); }
   // Whether all of the input so far belongs to a stream that another has followed.
   [[nodiscard]] bool is_within_missed_stream() const {
     return missed_stream_.contains_input() || follower_.omits_end();

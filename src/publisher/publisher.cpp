@@ -42,7 +42,8 @@ std::optional<DataRate> compute_input_rate(const InputBuffer& buffer) {
 
 Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
     : input_config_{derive_digest_key(derive_content_secret(config.key)),
-                    std::max(config.live_delay, kMinSegmentLifetime), config.is_input_finite, config.can_pause_input},
+                    std::max(config.live_delay, kMinSegmentLifetime), config.is_input_finite, config.can_pause_input,
+                    config.is_standby},
       clock_offset_(config.unix_time_offset),
       output_(output),
       signer_(derive_signer(config.key)),

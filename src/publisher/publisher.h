@@ -66,7 +66,8 @@ class Publisher : public Node {
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
   // Whether its input is a file of which nothing remains to be published.
   [[nodiscard]] bool has_completed_file() const {
-    return input_config_.can_pause_input && input_.has_ended && exit_condition_.is_confirmed();
+    return input_config_.can_pause_input && input_.has_ended && exit_condition_.is_confirmed() &&
+           !is_input_unpublished();
   }
   // The next input is the first of the file.
   void restart_input() { sequencer_.restart_input(); }
@@ -118,6 +119,8 @@ class Publisher : public Node {
   [[nodiscard]] SegmentNumber get_epoch() const;
   // Whether the seeders report a publisher with input, and the stream has not ended.
   [[nodiscard]] bool is_stream_running() const;
+  // Outside an epoch: whether its input has ended, matches no commit, and no commit has followed its start.
+  [[nodiscard]] bool is_input_unpublished() const;
   [[nodiscard]] bool awaits_publication(TimePoint now) const;
 
   SequencerConfig input_config_;

@@ -152,13 +152,14 @@ void Publisher::finish_if_done(TimePoint now) {
       input_config_.is_input_finite && (!handover_.is_shutting_down() || handover_.get_successor_id() == 0);
   const bool is_pipe_standby =
       needs_confirmation && !input_config_.can_pause_input && get_epoch() == 0 && input_.has_same_feed;
-  const RemainingWork work{awaits_publication(now),
-                           get_newest_held_segment() != 0,
-                           get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
-                           server_.get_statistics().burst_count,
-                           input_.has_ended && (sequencer_.get_discarded_size() > 0 ||
-                                                sequencer_.get_unconfirmed_size(needs_confirmation) > 0),
-                           is_pipe_standby && !input_.has_ended};
+  const RemainingWork work{
+      awaits_publication(now),
+      get_newest_held_segment() != 0,
+      get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
+      server_.get_statistics().burst_count,
+      input_.has_ended && (sequencer_.get_discarded_size() > 0 || sequencer_.lacks_first_commits() ||
+                           sequencer_.get_unconfirmed_size(needs_confirmation) > 0),
+      is_pipe_standby && !input_.has_ended};
   if (!exit_condition_.check_exit(now, work)) return;
   FinishedEvent event;
   if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
@@ -179,6 +180,9 @@ void Publisher::finish_if_done(TimePoint now) {
              size > 0 && needs_confirmation && input_.has_ended && event.error.empty() &&
              !(handover_.is_shutting_down() && is_stream_running())) {
     event.error = fmt::format("no published segment confirms that the stream has {} bytes of the input", size);
+  } else if (input_config_.is_input_finite && event.error.empty() && !handover_.is_shutting_down() &&
+             is_input_unpublished()) {
+    event.error = "no seeder has reported a published segment since the input began";
   }
   output_.emit_event(std::move(event));
 }
@@ -187,6 +191,16 @@ bool Publisher::is_stream_running() const {
   const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
   return commit && !commit->flags.is_end_of_stream &&
          registry_.count_activity_reports(PublisherActivity::kIngesting) >= kMinHolderCount;
+}
+
+bool Publisher::is_input_unpublished() const {
+  const CommitLocator& locator = sequencer_.get_locator();
+  const Commit* commit = locator.get_newest_commit();
+  // A stream that has ended between the start of the process and the first read may have all of the input.
+  if (commit != nullptr && commit->flags.is_end_of_stream && locator.has_joined_stream()) return false;
+  return get_epoch() == 0 && input_.has_ended && input_.first_arrival_time != kNever &&
+         epoch_controller_.get_newest_commit_segment() <= segment_before_input_ && !locator.has_same_feed() &&
+         !sequencer_.is_within_missed_stream();
 }
 
 bool Publisher::awaits_publication(TimePoint now) const {

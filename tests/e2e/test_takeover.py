@@ -132,3 +132,15 @@ def test_service_does_not_repeat_a_file_that_was_published_late(deployment, samp
     assert sum(event["size_bytes"] for event in publisher.read_events("published")) == sample_path.stat().st_size
     unit_path = Path(__file__).parents[2] / "packaging/braidcast.service.in"
     assert "RestartPreventExitStatus=3" in unit_path.read_text().splitlines()
+
+
+def test_standby_exits_with_a_restartable_error_if_nothing_of_its_file_is_published(deployment, tmp_path):
+    input_path = tmp_path / "input.ts"
+    input_path.write_bytes(encode_media(2))
+    seeders = deployment.start_seeders(3)
+    standby = deployment.start_publisher(input_path, "--standby")
+    standby.wait_for_log("on standby")
+    for seeder in seeders:
+        seeder.kill()
+    assert standby.wait(60) == 1
+    assert standby.read_events("published") == []

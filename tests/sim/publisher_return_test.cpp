@@ -453,18 +453,28 @@ TEST(PublisherReturnTest, FileOfAStandbyWaitsDuringAnOutageBeforeTheFirstCommit)
   }
 }
 
-// Expected failure: the standby skips its overdue media, and never gets the other side's commits of it.
+// The standby takes over on its side of a split at 10 s, and skips 4 s of overdue media.
+SuccessionResult simulate_late_takeover_in_split(bool does_split_include_viewer) {
+  const PublisherPlan standby{
+      .kind = kPipe, .disconnect_time = 4500ms, .reconnect_time = 10s, .input_duration = 20s, .is_standby = true};
+  return simulate_succession({.publishers = {{.kind = kPipe, .input_duration = 20s}, standby},
+                              .duration = 30s,
+                              .split_start_time = 5s,
+                              .split_end_time = 14s,
+                              .seeder_count = 7,
+                              .does_split_include_viewer = does_split_include_viewer});
+}
+
+TEST(PublisherReturnTest, ViewerOnTheStandbysSideOfASplitSkipsWhatOnlyTheOtherSidePublished) {
+  const SuccessionResult result = simulate_late_takeover_in_split(/*does_split_include_viewer=*/true);
+  EXPECT_EQ(result.commits, simulate_late_takeover_in_split(/*does_split_include_viewer=*/false).commits);
+  EXPECT_EQ(result.skipped_duration, 4s) << result.log;
+  EXPECT_THAT(result.exits.at(1).error, testing::HasSubstr("lacks 18800 bytes"));
+}
+
+// Expected failure: the previous test shows that no status agrees with the viewers of both sides.
 TEST(PublisherReturnTest, KnownIssueStandbyFailsAfterASplitAlthoughTheStreamIsComplete) {
-  const SuccessionResult result = simulate_succession({.publishers = {{.kind = kPipe, .input_duration = 20s},
-                                                                      {.kind = kPipe,
-                                                                       .disconnect_time = 4500ms,
-                                                                       .reconnect_time = 10s,
-                                                                       .input_duration = 20s,
-                                                                       .is_standby = true}},
-                                                       .duration = 30s,
-                                                       .split_start_time = 5s,
-                                                       .split_end_time = 14s,
-                                                       .seeder_count = 7});
+  const SuccessionResult result = simulate_late_takeover_in_split(/*does_split_include_viewer=*/false);
   EXPECT_EQ(sum_played_duration(result, 0), 20s) << result.log;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.exits.at(1).error, ""), "the stream lacks");
 }
@@ -480,13 +490,128 @@ TEST(PublisherReturnTest, KnownIssueRestartBeforeTheFirstCommitOfAFileIsReported
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_excess, 2s), "max_excess");
 }
 
-// Expected failure: the primary has no commit of its own, so its input counts only from its first match.
-TEST(PublisherReturnTest, KnownIssueMissingStartIsNoErrorAfterAnEpochWithoutACommit) {
+// The primary is cut off within its first segment.
+SuccessionPlan make_early_takeover_plan(Duration standby_start_time, Duration reconnect_time) {
+  return {{{.kind = kPipe, .start_time = -2s, .disconnect_time = 600ms, .reconnect_time = reconnect_time},
+           {.kind = kPipe, .start_time = standby_start_time, .is_standby = true}},
+          24s};
+}
+
+TEST(PublisherReturnTest, PrimaryWithoutACommitFailsOnlyIfTheStreamLacksItsStart) {
+  for (const Duration start_time : {-2000ms, 40ms, 3000ms}) {
+    for (const Duration reconnect_time : {7s, 13s, 16s}) {
+      const SuccessionResult result = simulate_succession(make_early_takeover_plan(start_time, reconnect_time));
+      ASSERT_EQ(sum_published_duration(result), 12s - std::max<Duration>(start_time, 0s)) << result.log;
+      EXPECT_EQ(result.exits.at(0).error.empty(), start_time < 0s) << result.log;
+    }
+  }
+}
+
+TEST(PublisherReturnTest, PrimaryWithoutACommitFailsAfterAGapBeforeItsReturn) {
+  for (const Duration reconnect_time : {11s, 13s, 16s}) {
+    SuccessionPlan plan = make_early_takeover_plan(-2s, reconnect_time);
+    plan.publishers[1].disconnect_time = 4500ms;
+    plan.publishers[1].reconnect_time = 10s;
+    const SuccessionResult result = simulate_succession(plan);
+    ASSERT_EQ(sum_published_duration(result), 9s) << result.log;
+    EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("lacks 14100 bytes")) << result.log;
+  }
+}
+
+TEST(PublisherReturnTest, PrimaryWithoutACommitFailsIfAnotherEncoderReplacesItsInput) {
+  SuccessionPlan plan = make_early_takeover_plan(-2s, 3s);
+  plan.publishers[1].encoder = 1;
+  EXPECT_THAT(simulate_succession(plan).exits.at(0).error, testing::HasSubstr("56400 bytes"));
+}
+
+TEST(PublisherReturnTest, PrimaryThatHasSteppedDownFailsIfNothingIsPublished) {
   const SuccessionResult result =
-      simulate_succession({{{.kind = kPipe, .start_time = -2s, .disconnect_time = 600ms, .reconnect_time = 7s},
-                            {.kind = kPipe, .start_time = 3s, .is_standby = true}}});
-  ASSERT_EQ(sum_published_duration(result), 9s) << result.log;
+      simulate_succession({.publishers = {{.kind = kPipe, .start_time = -400ms}, {.kind = kPipe, .start_time = -390ms}},
+                           .outage_start_time = 500ms});
+  ASSERT_THAT(result.log, testing::HasSubstr("publisher 0: another publisher has a higher epoch"));
+  ASSERT_THAT(result.commits, testing::IsEmpty());
+  EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("no seeder has reported"));
+}
+
+TEST(PublisherReturnTest, StandbyFailsIfNothingIsPublished) {
+  for (const InputKind kind : {kPipe, kFile}) {
+    for (const bool follows_stream : {false, true}) {
+      SuccessionPlan plan{
+          .publishers = {{.kind = kind, .start_time = 8s, .lag = 8s, .input_duration = 2s, .is_standby = true}},
+          .duration = 42s,
+          .outage_start_time = 8500ms};
+      if (follows_stream) plan.publishers.push_back({.kind = kPipe, .input_duration = 2s});
+      const SuccessionResult result = simulate_succession(plan);
+      ASSERT_EQ(sum_published_duration(result), follows_stream ? 2s : 0s) << result.log;
+      EXPECT_THAT(result.exits.at(0).error, testing::HasSubstr("no seeder has reported")) << result.log;
+    }
+  }
+}
+
+// The pipe has only the last four frames, which match no commit.
+TEST(PublisherReturnTest, PipeThatIsFirstReadAfterTheEndOfItsStreamIsNoError) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .start_time = 840ms, .disconnect_time = 1630ms, .input_duration = 1s},
+                            {.kind = kPipe, .start_time = 110ms, .input_duration = 1s, .link_delay = 50ms}},
+                           36s});
+  ASSERT_EQ(sum_published_duration(result), 920ms) << result.log;
+  EXPECT_EQ(result.exits.at(0).error, "") << result.log;
+}
+
+// Expected failure: the seeders have evicted the commit that signs the gap.
+TEST(PublisherReturnTest, KnownIssuePrimaryWithoutACommitMissesAGapOver30SecondsBeforeItsReturn) {
+  SuccessionPlan plan = make_early_takeover_plan(-2s, 44s);
+  plan.duration = 56s;
+  for (PublisherPlan& publisher : plan.publishers) publisher.input_duration = 50s;
+  plan.publishers[1].disconnect_time = 4500ms;
+  plan.publishers[1].reconnect_time = 10s;
+  const SuccessionResult result = simulate_succession(plan);
+  ASSERT_EQ(sum_published_duration(result), 47s) << result.log;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exits.at(0).error, ""), "error");
+}
+
+// Expected failure: it exits before it has the first commit of the other timeline.
+TEST(PublisherReturnTest, KnownIssueFileWhoseOnlyCommitReachedNoSeederMissesAGap) {
+  const SuccessionResult result = simulate_succession({{{.kind = kFile,
+                                                         .start_time = 2130ms,
+                                                         .disconnect_time = 3520ms,
+                                                         .reconnect_time = 5660ms,
+                                                         .input_duration = 5s},
+                                                        {.kind = kPipe, .start_time = 2700ms, .input_duration = 5s}}});
+  ASSERT_EQ(sum_played_duration(result, 0), 2s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exits.at(0).error, ""), "error");
+}
+
+// Expected failure: the length of the ended stream includes its gap, and confirms the omission of the file's rest.
+TEST(PublisherReturnTest, KnownIssueFileThatReturnsAfterTheNextStreamMissesAGap) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kFile,
+                             .start_time = 740ms,
+                             .disconnect_time = 2230ms,
+                             .reconnect_time = 31'430ms,
+                             .input_duration = 25s},
+                            {.kind = kPipe, .start_time = 2680ms, .input_duration = 25s},
+                            {.kind = kFile, .start_time = 28'260ms, .input_duration = 3s, .encoder = 1}},
+                           40s});
+  ASSERT_GT(result.skipped_duration, 1s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(result.exits.at(0).error, ""), "error");
+}
+
+// A viewer that is cut off from 3 s to 30 s gets the same records after both streams.
+TEST(PublisherReturnTest, CommitsAfterARestartOfAllSeedersDoNotDependOnTheEarlierStreamsLength) {
+  const auto list_later_commits = [](Duration input_duration) {
+    const SuccessionResult result =
+        simulate_succession({.publishers = {{.kind = kPipe, .input_duration = input_duration},
+                                            {.kind = kFile, .start_time = 22s, .input_duration = 4s, .encoder = 1},
+                                            {.kind = kFile, .start_time = 30s, .input_duration = 2s, .encoder = 2}},
+                             .duration = 34s,
+                             .outage_start_time = 20s,
+                             .outage_end_time = 21s});
+    return std::vector(result.commits.begin() + input_duration / 1s, result.commits.end());
+  };
+  const std::vector<Commit> commits = list_later_commits(4s);
+  EXPECT_EQ(commits.size(), 6);
+  EXPECT_EQ(commits, list_later_commits(12s));
 }
 
 // No status agrees with both viewers.
@@ -513,6 +638,7 @@ TEST(PublisherReturnTest, KnownIssueStatusAfterAShortOutageDiffersFromWhatViewer
                      << " ms: " << result.exits.at(0).error;
     }
   }
+  FAIL() << "every exit status agrees with the viewer; expected a mismatch";
 }
 
 }  // namespace

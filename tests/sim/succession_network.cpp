@@ -180,7 +180,7 @@ class SuccessionNetwork {
 
   [[nodiscard]] bool crosses_split(const Packet& packet) const {
     return time_ >= plan_.split_start_time && time_ < plan_.split_end_time &&
-           std::max(packet.source.port, packet.destination.port) < hosts_.size() &&
+           (plan_.does_split_include_viewer || std::max(packet.source.port, packet.destination.port) < hosts_.size()) &&
            packet.source.port % 2 != packet.destination.port % 2;
   }
 

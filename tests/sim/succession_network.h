@@ -49,6 +49,7 @@ struct SuccessionPlan {
   bool viewer_outlives_stream = false;
   std::optional<Commit> recorded_commit;  // Of an earlier process of the viewer.
   std::size_t seeder_count = 4;
+  bool does_split_include_viewer = false;  // Its index follows those of the publishers and seeders.
 };
 
 struct SourceFrame {

@@ -81,7 +81,7 @@ TEST_F(TwoStreamTest, KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnothe
   next.commit.history = {kNewEpoch - 200'000, 4s};
   deliver_segment(next);
   const Duration reported_duration = sum_reports_until(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reported_duration, 13s), "reported_duration");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 13s), "reported_duration");
 }
 
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
@@ -112,11 +112,11 @@ TEST_F(TwoStreamTest, ReportsTheAnnouncedStartOfAMissedStreamOnce) {
 // Both sides of a split began the feed on a timeline of their own, and the one that remains is `lag` behind.
 class LaggingTimelineTest : public PlayoutTest, public testing::WithParamInterface<int> {
  protected:
-  static Segment seal_feed(int index, SegmentNumber timeline, int lag_s) {
-    SegmentDescriptor descriptor = describe_segment(index + lag_s, timeline + index);
+  static Segment seal_feed(int index, SegmentNumber timeline, int lag_s, int first_index = 0) {
+    SegmentDescriptor descriptor = describe_segment(index + lag_s, timeline + index - first_index);
     descriptor.timeline = timeline;
-    descriptor.position = 1s * index;
-    Segment segment = seal_segment(descriptor);
+    descriptor.position = 1s * (index - first_index);
+    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize, index), descriptor);
     segment.commit.end_timestamp = 90'000 * (index + 2);
     return segment;
   }
@@ -137,6 +137,15 @@ TEST_F(LaggingTimelineTest, KnownIssueGapBeforeALeadingTimelineIsUnderstated) {
   const Duration reported_duration = sum_reports_until(40s);
   ASSERT_EQ(playout.get_played_count(), 4);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 6s), "reported_duration");
+}
+
+// Expected failure: the sides began at different points of the feed, so no segment has one position on both.
+TEST_F(LaggingTimelineTest, KnownIssueLaggingTimelineWithOtherPositionsRepeatsMedia) {
+  for (int index = 0; index < 8; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
+  for (int index = 5; index < 10; ++index) deliver_segment(seal_feed(index, kNewEpoch, 3, /*first_index=*/1));
+  advance_time(40s);
+  ASSERT_GE(playout.get_played_count(), 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 10), "get_played_count");
 }
 
 TEST_F(LaggingTimelineTest, PlaysAClipAgainThatBeginsAfterTheLastCommit) {
