@@ -185,11 +185,12 @@ Endpoint parse_input_address(std::size_t size) { return parse_endpoint({input.be
 }
 
 // The input is an HLS media segment with H.264 in `pid`. If that starts with parameter sets but no IDR picture, posts
-// its replacement. It needs no viewer.
-[[clang::export_name("adaptSegment")]] void adapt_segment(std::uint16_t pid, bool starts_decoder) {
+// its replacement. It needs no viewer. With `hides_seek_point`, a seek decodes from an earlier keyframe.
+[[clang::export_name("adaptSegment")]] void adapt_segment(std::uint16_t pid, bool starts_decoder,
+                                                          bool hides_seek_point) {
   const ElementaryStream video{pid, StreamKind::kH264Video};
   if (input.size() % kTsPacketSize != 0 || find_picture_format(input, video).empty()) return;
-  const auto [media, entry_media] = adapt_keyframe_segment(input, video, true);
+  const auto [media, entry_media] = adapt_keyframe_segment(input, video, !hides_seek_point);
   if (entry_media.empty()) return;
   // hls.js needs no PCR, and would take the stuffing of its packets for a payload.
   Bytes output;

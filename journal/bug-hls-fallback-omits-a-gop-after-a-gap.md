@@ -10,6 +10,6 @@ P-frame in presentation order. If Chromium had stalled there, it continued only 
 **Cost.** Up to one group of B-frames is lost before a gap.
 
 **Limit.** Open GOPs and intra refresh are unchanged. With them the same rule caused two further stalls after one gap, in three of four runs.
-After a gap in an open GOP, Chromium presents no new picture for 0.7 to 1 s of the timeline, with or without the rule. That was not traced.
+They later got [another fix](bug-hls-fallback-fails-at-an-open-gop-after-an-outage.md).
 
 **Test.** `test_hls_fallback_shows_the_first_pictures_after_a_gap_that_took_b_frames`.

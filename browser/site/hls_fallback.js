@@ -174,6 +174,7 @@ export class HlsFallback {
   // After an outage, a new instance starts in media that has been played. It must load that, for its keyframe.
   #skipPlayedMedia({ fragments }) {
     const lastNumber = fragments.find(({ url }) => url === this.#playedUrl)?.sn ?? -1;
+    this.#adapter.seekSequenceNumber = lastNumber + 1;
     const seekToBufferEnd = (_, { frag: { sn } }) => {
       const { buffered } = this.#video;
       if (sn <= lastNumber && buffered.length > 0) this.#video.currentTime = buffered.end(buffered.length - 1);

@@ -16,9 +16,9 @@ function concatenatePackets(packets) {
   return media;
 }
 
-// Returns the low 32 bits, so subtract with `| 0`.
-function readTimestamp([first, second, third, fourth, fifth]) {
-  return ((first >> 1) << 30) | (second << 22) | ((third >> 1) << 15) | (fourth << 7) | (fifth >> 1);
+// It wraps at 2 ** 33, so subtract with `| 0`.
+export function readTimestamp([first, second, third, fourth, fifth]) {
+  return ((first >> 1) & 7) * 2 ** 30 + ((second << 22) | ((third >> 1) << 15) | (fourth << 7) | (fifth >> 1));
 }
 
 // Returns how many of the frames that begin with `startPackets` leave no B-frame missing in presentation order.
@@ -41,21 +41,27 @@ export class HlsFrameJoiner {
 
   // `isContinuation` means that `media` directly follows that of the previous call.
   // With `holdsGroup`, a last P-frame that lacks some of its B-frames moves too.
-  joinFrames(media, isContinuation, holdsGroup) {
+  // `adaptMedia` replaces the result, without the frames from the previous call unless `media` completes one of them.
+  joinFrames(media, isContinuation, holdsGroup, adaptMedia) {
     const pid = findH264Pid(media);
     const isVideo = (packet) => readPid(packet, 1) === pid && hasPayload(packet);
     const startsFrame = (packet) => isVideo(packet) && startsUnit(packet);
     const previousPackets = isContinuation ? this.#heldPackets : [];
     const packets = listPackets(media);
-    const firstIndex = Math.max(packets.findIndex(isVideo), 0);
     const frameStarts = packets.filter(startsFrame);
     const mayEndInFrame = frameStarts.length > 1 && !hasStuffing(packets.findLast(isVideo));
     const wholeFrameStarts = mayEndInFrame ? frameStarts.slice(0, -1) : frameStarts;
     const firstHeldPacket = frameStarts[holdsGroup ? countContiguousFrames(wholeFrameStarts) : wholeFrameStarts.length];
     const tail = firstHeldPacket ? packets.splice(packets.indexOf(firstHeldPacket)) : [];
     this.#heldPackets = tail.filter(isVideo);
-    if (!firstHeldPacket && previousPackets.length === 0) return media;
-    return concatenatePackets([...packets.slice(0, firstIndex), ...previousPackets, ...packets.slice(firstIndex),
-      ...tail.filter((packet) => !isVideo(packet))]);
+    const ownMedia = firstHeldPacket ? concatenatePackets([...packets, ...tail.filter((packet) => !isVideo(packet))]) : media;
+    if (previousPackets.length === 0) return adaptMedia(ownMedia);
+    const prependFrames = (target) => {
+      const targetPackets = listPackets(target);
+      const index = Math.max(targetPackets.findIndex(isVideo), 0);
+      return concatenatePackets([...targetPackets.slice(0, index), ...previousPackets, ...targetPackets.slice(index)]);
+    };
+    const completesFrame = packets.find(isVideo) !== frameStarts[0];
+    return completesFrame ? adaptMedia(prependFrames(ownMedia)) : prependFrames(adaptMedia(ownMedia));
   }
 }

@@ -1,6 +1,7 @@
 // Adapts the source's media segments to what hls.js and this browser can play.
 
 import { HlsAacFilter } from './hls_aac_filter.js';
+import { HlsOverlapFilter, perturbAspectRatio, startsWithOpenGop } from './hls_decoder_reset.js';
 import { HlsFrameJoiner } from './hls_frame_joiner.js';
 import { describeTracks, findH264Pid, hideUnplayableAudio, selectProgram, startsWithKeyframe } from './hls_track_filter.js';
 import { ViewerCore } from './viewer_core.js';
@@ -14,6 +15,7 @@ export class HlsSegmentAdapter {
   #replacement = null;
   hiddenCodec = ''; // Of an audio track in the latest media segment.
   restartSequenceNumber; // Of that media segment, if a new instance of hls.js can start there.
+  seekSequenceNumber = 0; // The page seeks no further than the start of this media segment.
 
   // `loadModule` returns a promise of the WebAssembly module. Closed GOPs play without it.
   constructor(loadModule) {
@@ -24,12 +26,15 @@ export class HlsSegmentAdapter {
 
   // Call with a new instance of hls.js. It has buffers only for the tracks of its first media segment. If a
   // discontinuity or a keyframe brings others, it gets no more media, and `requestRestart` gets that segment's number.
-  installLoader({ config: hlsConfig }, requestRestart) {
+  installLoader(hls, requestRestart) {
+    const hlsConfig = hls.config;
     const joiner = new HlsFrameJoiner();
     const aacFilter = new HlsAacFilter();
+    const overlapFilter = new HlsOverlapFilter();
     let firstTracks = '';
     let previous = null;
     let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
+    let isRatioPerturbed = false; // In the initialization segment that hls.js makes at each discontinuity.
     // Returns null if `media` needs a new instance.
     const adaptSegment = (media, { cc, sn }) => {
       const isDiscontinuity = cc > previous?.cc;
@@ -40,18 +45,30 @@ export class HlsSegmentAdapter {
       // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
       const canRestart = isDiscontinuity || startsWithKeyframe(media);
       const startsDecoder = !previous || isDiscontinuity || sn !== previous.sn + 1;
-      // First: an adapted frame always looks complete.
-      const joined = joiner.joinFrames(media, !startsDecoder, IS_CHROMIUM && !adaptsKeyframes);
-      const replacement = startsDecoder || adaptsKeyframes ? this.#adaptKeyframe(joined, startsDecoder) : null;
+      // A seek to an open-GOP keyframe fails unless that is adapted for a starting decoder.
+      const hidesSeekPoint = sn <= this.seekSequenceNumber;
+      const needsAdaptation = startsDecoder || adaptsKeyframes || hidesSeekPoint;
+      // The joiner removes the last frame first: an adapted frame always looks complete.
+      const output = joiner.joinFrames(media, !startsDecoder, IS_CHROMIUM && !adaptsKeyframes, (frames) => {
+        const replacement = needsAdaptation ? this.#adaptKeyframe(frames, startsDecoder, hidesSeekPoint) : null;
+        adaptsKeyframes ||= replacement !== null;
+        return replacement ?? frames;
+      });
       firstTracks ||= tracks;
-      adaptsKeyframes ||= replacement !== null;
       hlsConfig.forceKeyFrameOnDiscontinuity = !adaptsKeyframes; // hls.js takes no recovery point for a keyframe.
       if (canRestart && (hasAacChanged || (tracks && tracks !== firstTracks))) return null;
       previous = { cc, sn, programNumber };
       this.hiddenCodec = hiddenCodec;
       this.restartSequenceNumber = canRestart ? sn : undefined;
-      return replacement ?? joined;
+      if (isDiscontinuity && adaptsKeyframes) {
+        // With intra refresh, a new decoder fails at some recovery points.
+        if (startsWithOpenGop(output)) isRatioPerturbed = !isRatioPerturbed;
+        overlapFilter.preventOverlap(output);
+      }
+      if (IS_CHROMIUM) overlapFilter.recordTimestamps(output, !startsDecoder);
+      return output;
     };
+    hls.on(Hls.Events.BUFFER_CODECS, (_, { video }) => video && isRatioPerturbed && perturbAspectRatio(video.initSegment));
     hlsConfig.fLoader = class extends Hls.DefaultConfig.loader {
       load(context, config, callbacks) {
         const onSuccess = (response, ...rest) => {
@@ -65,10 +82,10 @@ export class HlsSegmentAdapter {
   }
 
   // Returns null if `media` needs no change.
-  #adaptKeyframe(media, startsDecoder) {
+  #adaptKeyframe(media, startsDecoder, hidesSeekPoint) {
     const pid = findH264Pid(media);
     this.#replacement = null;
-    if (pid !== undefined) this.#core?.adaptSegment(media, pid, startsDecoder);
+    if (pid !== undefined) this.#core?.adaptSegment(media, pid, startsDecoder, hidesSeekPoint);
     return this.#replacement;
   }
 }

@@ -58,11 +58,11 @@ export class ViewerCore {
     this.#callModule('stopViewer', '');
   }
 
-  adaptSegment(media, pid, startsDecoder) {
+  adaptSegment(media, pid, startsDecoder, hidesSeekPoint) {
     if (!this.#exports) return;
     const pointer = this.#exports.resizeInput(media.length);
     new Uint8Array(this.#exports.memory.buffer).set(media, pointer);
-    this.#exports.adaptSegment(pid, startsDecoder);
+    this.#exports.adaptSegment(pid, startsDecoder, hidesSeekPoint);
   }
 
   #callModule(name, text, payload = []) {

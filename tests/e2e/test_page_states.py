@@ -34,6 +34,9 @@ STOP_LOADING_SCRIPT = """
       setTimeout(() => done(this.stopLoad()));
       return trigger.apply(this, parameters);
     };"""
+RECORD_ERRORS_SCRIPT = """
+    window.errorMessages = [];
+    addEventListener('error', ({ target }) => target.error && errorMessages.push(target.error.message), true);"""
 PLAY_SCRIPT = "document.querySelector('video').play().catch(() => {});"
 
 
@@ -394,6 +397,129 @@ def test_hls_fallback_shows_the_first_pictures_after_a_gap_that_took_b_frames(si
     replace_playlist(site, first_playlist + "#EXT-X-DISCONTINUITY\n" + playlist.partition("3.ts\n")[2])
     wait_until(lambda: browser.read_video_property("currentTime") > 6.3, "playback of 5.ts")
     assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 135  # Of 170; 4.ts has 50.
+
+
+def write_open_gop_segments(site, last_frame_count=26, *output_options):
+    """Returns playlist entries from 0.ts on. Each has one open GOP of 26 frames, but 2.ts only `last_frame_count`."""
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "sine", "-t", "14",
+                    "-c:v", "libx264", "-preset", "veryfast", "-g", "26", "-threads", "1", "-x264-params",
+                    "open-gop=1:b-adapt=0:scenecut=0:repeat-headers=1", *output_options, "-hls_time", "0.5",
+                    "-hls_segment_filename", "gop%d.ts", "unused.m3u8"], cwd=site.directory, check=True)
+    entries = []
+    for number in range(12):
+        media = (site.directory / f"gop{number + 1}.ts").read_bytes()
+        offsets = [offset for offset in range(0, len(media), 188) if media[offset + 1:offset + 3] == b"\x41\x00"]
+        frame_count = min(last_frame_count, len(offsets)) if number == 2 else len(offsets)
+        (site.directory / f"{number}.ts").write_bytes(media[:[*offsets, len(media)][frame_count]])
+        entries.append(f"#EXTINF:{frame_count / 25},\n{number}.ts\n")
+    return entries
+
+
+def play_until_stall(site, browser, playlist):
+    """`playlist` has over 2 s of media. The page collects the element's errors in `errorMessages`."""
+    browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": RECORD_ERRORS_SCRIPT})
+    play_fixed_playlist(site, browser, playlist)
+    wait_without_errors(browser, "currentTime > 1.5")
+    wait_without_errors(browser, "readyState < 3")
+
+
+def wait_without_errors(browser, video_condition):
+    wait_until(lambda: browser.read_video_property(f"{video_condition} || errorMessages.length"), video_condition)
+    assert browser.execute_script("return errorMessages") == []
+
+
+# In the first case, the gap takes the B-frames of the last P-frame. In the second, the picture order count decreases.
+@pytest.mark.parametrize("last_frame_count, next_index", [(3, 5), (15, 7)], ids=["b_frames", "order_count"])
+def test_hls_fallback_decodes_the_whole_open_gop_after_a_gap(site, browser, last_frame_count, next_index):
+    entries = write_open_gop_segments(site, last_frame_count)
+    playlist = PLAYLIST_HEADER + "".join(entries[:3])
+    play_until_stall(site, browser, playlist)
+    replace_playlist(site, f"{playlist}#EXT-X-DISCONTINUITY\n{''.join(entries[next_index:][:3])}#EXT-X-ENDLIST\n")
+    wait_without_errors(browser, "ended")
+    # The five whole GOPs lose only the leading pictures of their two entry points.
+    assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") >= 124 + last_frame_count
+
+
+def restart_after_five_open_gops(site, browser):
+    """The page collects the times of the pictures that the new instance of hls.js shows in `pictureTimes`."""
+    entries = write_open_gop_segments(site)
+    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(entries[:5]))
+    browser.execute_async_script(STOP_LOADING_SCRIPT)
+    browser.execute_script("""const video = document.querySelector('video');
+        const recordPicture = (_, { mediaTime }) => {
+          pictureTimes.push(mediaTime);
+          video.requestVideoFrameCallback(recordPicture);
+        };
+        video.onemptied = () => {
+          window.pictureTimes ??= [];
+          video.requestVideoFrameCallback(recordPicture);
+        };""")
+
+    def change_playlist():
+        replace_playlist(site, f"{PLAYLIST_HEADER}{''.join(entries)}# {len(site.request_log)}\n")
+        return browser.execute_script("return 'pictureTimes' in window")
+
+    wait_until(change_playlist, "a restart")
+
+
+def test_hls_fallback_restarts_in_played_open_gops(site, browser):
+    restart_after_five_open_gops(site, browser)
+    wait_without_errors(browser, "currentTime > 7")
+
+
+@pytest.mark.xfail(reason="each seek past played media can show a picture", strict=False, raises=AssertionError)
+def test_hls_fallback_shows_no_played_picture_during_a_restart(site, browser):
+    site.response_delay_s = 0.2
+    restart_after_five_open_gops(site, browser)
+    wait_without_errors(browser, "currentTime > 7")
+    assert min(browser.execute_script("return pictureTimes")) > 4
+
+
+@mark_known_issue("a buffered open-GOP keyframe is not adapted for a starting decoder")
+def test_hls_fallback_seeks_backward_in_open_gops(site, browser):
+    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_open_gop_segments(site)[:5]))
+    browser.execute_script("document.querySelector('video').onemptied = () => errorMessages.push('restart')")
+    for position_s in (3.8, 2.8, 1.8):
+        browser.execute_script(f"document.querySelector('video').currentTime = {position_s}")
+        wait_without_errors(browser, f"currentTime > {position_s + 0.2}")
+
+
+def test_hls_fallback_plays_an_open_gop_after_a_frame_without_stuffing(site, browser):
+    entries = write_open_gop_segments(site)
+    for number in range(len(entries)):
+        path = site.directory / f"{number}.ts"
+        media = bytearray(path.read_bytes())
+        offset = max(offset for offset in range(0, len(media), 188)
+                     if media[offset + 1:offset + 3] in (b"\x01\x00", b"\x41\x00"))
+        if media[offset + 3] & 0x20:  # Trailing zero bytes replace the last video packet's adaptation field.
+            media[offset + 3] &= ~0x20
+            media[offset + 4:offset + 188] = media[offset + 5 + media[offset + 4]:offset + 188].ljust(184, b"\0")
+        path.write_bytes(media)
+    assert_error_free_playback(site, browser, PLAYLIST_HEADER + "".join(entries))
+
+
+def write_intra_refresh_segments(site, numbers):
+    """Returns playlist entries from 0.ts on, for the refresh periods `numbers` of a clip with B-frames."""
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=320x180:duration=16", "-c:v", "libx264", "-preset",
+                    "veryfast", "-g", "50", "-threads", "1", "-x264-params", "intra-refresh=1:repeat-headers=1",
+                    "-hls_time", "1", "-hls_segment_filename", "period%d.ts", "unused.m3u8"],
+                   cwd=site.directory, check=True)
+    for index, number in enumerate(numbers):
+        (site.directory / f"period{number}.ts").rename(site.directory / f"{index}.ts")
+    return [f"#EXTINF:2,\n{index}.ts\n" for index in range(len(numbers))]
+
+
+@mark_known_issue("a new decoder fails at the P-frame after some recovery points")
+def test_hls_fallback_joins_intra_refresh_at_any_recovery_point(site, browser):
+    play_until_stall(site, browser, PLAYLIST_HEADER + "".join(write_intra_refresh_segments(site, [6, 7])))
+
+
+@pytest.mark.xfail(reason="the decoder keeps its picture order count", strict=False, raises=AssertionError)
+def test_hls_fallback_decodes_all_of_intra_refresh_after_a_gap(site, browser):
+    entries = "#EXT-X-DISCONTINUITY\n".join(write_intra_refresh_segments(site, [0, 2, 4, 6]))
+    play_until_stall(site, browser, PLAYLIST_HEADER + entries)
+    wait_without_errors(browser, "currentTime > 7.5")
+    assert browser.read_video_property("getVideoPlaybackQuality().totalVideoFrames") > 180
 
 
 def test_hls_fallback_returns_to_the_live_edge_after_a_short_stall_and_a_burst(site, browser):
