@@ -175,10 +175,13 @@ export class HlsFallback {
   #skipPlayedMedia({ fragments }) {
     const lastNumber = fragments.find(({ url }) => url === this.#playedUrl)?.sn ?? -1;
     this.#adapter.seekSequenceNumber = lastNumber + 1;
+    if (lastNumber >= 0) this.#video.playbackRate = 0; // The element would otherwise play between the seeks.
     const seekToBufferEnd = (_, { frag: { sn } }) => {
       const { buffered } = this.#video;
       if (sn <= lastNumber && buffered.length > 0) this.#video.currentTime = buffered.end(buffered.length - 1);
-      if (sn >= lastNumber) this.#hls.off(Hls.Events.FRAG_BUFFERED, seekToBufferEnd);
+      if (sn < lastNumber) return;
+      this.#hls.off(Hls.Events.FRAG_BUFFERED, seekToBufferEnd);
+      this.#video.playbackRate ||= 1;
     };
     this.#hls.on(Hls.Events.FRAG_BUFFERED, seekToBufferEnd);
   }
