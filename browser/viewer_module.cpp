@@ -3,7 +3,6 @@
 
 #include <cerrno>  // nlohmann omits it.
 #include <nlohmann/json.hpp>
-#include <random>
 
 #include "common/error.h"
 #include "media/outputs/browser_feed.h"
@@ -45,9 +44,6 @@ ViewerConfig make_viewer_config(const Json& options) {
                       .has_sessions = true,
                       .outlives_stream = true};
   for (const Json& seeder : options.at("seeders")) config.bootstrap_seeders.push_back(parse_endpoint(seeder));
-  // The first probes go to the end of the list, and each costs a handshake.
-  std::ranges::shuffle(config.bootstrap_seeders,
-                       std::minstd_rand(derive_random_seed(config.entropy, "bootstrap order")));
   return config;
 }
 

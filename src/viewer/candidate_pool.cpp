@@ -7,6 +7,7 @@ namespace braidcast {
 namespace {
 
 constexpr std::size_t kMaxCandidateCount = 60;
+constexpr std::size_t kMaxUnshuffledCount = 6;  // The first probes of a join reach all of this many.
 // A probe fails with 19% on the worst link, so one failure means little.
 constexpr int kRetryProbeCount = 2;
 constexpr Duration kMaxWelcomeAge = 4s;  // Of a candidate that counts as responsive. Its retries fit into this.
@@ -30,6 +31,10 @@ CandidatePool::CandidatePool(const std::vector<Endpoint>& bootstrap_seeders, con
     : verifier_(verifier), random_(random_seed), expiry_random_(~random_seed), has_sessions_(has_sessions) {
   candidates_.reserve(kMaxCandidateCount);
   set_bootstrap_seeders(bootstrap_seeders);
+  // Probes follow the order of the candidates, and the whole audience has the same list. Handshakes can delay them.
+  if (!has_sessions && candidates_.size() <= kMaxUnshuffledCount) return;
+  for (std::size_t count = candidates_.size(); count > 1; --count)
+    std::swap(candidates_[count - 1], candidates_[random_.draw_index(count)]);
 }
 
 void CandidatePool::set_bootstrap_seeders(const std::vector<Endpoint>& seeders) {

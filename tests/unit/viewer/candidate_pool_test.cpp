@@ -33,5 +33,17 @@ TEST_F(CandidatePoolTest, ViewerWithSessionsKeepsSixSparesWhileTheyAreUsable) {
   EXPECT_EQ(count_probed_seeders(false, kRate), 40U);
 }
 
+TEST_F(CandidatePoolTest, ViewersWithTheSameLongListProbeDifferentSeedersFirst) {
+  std::vector<Endpoint> seeders;
+  for (int index = 1; index <= 40; ++index) seeders.push_back(make_ticket(kStartTime, index).endpoint);
+  std::multiset<Endpoint> first_seeders;
+  for (std::uint64_t seed = 1; seed <= 800; ++seed) {
+    CandidatePool pool(seeders, verifier, seed, false);
+    pool.send_probes(kStartTime, fetcher, 1, Shortage::kNone);
+    first_seeders.insert(std::ranges::max(pool.get_candidates(), {}, &Candidate::probe_time).get_endpoint());
+  }
+  for (const Endpoint& seeder : seeders) EXPECT_LE(first_seeders.count(seeder), 40U);
+}
+
 }  // namespace
 }  // namespace braidcast
