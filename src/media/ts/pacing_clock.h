@@ -15,7 +15,17 @@ class PacingClock {
   }
 
  private:
+  // A change to or from a substitute boundary stream. The frames replace the parser's clock, which may jump in either
+  // direction, until there is a new PCR that is not delayed.
+  struct Transition {
+    std::optional<Duration> pcr_position;
+    bool has_continuous_pcr = false;  // It continued during the pause, so it is not delayed with the frames.
+  };
+
+  std::optional<ClockSample> advance_transition(TsPacket packet, const PacketAnalysis& analysis);
+
   StreamParser parser_;
+  std::optional<Transition> transition_;
   Duration position_{};
   Duration clock_position_{};                     // At the parser's latest sample.
   Duration clock_offset_{};                       // clock_position_ minus the position of that sample.

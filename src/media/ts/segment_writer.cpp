@@ -47,7 +47,13 @@ void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
   }
 }
 
-void SegmentWriter::begin_frame(const Frame& frame, std::uint16_t pid, bool is_cut) {
+void SegmentWriter::begin_frame(TimePoint ingest_time, const Frame& frame, std::uint16_t pid, bool is_cut) {
+  // A gap that ended without a frame was measured by ingest times, but a new boundary stream's position omits the
+  // outage.
+  if (frame.follows_loss && interruption_ == Interruption::kNone && last_frame_ && last_frame_->pid != pid) {
+    const Duration step = frame.position - last_frame_->frame.position;
+    start_position_ -= std::max<Duration>(ingest_time - last_frame_->ingest_time - step, 0s);
+  }
   // A segment that has only tables and other streams so far can still start with this frame.
   if (segment_ && (segment_->payload_pids[pid] || frame.is_discontinuity || (last_frame_ && last_frame_->pid != pid))) {
     if (!is_cut) return;

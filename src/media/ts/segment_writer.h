@@ -26,7 +26,7 @@ class SegmentWriter {
   // `packets` or before them.
   void write_packets(TimePoint ingest_time, ByteView packets, const std::optional<IngestedFrame>& last_frame);
   // Announces that the next packets start `frame` of the stream on `pid`, and cuts before them if `is_cut`.
-  void begin_frame(const Frame& frame, std::uint16_t pid, bool is_cut);
+  void begin_frame(TimePoint ingest_time, const Frame& frame, std::uint16_t pid, bool is_cut);
   // Emits the packets that were written.
   void emit_chunk();
   // Ends the open segment, if any, after the last written frame. If `may_lack_frames`, viewers can start at a segment

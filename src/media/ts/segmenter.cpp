@@ -147,7 +147,7 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
     held_packets_.insert(held_packets_.begin(), tables.begin(), tables.end());
   }
   frame.is_keyframe = is_entry_point;
-  writer_.begin_frame(frame, pid, is_cut || resumes_playback);
+  writer_.begin_frame(last_frame_->ingest_time, frame, pid, is_cut || resumes_playback);
 }
 
 void Segmenter::begin_gap(TimePoint now, Continuity continuity) {

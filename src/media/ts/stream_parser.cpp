@@ -43,6 +43,7 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
     // In a multiplex, the PMT of a preferred program may merely have arrived later than another.
     has_new_boundary_stream_ = has_frames_ && !tables_.lists_stream(previous_stream);
     if (!has_new_boundary_stream_) frame_timeline_.change_clock({});
+    paused_clocks_.clear();
     reset_boundary_stream();
   }
   const std::uint16_t pid = packet.get_pid();
@@ -80,7 +81,8 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && packet.has_stuffing();
   if (clock_timestamp) {
     const bool is_jump = clock_timeline_.add_timestamp(*clock_timestamp);
-    analysis.clock = {clock_timeline_.get_position(), is_jump};
+    const Ticks lag = subtract_timestamps(clock_timeline_.get_timestamp(), *clock_timestamp);
+    analysis.clock = {clock_timeline_.get_position(), is_jump, std::chrono::round<Duration>(lag)};
   }
   return analysis;
 }
@@ -95,6 +97,7 @@ void StreamParser::record_loss() {
 }
 
 void StreamParser::restart_stream() {
+  paused_clocks_.clear();
   reset_boundary_stream();
   frame_timeline_.suspect_discontinuity();
   clock_timeline_.suspect_discontinuity();
@@ -103,20 +106,36 @@ void StreamParser::restart_stream() {
 // Replaces a boundary stream that has no readable PES packets, until it has again. Returns whether it changed.
 bool StreamParser::track_activity(TsPacket packet) {
   const std::uint16_t pid = packet.get_pid();
-  if (pid == tables_.get_program().boundary_stream.pid) return false;
+  const std::uint16_t boundary_pid = tables_.get_program().boundary_stream.pid;
+  const std::uint16_t program_number = tables_.get_program().number;
+  if (pid == boundary_pid) return false;
   const auto timestamp = parse_decoding_timestamp(packet);
   if (!timestamp && !packet.is_scrambled()) return false;
 
   const Ticks silence = timestamp ? silence_detector_.add_timestamp(pid, *timestamp) : Ticks{};
   const Duration step = frame_timeline_.get_last_step();
   const bool is_silent = silence > kMaxSilence + (has_frame_timestamps_ && step == 0s ? kUnknownFrameInterval : step);
-  const bool has_changed =
-      tables_.add_active_pid(pid) || (is_silent && tables_.set_active_pids(silence_detector_.get_active_pids()));
-  if (has_changed) {
-    frame_timeline_.change_clock(std::max(silence, Ticks{}));
-    reset_boundary_stream();
+  const bool has_resumed = tables_.add_active_pid(pid);
+  if (!has_resumed && !(is_silent && tables_.set_active_pids(silence_detector_.get_active_pids()))) return false;
+
+  // After a loss, the gap accounts for the time that `silence` omits.
+  if (!has_resumed && has_frame_timestamps_ && !has_loss_) {
+    paused_clocks_[boundary_pid] = frame_timeline_.get_reference();
   }
-  return has_changed;
+  const auto paused_clock = paused_clocks_.extract(tables_.get_program().boundary_stream.pid);
+  const bool has_same_program = tables_.get_program().number == program_number;
+  if (has_resumed && timestamp && paused_clock && !(has_loss_ && has_same_program)) {
+    frame_timeline_.resume_clock(paused_clock.mapped(), *timestamp);
+  } else if (has_resumed && !has_primary_frames_ && packet.has_random_access_indicator()) {
+    // The video starts late, so its lag is no pause. It follows the substitute's last frame.
+    frame_timeline_.change_clock(std::chrono::round<Ticks>(step));
+  } else if (has_resumed && timestamp && has_same_program) {
+    frame_timeline_.resume_skewed_clock(*timestamp);
+  } else {
+    frame_timeline_.change_clock(std::max(silence, Ticks{}));
+  }
+  reset_boundary_stream();
+  return true;
 }
 
 void StreamParser::reset_boundary_stream() {
@@ -154,9 +173,13 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
   has_frames_ = true;
+  has_primary_frames_ |= !tables_.get_silent_stream();
   const std::optional<std::uint64_t> timestamp = has_frame_timestamps_ && !is_scrambled ? frame.timestamp : last_pcr_;
   const bool is_jump = timestamp && frame_timeline_.add_timestamp(*timestamp);
-  if (is_jump) reset_continuity_counters();
+  if (is_jump) {
+    reset_continuity_counters();
+    paused_clocks_.clear();
+  }
   const StreamKind kind = tables_.get_program().boundary_stream.kind;
   return {.position = frame_timeline_.get_position(),
           .interval = frame_timeline_.get_last_step(),
@@ -164,11 +187,13 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
           .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
           .timestamp = frame_timeline_.get_timestamp(),
           .is_reordered = timestamp && *timestamp != frame_timeline_.get_timestamp(),
+          .is_delayed = frame_timeline_.has_pending_pause(),
           .follows_loss = std::exchange(has_loss_, false),
           .follows_counter_jump = std::exchange(has_counter_jump_, false),
           .lacks_reference_pictures = picture_loss == PictureLoss::kCertain,
           .may_follow_loss = picture_loss != PictureLoss::kNone,
-          .follows_silence = other_stream_progress < frame_timeline_.get_last_step() / 2,
+          .follows_silence =
+              !frame_timeline_.is_last_step_reduced() && other_stream_progress < frame_timeline_.get_last_step() / 2,
           .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
 }
 

@@ -19,6 +19,7 @@ struct Frame {
   bool is_discontinuity = false;
   std::uint64_t timestamp = 0;            // The stream's own value at `position`, in 90 kHz ticks.
   bool is_reordered = false;              // Its own timestamp is lower than that.
+  bool is_delayed = false;                // It was captured before a pause that `position` includes.
   bool follows_loss = false;              // record_loss was called since the previous frame.
   bool follows_counter_jump = false;      // In one of the program's streams.
   bool lacks_reference_pictures = false;  // By the coded video.
@@ -31,6 +32,7 @@ struct Frame {
 struct ClockSample {
   Duration position{};
   bool is_discontinuity = false;
+  Duration lag{};  // How far a reordered reading lies before `position`.
 };
 
 struct PacketAnalysis {
@@ -74,6 +76,7 @@ class StreamParser {
   ProgramTracker tables_;
   Timeline frame_timeline_;
   Timeline clock_timeline_;
+  std::map<std::uint16_t, Timeline::ClockReference> paused_clocks_;  // By the PID of a replaced boundary stream.
   std::optional<PartialFrame> partial_frame_;
   std::map<std::uint16_t, ContinuityCounter> continuity_counters_;  // For each PID of the program.
   std::map<std::uint16_t, AudioDropoutDetector> audio_dropout_detectors_;
@@ -85,6 +88,7 @@ class StreamParser {
   bool has_loss_ = false;              // Since the last frame.
   bool has_counter_jump_ = false;      // The same.
   bool has_frames_ = false;
+  bool has_primary_frames_ = false;  // Of a stream that is no substitute.
   bool has_new_boundary_stream_ = false;
 };
 

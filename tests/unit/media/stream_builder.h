@@ -32,6 +32,7 @@ struct StreamBuilder {
   int audio_stream_count = 1;
   std::uint8_t audio_stream_type = PMT_STREAMTYPE_AUDIO_ADTS;
   bool has_video = true;
+  std::uint16_t pcr_pid = kNullPid;
   std::map<std::uint16_t, std::uint8_t> counters;
 
   Bytes build_packets(std::uint16_t pid, ByteView payload, bool starts_unit = true) {
@@ -66,7 +67,7 @@ struct StreamBuilder {
     const int stream_count = audio_stream_count + (has_video ? 1 : 0);
     pmt_set_length(pmt.data(), stream_count * PMT_ES_SIZE);
     pmt_set_program(pmt.data(), 1);
-    pmt_set_pcrpid(pmt.data(), kNullPid);
+    pmt_set_pcrpid(pmt.data(), pcr_pid);
     for (int index = 0; index < stream_count; ++index) {
       std::uint8_t* entry = &pmt[PMT_HEADER_SIZE + index * PMT_ES_SIZE];
       const bool is_video = index == audio_stream_count;

@@ -1,0 +1,37 @@
+# A video pause with continuing audio was counted twice, or too short
+
+Found by an independent test of the core, with ffmpeg and video pauses of 3 to 5.5 s. With a frame delay and
+`-max_interleave_delta 100000`, a pipe's latency grew to 27 s, a takeover repeated 7 to 14 s, and a skip was overstated by the pause.
+With any interleaving, a skip across a pause was understated by 220 to 400 ms.
+
+**Cause.** After 2 s the audio replaces the video as the boundary stream, and advances the position.
+
+1. The returning video continued from that position. Its first frames date from before the pause, so the step after them added the pause again.
+2. Without such frames, the time before the pause's first audio packet and after its last was never counted.
+3. The pacer's clock changed from the PCR to the audio timestamps and back, and counted every forward jump.
+4. An input outage in the first 2 s of a pause was reported, but then deducted from the following segments. The new tests showed this.
+
+**Fix.** The parser keeps the video's last timestamp and position, and resumes that clock. Where the position is ahead, the lead is deducted
+from the next steps of over 1 s, within 10 s. After a join or an outage there is no such reference, and the first such step counts as 0.
+`PacingClock` follows the frames across each change, until there is a PCR that is not delayed. `SegmentWriter` adds the outage of cause 4.
+The cuts still depend on timestamps, not on positions.
+
+| real processes on one machine | before | after |
+| --- | --- | --- |
+| pipe with a standby, maximum latency at a delay of 4 s | 21.6 to 26.7 s | 4.4 to 4.5 s |
+| media repeated at a takeover | 7.5 to 14 s | none |
+| report of a skip of 8,480 ms | 8,080 ms | 8,480 ms |
+
+**What failed.** Correcting only the frame positions left the latency at 26.7 s (cause 3). Assuming a pause behind every late first frame
+removed a real 4 s step from a slide show whose video starts late, so a first frame with the random access indicator counts as a start.
+
+**Test.** `VideoPauseTest`.
+
+**Open.** Each has a `VideoPauseTest.KnownIssue` test.
+
+- A publisher that starts during a pause counts that one pause twice if its first frame is a delayed keyframe.
+- After an input outage during a pause, the total is short by up to two audio packets and the frame delay.
+- The first 2 s of a pause belong to the first segment that the audio delimits, so a skip that begins or ends there is off by up to that much.
+
+The parser assumes a skew of at most 1 s between streams. A remultiplex whose second program stalled during each pause and then arrived 3 s
+late still measured 76 s for 50 s, as before. Two programs from one live encoder measure correctly.
