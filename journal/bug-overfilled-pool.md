@@ -5,12 +5,13 @@ Found by an independent test of changing links, after a loss of two of six seede
 **Cause.** A seeder that lacks only bytes stated no refusal to a playing viewer, so none yielded.
 
 **Fix.** A viewer that is behind and has lacked grants for 3 s, or for 5 s after a sender failed, states a required rate. A full seeder
-sheds later sessions for it, and a viewer that still lacks grants waits.
+sheds later sessions for it, and a viewer that still lacks grants waits. [A later fix](bug-shedding-in-a-short-deficit.md) extends this to 20 s
+unless the deficit is severe.
 
 **Cost.**
 - A Request has a new optional field. A viewer that states a false age and rate can displace later sessions from a full seeder,
   for up to 8 Mbit/s per connection. A token with over four connections there is shed first.
-- Viewers of any age can skip in about the first 10 s after a loss of seeders. A shed viewer sometimes plays a single segment while it retries.
+- Viewers of any age can skip in about the first 10 s after a large loss of seeders, and 25 s after a small one. A shed viewer sometimes plays a single segment while it retries.
 
 **Open.**
 - Grants follow the mean of 16 segments, so a dip admits the waiting viewers, and shedding follows a rise late.

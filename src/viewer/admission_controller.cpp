@@ -15,8 +15,12 @@ constexpr Duration kMaxYieldDelay = 1500ms;
 constexpr int kSessionAgePerYieldDelay = 8;
 // Unlike a crowd, the viewers that have played are no more than the pool has carried, so it can read their Hellos.
 constexpr Duration kMaxReturnDelay = 700ms;
-constexpr double kMinFullUtilization = 0.8;   // Below the limits at which a seeder refuses new viewers.
-constexpr Duration kMinDeficitDuration = 3s;  // Shedding sooner adds skips to a burst of the bitrate.
+constexpr double kMinFullUtilization = 0.8;  // Below the limits at which a seeder refuses new viewers.
+// A shed viewer skips every segment, so a burst of the bitrate or a seeder's restart costs less without shedding.
+constexpr Duration kMinDeficitDuration = 20s;
+// A severe deficit follows a failure, and leaves less of the stream's rate than the loss of one of four senders does.
+constexpr double kMaxSevereGrantRatio = 0.7;
+constexpr Duration kMinSevereDeficitDuration = 3s;
 // If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
 constexpr Duration kSeederReturnTimeout = 5s;
 constexpr Duration kLagMemory = 3s;
@@ -166,13 +170,17 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
     return false;
   }
   deficit_time_ = std::min(deficit_time_, now);
+  const bool is_severe = now - failure_time_ < kMinDeficitDuration &&
+                         senders_.compute_capacity().granted_rate < state.profile.get_rate() * kMaxSevereGrantRatio;
+  const Duration min_duration = is_severe ? kMinSevereDeficitDuration : kMinDeficitDuration;
+  if (state.has_skipped_last) lag_time_ = now;
   for (const Download& download : state.downloads) {
-    if (is_download_late(now, download, state.profile.get_segment_duration())) lag_time_ = now;
+    if (is_severe && is_download_late(now, download, state.profile.get_segment_duration())) lag_time_ = now;
   }
   if (has_cpu_backlog(state)) return false;
   // The viewer for which this one was shed has had a lasting deficit.
   return now - shedding_time_ < kLagMemory ||
-         (now - deficit_time_ >= kMinDeficitDuration && now - failure_time_ >= kSeederReturnTimeout &&
+         (now - deficit_time_ >= min_duration && now - failure_time_ >= kSeederReturnTimeout &&
           now - lag_time_ < kLagMemory);
 }
 

@@ -49,7 +49,7 @@ class AdmissionController {
   TimePoint survey_time_ = kNever;         // When the probes for the first choice of senders were sent.
   TimePoint shortage_time_ = kNever;       // Since when the senders have not sufficed.
   TimePoint deficit_time_ = kNever;        // Since when a playing viewer has lacked grants and found no spare capacity.
-  TimePoint lag_time_ = kDistantPast;      // When a download was last late in such a deficit.
+  TimePoint lag_time_ = kDistantPast;      // When it last skipped in such a deficit, or was late in a severe one.
   TimePoint failure_time_ = kDistantPast;  // When a sender was last doubtful or draining.
   TimePoint refusal_time_ = kDistantPast;
   TimePoint shedding_time_ = kDistantPast;

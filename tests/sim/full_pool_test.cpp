@@ -41,6 +41,17 @@ int count_skipping_viewers(const Scenario& scenario, TrueTime start_time) {
   return count;
 }
 
+// Unlike count_skipping_viewers, this exempts no viewer.
+void expect_no_shedding(const Scenario& scenario, int max_skip_count) {
+  const SimulationResult result = simulate_scenario(scenario);
+  const std::int64_t segment_count = (result.world.get_stream_duration() - 28s) / 1s;
+  for (NodeIndex viewer = result.world.get_viewers().begin; viewer < result.world.get_viewers().end; ++viewer) {
+    SCOPED_TRACE(fmt::format("seed {}, viewer {}", scenario.seed, viewer));
+    EXPECT_FALSE(has_logged_refusal(result, viewer));
+    EXPECT_GE(count_events<PlayedEvent>(result, viewer, 28s), segment_count - max_skip_count);
+  }
+}
+
 TEST(FullPoolTest, AdmittedViewersPlayAndTheOthersWait) {
   EXPECT_EQ(count_skipping_viewers(make_full_pool(1, 34), 28s), 0);
 }
@@ -49,6 +60,30 @@ TEST(FullPoolTest, LatestViewersWaitAfterALossOfSeeders) {
   Scenario scenario = make_full_pool(1, 14);
   scenario.faults = {make_fault(35.3, FaultAction::kKill, "edge", std::nullopt, 2)};
   EXPECT_EQ(count_skipping_viewers(scenario, 47s), 0);
+}
+
+TEST(FullPoolTest, LatestViewersWaitIfASmallDeficitLasts) {
+  Scenario scenario = make_full_pool(1, 18);
+  scenario.duration_s = 90;
+  scenario.faults = {make_fault(35.3, FaultAction::kKill, "edge", std::nullopt)};
+  EXPECT_EQ(count_skipping_viewers(scenario, 65s), 0);
+}
+
+TEST(FullPoolTest, BurstOfTheBitrateShedsNoViewer) {
+  for (const int seed : {1, 2}) {
+    Scenario scenario = make_full_pool(seed, 16);
+    scenario.stream.size_factors.resize(35, 1);
+    scenario.stream.size_factors.resize(41, 2);
+    expect_no_shedding(scenario, 3);
+  }
+}
+
+TEST(FullPoolTest, RestartOfOneSeederShedsNoViewer) {
+  for (const FaultAction action : {FaultAction::kStop, FaultAction::kKill}) {
+    Scenario scenario = make_full_pool(1, 18);
+    scenario.faults = {make_fault(35.3, action, "edge", 15)};
+    expect_no_shedding(scenario, 3);
+  }
 }
 
 TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
