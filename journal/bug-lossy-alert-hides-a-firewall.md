@@ -5,7 +5,7 @@ Found by an independent comparison of two versions of the rules over the same pr
 
 **Cause.** [An earlier fix](bug-lossy-alert-lapses-between-retries.md) began the alert on any loss of the last 5 minutes and held it for 15, whether or not Hellos arrived.
 
-**Fix.** Neither branch applies without Hellos. The alert begins only on a loss in the last minute or the previous sample.
+**Fix.** Neither branch applies without Hellos. At first 30 s without one sufficed, [too little in a large pool](bug-alerts-misread-gaps-between-probes.md). The alert begins only on a loss in the last minute or the previous sample.
 
 **Limit.** If only the replies are blocked, within a minute of a loss or before viewers have returned, the metrics equal those of a lasting loss. The loss alert fires then.
 

@@ -59,9 +59,18 @@ groups:
           * on (stream) group_left ()
           (sum by (stream) (braidcast_seeder_viewer_connections)
            / sum by (stream) (braidcast_server_capacity_bytes_per_second and braidcast_seeder_viewer_connections))
-      # The Hellos of the last 30 s, for seeders that expect enough viewers for their absence to show a fault.
-      - record: instance:braidcast_hellos_per_expected_connection:ratio
-        expr: 30 * instance:braidcast_seeder_viewer_hellos:rate30s / (instance:braidcast_expected_connections:count >= 5)
+      # The time since which a seeder has almost no Hellos, if it expects enough viewers for that to show a fault.
+      - record: instance:braidcast_hellos_absent:timestamp_seconds
+        expr: >-
+          (instance:braidcast_hellos_absent:timestamp_seconds or time() + 0 * braidcast_seeder_viewer_hellos_total)
+          and 30 * instance:braidcast_seeder_viewer_hellos:rate30s
+              < 0.01 * (instance:braidcast_expected_connections:count >= 5)
+      # That absence, once it has lasted for a probe cycle. A viewer probes its up to 60 candidates, except for about
+      # 4 senders, round-robin at a mean interval below 3 s. Viewers that joined together do so in phase.
+      - record: instance:braidcast_hellos_overdue:seconds
+        expr: >-
+          time() - instance:braidcast_hellos_absent:timestamp_seconds
+          >= on (stream) group_left () 3 * (clamp_max(count by (stream) (braidcast_seeder_viewer_connections), 60) - 4)
       # Viewers retry a seeder that they have left, which must not end its alert. While one fires, this is the lowest
       # count of the last 15 s, or of the last two samples. Otherwise it is the current count.
       - record: instance:braidcast_persistent_connections:count
@@ -180,7 +189,7 @@ groups:
           and instance:braidcast_persistent_connections:count
               <= 0.1 * (instance:braidcast_expected_connections:count > 0)
           and on (instance) ALERTS{alertname="BraidcastSeederLinkLossy", alertstate="firing"}
-          unless instance:braidcast_hellos_per_expected_connection:ratio < 0.01
+          unless instance:braidcast_hellos_overdue:seconds
           or (max_over_time(braidcast_seeder_reported_excess_loss_ratio[1m]) > 0.02
               or braidcast_seeder_reported_excess_loss_ratio
                  - idelta(braidcast_seeder_reported_excess_loss_ratio[5m]) > 0.02)
@@ -188,7 +197,7 @@ groups:
           and max_over_time(braidcast_seeder_viewer_connections[5m])
               > 0.25 * (instance:braidcast_expected_connections:count >= 5)
           and resets(braidcast_seeder_viewer_hellos_total[5m]) == 0
-          unless instance:braidcast_hellos_per_expected_connection:ratio < 0.01
+          unless instance:braidcast_hellos_overdue:seconds
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -202,7 +211,7 @@ groups:
           (instance:braidcast_seeder_unreachable:timestamp_seconds or time() + 0 * braidcast_healthy)
           and instance:braidcast_persistent_connections:count < 0.1 * (instance:braidcast_expected_connections:count >= 5)
           and braidcast_healthy == 1
-          and (instance:braidcast_hellos_per_expected_connection:ratio < 0.01
+          and (instance:braidcast_hellos_overdue:seconds
                or instance:braidcast_persistent_connections:count == 0
                and max_over_time(braidcast_seeder_viewer_connections[10m])
                    > 0.25 * instance:braidcast_expected_connections:count

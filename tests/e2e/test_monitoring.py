@@ -132,6 +132,52 @@ def test_a_repaired_loss_does_not_explain_a_later_departure_of_all_viewers(tmp_p
     check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederUnreachable"', states)
 
 
+def make_large_pool_series(seeder_count, has_loss, stopped_seeder_count=0):
+    """80 viewers probe the seeder `tested` in phase, once per cycle. It is unused, from 155 s on if `has_loss`."""
+    cycle_duration_s = 2.7 * (seeder_count + stopped_seeder_count - 4)
+    series = {
+        'seeder_reported_excess_loss_ratio{instance="tested"}': lambda time_s: 0.2 * has_loss * (120 <= time_s < 160),
+        'healthy{instance="tested"}': lambda _: 1,
+        'seeder_viewer_hellos_total{instance="tested"}': lambda time_s: 80 * (time_s // cycle_duration_s),
+        'seeder_viewer_connections{instance="tested"}': lambda time_s: 28 * (has_loss and time_s < 155),
+        'server_capacity_bytes_per_second{instance="tested"}': lambda _: 1000}
+    for index in range(1, seeder_count):
+        series[f'seeder_viewer_connections{{instance="{index}"}}'] = lambda _: 8
+        series[f'server_capacity_bytes_per_second{{instance="{index}"}}'] = lambda _: 1000
+    return series
+
+
+@pytest.mark.parametrize("interval_s", [5, 15, 60])
+@pytest.mark.parametrize("seeder_count", [40, 60])
+def test_a_seeder_of_a_large_pool_stays_lossy_between_probes(tmp_path, seeder_count, interval_s):
+    series = make_large_pool_series(seeder_count, has_loss=True)
+    states = dict.fromkeys(range(200, 600, 5), True)
+    check_alert_states(tmp_path, series, interval_s, 'alertname="BraidcastSeederLinkLossy"', states)
+
+
+@pytest.mark.parametrize("seeder_count, interval_s", [(24, 5), (40, 5), (40, 15), (40, 60), (60, 120)])
+def test_an_unused_seeder_of_a_large_pool_has_no_alert_between_probes(tmp_path, seeder_count, interval_s):
+    series = make_large_pool_series(seeder_count, has_loss=False)
+    check_alert_states(tmp_path, series, interval_s, 'instance="tested"', dict.fromkeys(range(0, 600, 5), False))
+
+
+@pytest.mark.xfail(reason="no seeder's metric shows the viewers' candidate count", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("seeder_count, stopped_seeder_count", [(100, 0), (14, 26)])
+def test_an_unused_seeder_has_no_alert_if_viewers_probe_extra_candidates(tmp_path, seeder_count, stopped_seeder_count):
+    series = make_large_pool_series(seeder_count, has_loss=False, stopped_seeder_count=stopped_seeder_count)
+    check_alert_states(tmp_path, series, 5, 'instance="tested"', dict.fromkeys(range(0, 300, 5), False))
+
+
+@pytest.mark.parametrize("has_loss", [False, True])
+@pytest.mark.parametrize("seeder_count, max_delay_s", [(40, 160), (60, 220), (200, 220)])
+def test_a_seeder_of_a_large_pool_is_unreachable_after_a_missed_probe_cycle(tmp_path, seeder_count, max_delay_s,
+                                                                            has_loss):
+    series = make_large_pool_series(seeder_count, has_loss)
+    series['seeder_viewer_hellos_total{instance="tested"}'] = lambda time_s: min(time_s, 200)
+    states = {200: False} | dict.fromkeys(range(200 + max_delay_s, 600, 5), True)
+    check_alert_states(tmp_path, series, 5, 'alertname="BraidcastSeederUnreachable"', states)
+
+
 @pytest.mark.parametrize("interval_s", [30, 60])
 @pytest.mark.parametrize("has_audience_left", [False, True])
 def test_restarts_of_seeders_are_no_drop_of_an_audience_that_is_connected(tmp_path, interval_s, has_audience_left):
