@@ -32,6 +32,6 @@ removed a real 4 s step from a slide show whose video starts late, so a first fr
 - A publisher that starts during a pause counts that one pause twice if its first frame is a delayed keyframe.
 - After an input outage during a pause, the total is short by up to two audio packets and the frame delay.
 - The first 2 s of a pause belong to the first segment that the audio delimits, so a skip that begins or ends there is off by up to that much.
-
-The parser assumes a skew of at most 1 s between streams. A remultiplex whose second program stalled during each pause and then arrived 3 s
-late still measured 76 s for 50 s, as before. Two programs from one live encoder measure correctly.
+- The parser assumes a skew of at most 1 s between streams, so over 2 s of another stream between two frames count as a pause. A remultiplex
+  whose second program arrived 3 s late measured 76 s for 50 s, and audio in bursts of 3 s gives 57.6 s for 30 s, both as before. Two programs
+  from one live encoder measure correctly. No fix was tried: until the video returns, a burst has the bytes of a real pause.

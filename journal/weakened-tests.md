@@ -128,3 +128,14 @@ A further model that wrote none of them undid each fix's logic, and ran its test
 | what had changed | verdict |
 | --- | --- |
 | A case of monitoring/alerts_test.yml expects `BraidcastSeederLinkLossy` instead of `BraidcastSeederUnreachable`. | Weaker, as a review found: no case required the latter after a loss. Two new ones do, after viewers have returned. That in which the Hellos stop fails with the rules of f0daf98. That in which all leave 7 minutes later fails without the rule's condition on `braidcast_seeder_probe_loss`. |
+
+## Changes from f9ebc24 to c7264bf
+
+Two further models judged these by reading.
+
+| what had changed | verdict |
+| --- | --- |
+| The wire observer and `full_pool_test.cpp` in f9ebc24, and `KeyframeWaitTest` in 43b9076. | As strict. |
+| 6703f89 makes two cases of `ViewerDropsWhatAnImmediateRestart...` expected failures, and cc2d174 those of a bitrate rise, a dip and the failover reserve. | Weaker, because those fixes were undone after regressions. None is weaker than before its fix, and all are known issues. |
+| The timeout of ctest is 1,800 s instead of 600 (2d67a6f). | Looser. It only ends a hung test; the simulations' limits are in simulated time. |
+| `count_skipping_viewers` exempts late viewers that were refused. | It could not detect needless shedding. The tests of 6efbb3b exempt no viewer. |

@@ -202,6 +202,21 @@ TEST(VideoPauseTest, KnownIssueStartOfAPauseIsCountedInALaterSegment) {
   EXPECT_GT(std::ranges::max(recorder.segments, {}, &RecordedSegment::duration).duration, 2s);
 }
 
+// The video never pauses, but each burst of the other stream looks like a pause.
+TEST(VideoPauseTest, KnownIssueSkewOfSecondsLengthensTheMediaTime) {
+  StreamBuilder builder;
+  std::vector<PacketRun> runs;
+  for (Duration time{}; time < 30s; time += 1s) {
+    Bytes packets = builder.build_second(100s + time, true);
+    if (time % 3s == 0s) {
+      for (Duration offset{}; offset < 3s; offset += 200ms)
+        append_bytes(packets, builder.build_pes(builder.audio_pid, 97s + time + offset, Bytes(200)));
+    }
+    runs.push_back({TimePoint{time}, packets});
+  }
+  EXPECT_GT(sum_seconds(cut_runs(runs)), 50);  // It should be 30.
+}
+
 TEST(VideoPauseTest, EncoderRestartDuringAPauseDoesNotShortenLaterPauses) {
   for (const Duration join_time : {0s, 5s}) {
     std::vector<PacketRun> runs = PausingFeed{.origin = 1h}.generate_runs();
