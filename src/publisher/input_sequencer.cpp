@@ -41,6 +41,8 @@ void InputSequencer::begin_epoch(TimePoint now, const EpochRecord& record,
   if (const Commit* own = find_own_predecessor(now);
       own != nullptr && own->descriptor.segment == record.previous_epoch_last_segment) {
     predecessor_ = make_predecessor(now, *own, std::nullopt);
+    // The newer timeline was the other side's in a split, so no input is omitted as part of an ended stream.
+    if (locator_.get_missed_timeline() == own->descriptor.timeline) locator_.set_missed_timeline(0);
     return;
   }
   const std::optional<Commit> commit = locator_.select_predecessor(get_min_ingest_time(now), is_held);
