@@ -8,8 +8,8 @@ every viewer played 1 to 2 s twice. If it was ahead, they dropped 2 s and report
 **Cause.** A viewer related two timelines by the stream's timestamps only if the ingest times agreed within 1 s. That limit
 is right for two encoders, whose timestamps are unrelated, but a file or a late copy exceeds it.
 
-**Fix.** `FeedMatcher` keeps the digests of 30 s of commits. Two timelines that ran at the same time and share a digest at one
-position are related by their positions, up to the 12 s that publishers allow a copy.
+**Fix.** `FeedMatcher` keeps the digests of 30 s of commits. Two timelines that ran at the same time and share a digest
+are related by their positions, up to the 12 s that publishers allow a copy.
 
 **What failed.** The first version accepted any common digest, and then trusted the timestamps within 12 s. That also dropped what a
 publisher repeats after an immediate restart of all servers. An independent test showed two silent losses: the first 6 s of a clip that
@@ -21,8 +21,25 @@ Taking equal timestamps at position 0 as the evidence was rejected untried: ever
 The same test found that the other side's copy of a stream of under 2 s passed for the next stream, so its last segment played twice. A matched
 timeline is now no next stream (`TwoStreamTest.OtherSidesCopyOfAShortStreamIsNoNextStream`).
 
-**Open.** With the primary 1.5 s late, one viewer of six still repeated media in 2 of 3 runs on real processes; that was not traced. Also a lag of over 12 s, and timelines of which the viewer has seen no common segment
-(`LaggingTimelineTest.KnownIssueGapBeforeALeadingTimelineIsUnderstated`). A digest of the input's start in every commit would cover both, but a commit has no space left.
+A third test, on real processes, found repetitions where both sides had joined running copies 1.5 to 3 s apart, because their positions
+differ. Reruns and random simulated splits then showed the other three causes.
 
-**Tests.** `LaggingTimelineTest.PlaysEachSegmentOnce`, `PlaysAClipAgainThatBeginsAfterTheLastCommit`, `PlaysEveryIterationOfALoopedClip` and
+| cause | fix |
+| --- | --- |
+| A match needed equal positions. | The first match gives an offset. Once a timeline has repeated a segment, only equal positions count. |
+| Equal positions of two timelines passed for copies of one segment, which cost a complete one. | That comparison uses the offset. |
+| A segment that is published again was so old that the viewer related it by its ingest time, just before its commit. | It waits an eighth of the live delay from the announcement. |
+| The viewer's last commit of the lower epoch preceded the other timeline. | Announced segments show concurrency too. |
+
+Of 2,400 simulated splits with lags of up to 9 s, 179 repeated media before these fixes and that of
+bug-survivor-of-a-split-shifts-its-positions.md, and 11 after. Understated gaps fell from 113 to 87; nearly all of those have sides that joined running copies.
+
+**Cost.** A viewer that changes sides before it has seen a byte-exact loop of up to 12 s repeat can omit one iteration, if the positions differ.
+
+**Open.** A lag of over 12 s, and timelines of which the viewer has seen no common segment
+(`LaggingTimelineTest.KnownIssueGapBeforeALeadingTimelineIsUnderstated`, `SplitPlayoutTest.KnownIssueCopyThatPrecedesAllKnownSegmentsIsRepeated`).
+A digest of the input's start in every commit would cover both, but a commit has no space left.
+
+**Tests.** `SplitPlayoutTest`, `LaggingTimelineTest.PlaysEachSegmentOnce`, `PlaysEachSegmentOnceAtOtherPositions`,
+`PlaysAClipAgainThatBeginsAfterTheLastCommit`, `PlaysEveryIterationOfALoopedClip` and
 `TwoStreamTest.PlaysTheSameBytesAgainAsTheNextStream`.

@@ -18,6 +18,8 @@ constexpr int kMinReadSpeedFactor = 10;
 // Jobs wait for one segment of a backlog, and move to the next before that one is due.
 constexpr std::size_t kBacklogSegmentCount = 2;
 constexpr Duration kMaxBacklogDuration = 30s;  // The error of a predicted number grows with the outage.
+// Above the offset between two feeds that count as simultaneous, and the error of a clock estimate.
+constexpr Duration kMinEpochLead = 500ms;
 
 // Whether the first of `entries` is the number that a publisher leaves out at a gap of its input. Had the number before
 // the open segment been published, every seeder would announce its commit.
@@ -61,7 +63,19 @@ void Playout::add_welcome(TimePoint now, const Welcome& welcome) {
   if (!outlives_stream_) missed_end_.add_welcome(welcome);
 }
 
+bool Playout::leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) const {
+  const SegmentDescriptor& newest = timeline_.get_newest();
+  if (edge.epoch >= newest.epoch) return false;
+  const auto position_offset = reporter_.get_feed_matcher().find_position_offset(edge.timeline, newest.timeline);
+  const std::optional<Duration> clock_offset = fetcher_.get_clock_offset(now, newest.epoch);
+  if (!position_offset || !clock_offset) return false;
+  const Duration age = now - TimePoint{newest.ingest_time.time_since_epoch() - *clock_offset};
+  return age < live_delay_ && edge.position + *position_offset > newest.position + age + kMinEpochLead;
+}
+
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
+  // The viewer has left that side of a split. A report of its segment would discard the copy that is yet to come.
+  if (leads_newest_epoch(now, edge) && timeline_.find_entry(edge.segment) == nullptr) return;
   reporter_.add_position(edge, edge.position);
   if (timeline_.add_descriptor(now, edge)) next_timeout_ = now;
 }
@@ -281,12 +295,18 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
   if (reporter_.is_between_streams() && first.commit && first.commit->media_size == 0) return true;
   if (reporter_.has_passed(first)) return true;
   if (!reporter_.is_first_entry_redundant(entries)) return false;
+  const auto has_same_start = [&](const Commit& other) {
+    const SegmentDescriptor& descriptor = first.commit.value().descriptor;
+    const auto offset =
+        reporter_.get_feed_matcher().find_position_offset(other.descriptor.timeline, descriptor.timeline);
+    return other.descriptor.position + offset.value_or(0s) == descriptor.position;
+  };
   // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed. What follows an
   // empty end marker has its position too, but is no copy.
   const auto extends_first = [&](const TimelineEntry& other) {
     const Commit& commit = first.commit.value();
-    return other.commit && other.commit->descriptor.position == commit.descriptor.position &&
-           other.commit->media_size > commit.media_size && !other.commit->continues_segment(commit);
+    return other.commit && has_same_start(*other.commit) && other.commit->media_size > commit.media_size &&
+           !other.commit->continues_segment(commit);
   };
   // Entries leave in the order of their numbers, so the first would block one that is due before it.
   const auto precedes_first = [&](const TimelineEntry& other) {
@@ -294,7 +314,7 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
            other.descriptor->position < first.descriptor.value().position && !reporter_.has_passed(other);
   };
   const auto is_complete_copy = [&](const TimelineEntry& other) {
-    return other.is_complete() && other.commit.value().descriptor.position == first.commit.value().descriptor.position;
+    return other.is_complete() && has_same_start(other.commit.value());
   };
   const bool may_complete = keeps_download(first) && std::ranges::none_of(entries, is_complete_copy) &&
                             now < first.local_ingest_time + live_delay_ - kFinalGuard;

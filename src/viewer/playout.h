@@ -49,6 +49,8 @@ class Playout {
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
 
  private:
+  // Whether `edge` is from an earlier epoch, and the newest one is still active with a later copy of the feed.
+  [[nodiscard]] bool leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) const;
   void begin_awaited_stream(TimePoint now);
   void update_downloads(TimePoint now);
   // Has the overdue segments after the newest known one fetched. Returns whether there are any.

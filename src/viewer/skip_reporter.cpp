@@ -57,6 +57,7 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
 }
 
 void SkipReporter::add_position(const SegmentDescriptor& descriptor, Duration position) {
+  feed_matcher_.add_descriptor(descriptor);
   if (descriptor.timeline == timeline_)
     known_end_ = std::max(known_end_, {descriptor.timeline, position, descriptor.epoch});
 }
@@ -95,7 +96,10 @@ bool SkipReporter::has_passed(const TimelineEntry& entry) const {
 // The positions of one feed may shift by a few milliseconds when it takes over from another encoder's.
 bool SkipReporter::is_contiguous(const Commit& commit) const {
   if (commit.previous_digest == 0 || commit.previous_digest != played_commit_.digest) return false;
-  if (abs(commit.descriptor.position - played_commit_.get_end_position()) <= kMaxEstimateError) return true;
+  const Duration position =
+      commit.descriptor.position +
+      feed_matcher_.find_position_offset(commit.descriptor.timeline, played_commit_.descriptor.timeline).value_or(0s);
+  if (abs(position - played_commit_.get_end_position()) <= kMaxEstimateError) return true;
   if (commit.descriptor.timeline == played_commit_.descriptor.timeline || is_between_streams()) return false;
   // A site that restarts during a split has the same feed on a timeline of its own. A repeated clip would be later.
   const std::optional<Duration> offset = fetcher_.get_clock_offset(run_time_, commit.descriptor.epoch);
@@ -121,7 +125,7 @@ TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEnt
 bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
   const Commit& commit = entry.commit.value();
   if (is_contiguous(commit)) return event_segment_ > played_commit_.descriptor.segment;
-  return commit.descriptor.timeline == timeline_ && position_ - commit.descriptor.position > kMaxEstimateError;
+  return can_measure_gap(entry) && measure_gap(entry) < -kMaxEstimateError;
 }
 
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
@@ -218,23 +222,34 @@ bool SkipReporter::can_measure_gap(const TimelineEntry& entry) const {
   if (!entry.descriptor) return false;
   if (entry.descriptor->timeline == timeline_) return true;
   const std::optional<TimePoint> ingest_time = find_ingest_time(entry);
-  return ingest_time && (newest_commit_.descriptor.timeline == entry.descriptor->timeline ||
-                         run_time_ >= *ingest_time + live_delay_ * 3 / 4);
+  if (!ingest_time) return false;
+  // A segment that is published again is old at its announcement, and its commit follows within a few round trips.
+  const TimePoint timeout =
+      std::clamp(entry.learn_time, *ingest_time + live_delay_ * 5 / 8, *ingest_time + live_delay_ * 13 / 16) +
+      live_delay_ / 8;
+  return newest_commit_.descriptor.timeline == entry.descriptor->timeline || run_time_ >= timeout;
 }
 
 Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
   if (descriptor.timeline == timeline_) return descriptor.position - position_;
-  return std::max<Duration>(measure_timeline_gap(entry), 0s);
+  return measure_copy_gap(entry).value_or(std::max<Duration>(measure_timeline_gap(entry), 0s));
+}
+
+std::optional<Duration> SkipReporter::measure_copy_gap(const TimelineEntry& entry) const {
+  const SegmentDescriptor& descriptor = entry.descriptor.value();
+  const std::optional<Duration> offset = feed_matcher_.find_position_offset(descriptor.timeline, timeline_.value_or(0));
+  if (!offset) return std::nullopt;
+  const Duration gap = descriptor.position + *offset - position_;
+  const Duration lag = find_ingest_time(entry).value() - ingest_time_ - gap;
+  return abs(lag) <= kMaxCopyLag ? std::optional(gap) : std::nullopt;
 }
 
 // Its publisher knew of no predecessor. The stream's timestamps relate the two exactly, if they continue.
 Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
   const SegmentDescriptor& descriptor = entry.descriptor.value();
+  if (const std::optional<Duration> copy_gap = measure_copy_gap(entry)) return *copy_gap;
   Duration gap = find_ingest_time(entry).value() - ingest_time_;
-  const Duration position_gap = descriptor.position - position_;
-  if (feed_matcher_.has_same_feed(timeline_.value_or(0), descriptor.timeline) && abs(position_gap - gap) <= kMaxCopyLag)
-    return position_gap;
   if (timestamp_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
     const Duration known_duration =
         position_ - timestamp_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;

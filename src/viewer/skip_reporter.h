@@ -58,6 +58,7 @@ class SkipReporter {
   // Whether the bytes of `commit` follow those that were played last.
   [[nodiscard]] bool is_contiguous(const Commit& commit) const;
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
+  [[nodiscard]] const FeedMatcher& get_feed_matcher() const { return feed_matcher_; }
 
  private:
   // On the viewer's clock. It may rest on one seeder's word, so it never decides when a segment is played.
@@ -68,6 +69,8 @@ class SkipReporter {
   [[nodiscard]] Duration measure_gap(const TimelineEntry& entry) const;
   // The same for an entry of another timeline. Negative if the two overlap.
   [[nodiscard]] Duration measure_timeline_gap(const TimelineEntry& entry) const;
+  // The same, if that timeline has a copy of the feed.
+  [[nodiscard]] std::optional<Duration> measure_copy_gap(const TimelineEntry& entry) const;
   // The same, up to the earliest of the entries after the first.
   [[nodiscard]] std::optional<Duration> measure_later_gap(Entries entries) const;
   void report_skip(SegmentNumber segment, SkipReason reason, Duration duration);

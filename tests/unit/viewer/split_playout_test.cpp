@@ -1,0 +1,137 @@
+// A viewer that changes between the sides of a split, whose copies of one feed are seconds apart.
+#include <gtest/gtest-spi.h>
+
+#include "unit/viewer/playout_fixture.h"
+
+namespace braidcast {
+namespace {
+
+struct Side {
+  SegmentNumber epoch = kOldEpoch;
+  SegmentNumber timeline = epoch;
+  int lag_s = 0;
+  int first_index = 0;  // The source segment at position 0.
+};
+
+class SplitPlayoutTest : public PlayoutTest {
+ protected:
+  static Segment seal_copy(int index, const Side& side = {}, int loop_length = 100) {
+    SegmentDescriptor descriptor = describe_segment(index + side.lag_s, side.epoch + index - side.first_index);
+    descriptor.timeline = side.timeline;
+    descriptor.position = 1s * (index - side.first_index);
+    const int content = (index + 12) % loop_length;
+    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize - content, content), descriptor);
+    segment.commit.end_timestamp = 90'000 * (content + 1);
+    return segment;
+  }
+
+  // The viewer moves to `higher` after 5 s, and still hears of the lower epoch's segments.
+  void deliver_both_sides(const Side& higher, int higher_segment_count) {
+    for (int index = 0; index < 5; ++index) deliver_segment(seal_copy(index));
+    for (int index = 0; index < 20; ++index) {
+      if (index < higher_segment_count) deliver_segment(seal_copy(index, higher));
+      advance_time(1s * (index + 6));
+      if (index < 15) playout.add_edge(now, seal_copy(index + 5).commit.descriptor);
+    }
+  }
+};
+
+TEST_F(SplitPlayoutTest, PlaysTheLaterCopyWhileTheLowerEpochAnnouncesItsSegments) {
+  deliver_both_sides({.epoch = kNewEpoch, .timeline = kOldEpoch, .lag_s = 5}, 20);
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 20);
+}
+
+TEST_F(SplitPlayoutTest, PlaysTheLaterCopyOnItsOwnTimeline) {
+  deliver_both_sides({.epoch = kNewEpoch, .lag_s = 5}, 20);
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 20);
+}
+
+TEST_F(SplitPlayoutTest, ReportsTheLowerEpochsSegmentsOnceTheLaterCopyStops) {
+  deliver_both_sides({.epoch = kNewEpoch, .timeline = kOldEpoch, .lag_s = 5}, 7);
+  EXPECT_EQ(sum_reports_until(29s), 12s);  // Up to the start of the last announced segment.
+  EXPECT_EQ(playout.get_played_count(), 7);
+}
+
+TEST_F(SplitPlayoutTest, DoesNotPlayTheCopyOfAReportedSegment) {
+  for (int index = 0; index < 5; ++index) deliver_segment(seal_copy(index));
+  playout.add_edge(now, seal_copy(5).commit.descriptor);
+  for (int index = 0; index < 10; ++index) deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .lag_s = 5}));
+  const Duration reported_duration = sum_reports_until(40s);
+  EXPECT_LE(reported_duration, 1s);
+  EXPECT_EQ(playout.get_played_count(), 10 - reported_duration / 1s);
+}
+
+TEST_F(SplitPlayoutTest, PlaysEachSegmentOnceIfTheSidesJoinedTheFeedAtDifferentPoints) {
+  for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index));
+  for (int index = 4; index < 10; ++index) {
+    Segment segment = seal_copy(index, {.epoch = kNewEpoch, .lag_s = 2, .first_index = -2});
+    segment.commit.previous_digest = seal_copy(index - 1).commit.digest;
+    deliver_segment(segment);
+  }
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 10);
+  EXPECT_FALSE(output.get_events<PlayedEvent>().at(6).follows_gap);
+}
+
+TEST_F(SplitPlayoutTest, KeepsASegmentWhosePositionHasOtherMediaOnTheOtherSide) {
+  const Side higher{.epoch = kNewEpoch, .lag_s = 1, .first_index = -1};
+  for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index));
+  announce_commit(seal_copy(3, higher).commit);
+  playout.add_edge(now, seal_copy(4, higher).commit.descriptor);
+  for (int index = 5; index < 10; ++index) deliver_segment(seal_copy(index, higher));
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 10);
+}
+
+TEST_F(SplitPlayoutTest, PlaysEveryIterationOfALoopThatTheSidesJoinedAtDifferentPoints) {
+  for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index, {}, 3));
+  for (int index = 6; index < 12; ++index) deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .first_index = 2}, 3));
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 12);
+}
+
+TEST_F(SplitPlayoutTest, WaitsForTheCommitOfASegmentThatIsPublishedAgain) {
+  const Side higher{.epoch = kNewEpoch, .lag_s = 5, .first_index = 4};
+  for (int index = 0; index < 8; ++index) deliver_segment(seal_copy(index));
+  advance_time(11'900ms);
+  playout.add_edge(now, seal_copy(4, higher).commit.descriptor);
+  advance_time(12'300ms);
+  for (int index = 4; index < 12; ++index) deliver_segment(seal_copy(index, higher));
+  EXPECT_EQ(sum_reports_until(40s), 0s);
+  EXPECT_EQ(playout.get_played_count(), 12);
+}
+
+TEST_F(SplitPlayoutTest, AnnouncedSegmentShowsThatTheTimelinesAreConcurrent) {
+  for (int index = 0; index < 4; ++index) deliver_segment(seal_copy(index));
+  const auto epoch = static_cast<SegmentNumber>((kStartTime + 5s).time_since_epoch() / kOldEpoch / 1us) * kOldEpoch;
+  fetcher.add_sender(now, make_ticket(now, 3, epoch), DataRate::from_mbps(5));
+  advance_time(6s);
+  playout.add_edge(now, seal_copy(6).commit.descriptor);
+  for (int index = 0; index < 10; ++index) deliver_segment(seal_copy(index, {.epoch = epoch, .lag_s = 5}));
+  const Duration reported_duration = sum_reports_until(40s);
+  EXPECT_LE(reported_duration, 3s);
+  EXPECT_EQ(playout.get_played_count(), 10 - reported_duration / 1s);
+}
+
+// Expected failure: entries leave in the order of their numbers, and the later copy's last one is due after the others.
+TEST_F(SplitPlayoutTest, KnownIssueReturnToTheEarlierCopyIsReportedLate) {
+  for (int index = 0; index < 4; ++index) deliver_segment(seal_copy(index, {.lag_s = 5}));
+  for (int index = 7; index < 10; ++index)
+    deliver_segment(seal_segment(describe_segment(index, kNewEpoch + index - 7)));
+  const Duration reported_duration = sum_reports_until(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 3s), "reported_duration");
+}
+
+// Expected failure: the later copy is due before it has reached any segment that the viewer knows.
+TEST_F(SplitPlayoutTest, KnownIssueCopyThatPrecedesAllKnownSegmentsIsRepeated) {
+  for (int index = 0; index < 2; ++index) deliver_segment(seal_copy(index));
+  for (int index = -6; index < 5; ++index)
+    deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .lag_s = 8, .first_index = -6}));
+  advance_time(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 5), "get_played_count");
+}
+
+}  // namespace
+}  // namespace braidcast
