@@ -78,7 +78,11 @@ export class HlsFallback {
 
   // Returns a state as describePlayback does.
   describePlayback() {
-    const { hiddenCodec } = this.#adapter;
+    const { hiddenCodec, hiddenVideoCodec } = this.#adapter;
+    const lacksPicture = hiddenVideoCodec && !this.#trackNames?.includes('video');
+    if (lacksPicture && (this.#isPlaying || this.#playlistState === 'playing')) {
+      return { label: 'Unsupported', message: `This page cannot play ${hiddenVideoCodec} over HLS.`, notice: '' };
+    }
     const lacksSound = hiddenCodec && !this.#trackNames?.includes('audio');
     const soundNotice = lacksSound ? `No sound. This browser cannot play ${hiddenCodec}. ` : '';
     const notice = `${soundNotice}Playing over HLS, with a longer delay.`;

@@ -3,7 +3,10 @@
 import { HlsAacFilter } from './hls_aac_filter.js';
 import { HlsOverlapFilter, perturbAspectRatio, startsWithOpenGop } from './hls_decoder_reset.js';
 import { HlsFrameJoiner } from './hls_frame_joiner.js';
-import { describeTracks, findH264Pid, hideUnplayableAudio, selectProgram, startsWithKeyframe } from './hls_track_filter.js';
+import { hideStaleAudio } from './hls_stale_audio.js';
+import {
+  describeTracks, findH264Pid, hideUnplayableAudio, hideUnplayableVideo, selectAudioTrack, selectProgram, startsWithKeyframe,
+} from './hls_track_filter.js';
 import { ViewerCore } from './viewer_core.js';
 
 // It starts H.264 only at some keyframes, and fails at MPEG audio Layer II although it accepts the MIME type.
@@ -14,6 +17,7 @@ export class HlsSegmentAdapter {
   #core = null;
   #replacement = null;
   hiddenCodec = ''; // Of an audio track in the latest media segment.
+  hiddenVideoCodec = ''; // Of that media segment, if it has no other video.
   restartSequenceNumber; // Of that media segment, if a new instance of hls.js can start there.
   seekSequenceNumber = 0; // The page seeks no further than the start of this media segment.
 
@@ -38,12 +42,16 @@ export class HlsSegmentAdapter {
     // Returns null if `media` needs a new instance.
     const adaptSegment = (media, { cc, sn }) => {
       const isDiscontinuity = cc > previous?.cc;
-      const programNumber = selectProgram(media, isDiscontinuity ? undefined : previous?.programNumber);
+      const videoTrack = selectProgram(media, isDiscontinuity ? undefined : previous?.videoPid);
       const tracks = describeTracks(media, IS_CHROMIUM);
       const hiddenCodec = hideUnplayableAudio(media, IS_CHROMIUM);
-      const hasAacChanged = aacFilter.hideOtherConfigurations(media);
+      const hiddenVideoCodec = hideUnplayableVideo(media, this.hiddenVideoCodec);
       // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
       const canRestart = isDiscontinuity || startsWithKeyframe(media);
+      const audioTrack = selectAudioTrack(media, previous?.audioPid, canRestart);
+      if (videoTrack.isReplacement || audioTrack.isReplacement) return null;
+      if (!previous) hideStaleAudio(media, audioTrack.pid);
+      const hasAacChanged = aacFilter.hideOtherConfigurations(media);
       const startsDecoder = !previous || isDiscontinuity || sn !== previous.sn + 1;
       // A seek to an open-GOP keyframe fails unless that is adapted for a starting decoder.
       const hidesSeekPoint = sn <= this.seekSequenceNumber;
@@ -57,8 +65,9 @@ export class HlsSegmentAdapter {
       firstTracks ||= tracks;
       hlsConfig.forceKeyFrameOnDiscontinuity = !adaptsKeyframes; // hls.js takes no recovery point for a keyframe.
       if (canRestart && (hasAacChanged || (tracks && tracks !== firstTracks))) return null;
-      previous = { cc, sn, programNumber };
+      previous = { cc, sn, videoPid: videoTrack.pid, audioPid: audioTrack.pid };
       this.hiddenCodec = hiddenCodec;
+      this.hiddenVideoCodec = hiddenVideoCodec;
       this.restartSequenceNumber = canRestart ? sn : undefined;
       if (isDiscontinuity && adaptsKeyframes) {
         // With intra refresh, a new decoder fails at some recovery points.

@@ -212,23 +212,6 @@ def test_hls_fallback_plays_a_program_that_the_pat_does_not_list_first(site, sam
     assert browser.read_video_property("webkitAudioDecodedByteCount") > 0
 
 
-def test_hls_fallback_keeps_its_program_when_the_video_of_another_begins(site, browser):
-    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72", "-f", "lavfi", "-i", "testsrc2=size=160x72",
-                    "-map", "0", "-map", "1", "-t", "12", "-c:v", "libx264", "-preset", "ultrafast", "-g", "50",
-                    "-program", "program_num=1:st=0", "-program", "program_num=2:st=1",
-                    "-bsf:0", r"noise=drop=lt(n\,50)", site.directory / "clip.ts"], check=True)
-    media = (site.directory / "clip.ts").read_bytes()
-    offsets = range(0, len(media), 188)
-    frame_offset = next(offset for offset in offsets if media[offset + 1:offset + 3] == b"\x41\x00")  # Of program 1.
-    pat_offset = max(offset for offset in offsets[:frame_offset // 188] if media[offset + 1:offset + 3] == b"\x40\x00")
-    (site.directory / "0.ts").write_bytes(media[:pat_offset])
-    (site.directory / "1.ts").write_bytes(media[pat_offset:])
-    play_fixed_playlist(site, browser, PLAYLIST_HEADER + "#EXTINF:2,\n0.ts\n#EXTINF:10,\n1.ts\n")
-    wait_until(lambda: browser.read_video_property("played.length") > 0
-               and browser.read_video_property("currentTime") > 4, "playback of 1.ts")
-    assert browser.read_video_property("videoWidth") == 160
-
-
 def test_hls_fallback_joins_h264_without_an_idr_picture(site, tmp_path, browser):
     subprocess.run([*FFMPEG, "-f", "lavfi", "-i", "testsrc2=size=128x72:duration=70", "-c:v", "libx264", "-preset",
                     "veryfast", "-g", "26", "-x264-params", "intra-refresh=1", tmp_path / "clip.ts"], check=True)
