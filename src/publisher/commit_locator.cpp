@@ -14,6 +14,8 @@ constexpr std::size_t kRangeSearchCount = 3;
 constexpr int kDivergedSegmentCount = 2;
 constexpr std::size_t kTransportPacketSize = 188;
 constexpr std::uint8_t kUnitStartFlag = 0x40;  // In a transport packet's second byte.
+// Half the duration of a segment without a frame.
+constexpr Duration kMaxCutError = 500us;
 // An input that begins at a segment's first frame may still lack the tables before it.
 constexpr std::int64_t kMaxTableSize = 8 * kTransportPacketSize;
 
@@ -21,10 +23,25 @@ bool is_expected_offset(Duration position_offset, std::optional<Duration> expect
   return abs(position_offset - expected_offset.value_or(position_offset)) < CommitLocator::kMaxOffsetError;
 }
 
+bool has_same_offset(const CommitLocator::Record& first, const CommitLocator::Record& second) {
+  return first.location && second.location && first.commit.descriptor.timeline == second.commit.descriptor.timeline &&
+         is_expected_offset(first.location->position_offset, second.location->position_offset);
+}
+
+// The arrival time of the first buffered byte at or after `offset`, or kNever.
+TimePoint find_arrival_time(const InputBuffer& buffer, InputOffset offset) {
+  for (const InputSegment& segment : buffer.get_segments()) {
+    const auto arrival = std::ranges::upper_bound(segment.arrivals, offset, {}, &InputSegment::Arrival::end_offset);
+    if (arrival != segment.arrivals.end()) return arrival->time;
+  }
+  return kNever;
+}
+
 }  // namespace
 
 void CommitLocator::add_commit(const Commit& commit, std::optional<Location> location) {
   records_.try_emplace(commit.descriptor.segment, Record{commit, location, buffer_.get_end_offset()});
+  if (location) first_matched_segment_.reset();
   if (records_.size() > kMaxRecordCount) records_.erase(records_.begin());
 }
 
@@ -39,11 +56,17 @@ void CommitLocator::confirm_newest_commit(SegmentNumber highest_epoch, bool foll
 
 void CommitLocator::clear_locations() {
   digests_.clear();
+  first_matched_segment_.reset();
   for (auto& [segment, record] : records_)
     record = {.commit = record.commit, .input_size = std::min<InputOffset>(record.input_size, 1)};
 }
 
 void CommitLocator::locate_commits() {
+  search_commits();
+  if (select_closest_iteration()) search_commits();
+}
+
+void CommitLocator::search_commits() {
   digests_.erase(digests_.begin(), digests_.lower_bound({buffer_.get_begin_offset(), 0}));
   std::size_t remaining_count = records_.size();
   const Commit* previous = nullptr;
@@ -58,9 +81,73 @@ void CommitLocator::locate_commits() {
     const InputSegment* next =
         previous_location != nullptr ? buffer_.find_segment(previous_location->end_offset) : nullptr;
     if (next != nullptr && match_from_cut(record, *next)) continue;
-    // A shorter segment has only tables and filler, which recur.
-    if (commit.duration >= kMinFrameDuration) search_buffer(record, is_recent);
+    if (commit.duration < kMinFrameDuration) {
+      search_exact_position(record);
+      continue;
+    }
+    search_buffer(record, is_recent);
+    const auto shares_offset = [&match = record](const auto& each) { return has_same_offset(each.second, match); };
+    if (record.location && !required_offset_ && std::ranges::count_if(records_, shares_offset) == 1)
+      first_matched_segment_ = segment;
   }
+}
+
+// The first match in a looped feed is with the oldest known iteration. The commit with the same bytes whose publication
+// was closest to their arrival replaces it. Later matches are no evidence, because the input may have stalled.
+bool CommitLocator::select_closest_iteration() {
+  if (required_offset_ || !first_matched_segment_ || find_location(*first_matched_segment_) == nullptr) return false;
+  const Record first = records_.at(*first_matched_segment_);
+  const SegmentDescriptor& descriptor = first.commit.descriptor;
+  Location location = first.location.value();
+  // Both inputs have begun at the same byte.
+  if (abs(location.position_offset - first.commit.history.input_origin) < kMinFrameDuration) return false;
+
+  // A commit became known before the next byte of the input arrived.
+  const auto newest = std::find_if(records_.rbegin(), records_.rend(), [&](const auto& each) {
+    return each.second.commit.descriptor.timeline == descriptor.timeline &&
+           each.second.input_size < buffer_.get_end_offset();
+  });
+  if (newest == records_.rend() || newest->second.input_size + first.commit.media_size < location.end_offset)
+    return false;
+  const Duration live_position = newest->second.commit.get_end_position() -
+                                 (find_arrival_time(buffer_, newest->second.input_size) - location.ingest_time);
+  Duration min_distance = abs(descriptor.position - live_position);
+  // The stream may have stopped before the commit of the closest iteration.
+  if (newest->second.input_size < location.end_offset) min_distance = std::min(min_distance, kMaxOffsetError);
+  Record* closest = nullptr;
+  for (auto& [segment, record] : records_) {
+    const SegmentDescriptor& other = record.commit.descriptor;
+    if (record.commit.digest == first.commit.digest && other.timeline == descriptor.timeline &&
+        other.position >= first.commit.get_end_position() && abs(other.position - live_position) < min_distance) {
+      min_distance = abs(other.position - live_position);
+      closest = &record;
+    }
+  }
+  if (closest == nullptr) {
+    // No further commit can be closer, and a pause of the process would falsify live_position.
+    if (newest->second.commit.descriptor.position >
+        live_position + abs(descriptor.position - live_position) + kMaxOffsetError)
+      first_matched_segment_.reset();
+    return false;
+  }
+
+  for (auto& [segment, record] : records_) {
+    if (has_same_offset(record, first)) record = {.commit = record.commit, .input_size = record.input_size};
+  }
+  location.position_offset += closest->commit.descriptor.position - descriptor.position;
+  closest->location = location;
+  first_matched_segment_ = closest->commit.descriptor.segment;
+  return true;
+}
+
+// A segment without a frame may have only tables and filler, which recur at other positions.
+void CommitLocator::search_exact_position(Record& record) {
+  const Record* anchor = find_anchor(record.commit.descriptor.timeline);
+  if (anchor == nullptr) return;
+  const Duration position = record.commit.descriptor.position - anchor->location.value().position_offset;
+  const auto segment = std::ranges::find_if(
+      buffer_.get_segments(), [&](const InputSegment& each) { return abs(each.position - position) < kMaxCutError; });
+  if (segment != buffer_.get_segments().end()) match_from_cut(record, *segment);
 }
 
 void CommitLocator::search_buffer(Record& record, bool is_recent) {
@@ -79,10 +166,21 @@ void CommitLocator::search_buffer(Record& record, bool is_recent) {
     // A looped feed repeats its bytes, so another offset counts only after the expected one has failed.
     const Duration end_position = commit.get_end_position() - *expected_offset;
     if (end_position > buffer_.get_finished_position() + kMinFrameDuration) return;
-    if (!required_offset_ && anchor != nullptr && commit.descriptor.segment > anchor->commit.descriptor.segment)
+    if (!required_offset_ && anchor != nullptr && commit.descriptor.segment > anchor->commit.descriptor.segment) {
       search_at_offset({});
+      // The input has lost this segment, and has its bytes in an earlier iteration.
+      if (precedes_continued_anchor(record, *anchor)) return record.location.reset();
+    }
   }
   record.is_different |= is_covered;
+}
+
+bool CommitLocator::precedes_continued_anchor(const Record& record, const Record& anchor) const {
+  return record.location && record.location->end_offset <= anchor.location.value().end_offset &&
+         record.commit.descriptor.position >= anchor.commit.get_end_position() &&
+         std::all_of(records_.upper_bound(anchor.commit.descriptor.segment),
+                     records_.upper_bound(record.commit.descriptor.segment),
+                     [](const auto& each) { return each.second.commit.previous_digest != 0; });
 }
 
 // The newest match counts, because a looped feed repeats its bytes.

@@ -81,7 +81,13 @@ class CommitLocator {
   [[nodiscard]] bool follows_ended_stream() const;
 
  private:
+  void search_commits();
+  // Returns whether it has moved the first match to a later commit, and discarded the matches that followed from it.
+  bool select_closest_iteration();
+  void search_exact_position(Record& record);
   void search_buffer(Record& record, bool is_recent);
+  // Whether `record` is located no later than `anchor`, although it follows that in the stream without a signed gap.
+  [[nodiscard]] bool precedes_continued_anchor(const Record& record, const Record& anchor) const;
   void search_whole_segments(Record& record, std::optional<Duration> expected_offset);
   void search_ranges(Record& record, std::optional<Duration> expected_offset);
   void search_unit_starts(Record& record, std::optional<Duration> expected_offset);
@@ -95,6 +101,8 @@ class CommitLocator {
   InputBuffer& buffer_;
   MacKey digest_key_;
   std::optional<Duration> required_offset_;
+  // The match that has determined the position offset, while another iteration may still replace it.
+  std::optional<SegmentNumber> first_matched_segment_;
   SegmentNumber first_searched_segment_ = 0;
   SegmentNumber missed_timeline_ = 0;
   SegmentNumber joined_timeline_ = UINT64_MAX;

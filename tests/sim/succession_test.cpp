@@ -729,6 +729,52 @@ TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
   }
 }
 
+// A standby joins a looped pipe of 45 s at `start_time`, and takes over at 27.6 s.
+SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration start_time, Duration lag) {
+  const PublisherPlan pipe{.kind = kPipe, .input_duration = 45s, .loop_duration = loop_duration};
+  SuccessionPlan plan{{pipe, pipe}, 62s};
+  plan.publishers[0].kill_time = 27'600ms;
+  plan.publishers[1].start_time = start_time;
+  plan.publishers[1].lag = lag;
+  plan.publishers[1].is_standby = true;
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, StandbyThatJoinsALoopedFeedContinuesInTheSameIteration) {
+  for (const Duration loop_duration : {6s, 10s}) {
+    for (const Duration lag : {-2000ms, 0ms, 300ms, 2000ms}) {
+      const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
+      SCOPED_TRACE(fmt::format("loop_duration={} lag={}\n{}", loop_duration / 1ms, lag / 1ms, result.log));
+      EXPECT_EQ(sum_played_duration(result, 0), 45s);
+      EXPECT_EQ(result.skipped_duration, 0s);
+      expect_clean_end(result, 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, LaterCopyOfAWholeLoopedFeedKeepsItsIteration) {
+  const SuccessionResult result = simulate_late_standby_on_loop(2s, -1s, 2200ms);
+  EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+}
+
+// Expected failure: a copy that lags by one iteration has the same input as one without lag.
+TEST(SuccessionTest, KnownIssueStandbyThatJoinsALoopedFeedOneIterationLateRepeatsIt) {
+  const Duration played_duration = sum_played_duration(simulate_late_standby_on_loop(2s, 13'800ms, 2s), 0);
+  ASSERT_GE(played_duration, 45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 45s), "played_duration");
+}
+
+// Expected failure: a successor that starts after the failure takes the next iteration for a later copy.
+TEST(SuccessionTest, KnownIssueRestartOnALoopedFeedOmitsAnIterationWithoutAReport) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .kill_time = 19'500ms, .input_duration = 45s, .loop_duration = 7s},
+                            {.kind = kPipe, .start_time = 22'300ms, .input_duration = 45s, .loop_duration = 7s}},
+                           62s});
+  const Duration accounted_duration = sum_played_duration(result, 0) + result.skipped_duration;
+  ASSERT_GE(accounted_duration, 33s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(accounted_duration, 44s), "accounted_duration");
+}
+
 TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {
   for (const PublisherPlan& first : {PublisherPlan{.input_duration = 0s}, PublisherPlan{.kill_time = 500ms}}) {
     expect_whole_source(simulate_succession({.publishers = {first, {.is_standby = true}}, .keyframe_interval = 4s}));
