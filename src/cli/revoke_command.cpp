@@ -4,7 +4,6 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
-#include <cstring>
 #include <fstream>
 
 #include "cli/key_files.h"
@@ -19,6 +18,7 @@ namespace {
 
 constexpr std::size_t kTokenIdDigitCount = 16;
 constexpr std::string_view kTokenPrefix = "braidcast-viewer-v";
+constexpr std::size_t kMinTokenSize = 80;
 constexpr std::size_t kMaxTokenCount = 2'000'000;
 
 struct RevokeOptions {
@@ -32,13 +32,14 @@ struct RevokeOptions {
 // Returns the fragment if `text` is one URL. Any other text before a `#` stays, because it may name another token.
 std::string_view strip_page_address(std::string_view text) {
   const std::size_t index = text.find("#braidcast-");
-  std::string_view address = text.substr(0, index);
-  for (const char* scheme : {"http://", "https://"}) {
-    if (absl::StartsWithIgnoreCase(std::string(address), scheme)) address.remove_prefix(std::strlen(scheme));
-  }
-  const bool is_one_url =
-      address.find("://") == std::string_view::npos && address.find_first_of(" \t\r\n,;|") == std::string_view::npos;
-  return is_one_url && index != std::string_view::npos ? text.substr(index + 1) : text;
+  if (index == std::string_view::npos) return text;
+  const std::string address(text.substr(0, index));
+  const bool has_scheme =
+      absl::StartsWithIgnoreCase(address, "http://") || absl::StartsWithIgnoreCase(address, "https://");
+  const bool has_separator = address.find_first_of(has_scheme ? " \t\r\n" : " \t\r\n,;|") != std::string::npos;
+  const std::size_t token_index = address.find(kTokenPrefix);
+  const bool has_token = token_index != std::string::npos && index - token_index >= kMinTokenSize;
+  return has_separator || has_token ? text : text.substr(index + 1);
 }
 
 // `text` is a token ID, a token, a link, a page's address or a line of `token --with-id`. `source` names it in an
@@ -49,7 +50,7 @@ std::uint64_t parse_token_id(std::string_view text, const std::string& source, c
   const bool has_id = digit_count == kTokenIdDigitCount;
   if (has_id) text.remove_prefix(digit_count);
   if (has_id && text.empty()) return token_id;
-  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  text.remove_prefix(std::min(text.find_first_not_of(" \t,;"), text.size()));
   text = strip_page_address(text);
   if (text.find(kTokenPrefix) != text.rfind(kTokenPrefix))
     throw UserError("{} has several tokens, so nothing was revoked; expected one", source);

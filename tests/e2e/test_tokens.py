@@ -89,7 +89,10 @@ def test_revoke_fails_unless_two_servers_have_saved_the_revocation(deployment, t
     assert result.returncode == 2 and "several tokens" in result.stderr
     result = revoke_tokens(deployment, seeder.address, f"refund,0123456789abcdef,https://localhost/#{token}")
     assert result.returncode == 2 and "nothing was revoked" in result.stderr
-    assert revoke_tokens(deployment, seeder.address, f"HTTPS://localhost/braidcast-viewer-v3/#{token}").returncode == 0
+    result = revoke_tokens(deployment, seeder.address, f"https://localhost/?a={token}#{token}")
+    assert result.returncode == 2 and "several tokens" in result.stderr
+    for page_address in ("HTTPS://localhost/braidcast-viewer-v3/", "http://localhost/?teams=a,b", "localhost/"):
+        assert revoke_tokens(deployment, seeder.address, f"{page_address}#{token}").returncode == 0
 
 
 def test_link_omits_the_spaces_of_a_seeder_list(deployment):
