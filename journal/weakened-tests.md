@@ -139,3 +139,11 @@ Two further models judged these by reading.
 | 6703f89 makes two cases of `ViewerDropsWhatAnImmediateRestart...` expected failures, and cc2d174 those of a bitrate rise, a dip and the failover reserve. | Weaker, because those fixes were undone after regressions. None is weaker than before its fix, and all are known issues. |
 | The timeout of ctest is 1,800 s instead of 600 (2d67a6f). | Looser. It only ends a hung test; the simulations' limits are in simulated time. |
 | `count_skipping_viewers` exempts late viewers that were refused. | It could not detect needless shedding. The tests of 6efbb3b exempt no viewer. |
+
+## Changes from 1864438 to 137ceb5
+
+Three further models judged these. All that are not listed were as strict or stricter.
+
+| what had changed | verdict |
+| --- | --- |
+| 2447595 removes `test_hls_fallback_keeps_its_program_when_the_video_of_another_begins`. | That test was wrong: it required the page to stay on the second program. Its three replacements also check the requests, and fail without the fix. |

@@ -93,6 +93,16 @@ TEST(FullPoolTest, KnownIssueEarlyViewersSkipLongAfterARiseOfTheBitrate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
 }
 
+TEST(FullPoolTest, KnownIssueEarlyViewersSkipInEachRecurringDeficit) {
+  Scenario scenario = make_full_pool(1, 16);
+  scenario.duration_s = 100;
+  for (int time_s = 0; time_s < 100; ++time_s)
+    scenario.stream.size_factors.push_back((time_s + 3) % 28 < 14 ? 1.75 : 0.75);
+  std::fill_n(scenario.stream.size_factors.begin(), 25, 1);
+  const int skipping_count = count_skipping_viewers(scenario, 80s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(skipping_count, 0), "skipping_count");
+}
+
 TEST(FullPoolTest, ViewersThatYieldReportSkipsInTimeAlthoughMostCandidatesAreDead) {
   const Report report = simulate_scenario(R"(duration_s = 60
       seeders = [{name = "edge", count = 51, upload_cap_mbps = 9}]
