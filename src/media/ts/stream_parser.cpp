@@ -112,6 +112,10 @@ bool StreamParser::track_activity(TsPacket packet) {
   const auto timestamp = parse_decoding_timestamp(packet);
   if (!timestamp && !packet.is_scrambled()) return false;
 
+  // Delayed frames do not rewind the timestamps of the substitute, but a restart of the encoder does.
+  if (const auto previous = substitute_timestamps_.extract(pid); previous && timestamp) {
+    if (subtract_timestamps(previous.mapped(), *timestamp) > kMaxSkew) frame_timeline_.discard_lead();
+  }
   const Ticks silence = timestamp ? silence_detector_.add_timestamp(pid, *timestamp) : Ticks{};
   const Duration step = frame_timeline_.get_last_step();
   const bool is_silent = silence > kMaxSilence + (has_frame_timestamps_ && step == 0s ? kUnknownFrameInterval : step);
@@ -119,9 +123,9 @@ bool StreamParser::track_activity(TsPacket packet) {
   if (!has_resumed && !(is_silent && tables_.set_active_pids(silence_detector_.get_active_pids()))) return false;
 
   // After a loss, the gap accounts for the time that `silence` omits.
-  if (!has_resumed && has_frame_timestamps_ && !has_loss_) {
-    paused_clocks_[boundary_pid] = frame_timeline_.get_reference();
-  }
+  const auto reference = frame_timeline_.get_reference();
+  if (!has_resumed && has_frame_timestamps_ && !has_loss_ && reference) paused_clocks_[boundary_pid] = *reference;
+  if (has_resumed && has_frame_timestamps_) substitute_timestamps_ = {{boundary_pid, frame_timeline_.get_timestamp()}};
   const auto paused_clock = paused_clocks_.extract(tables_.get_program().boundary_stream.pid);
   const bool has_same_program = tables_.get_program().number == program_number;
   if (has_resumed && timestamp && paused_clock && !(has_loss_ && has_same_program)) {

@@ -77,6 +77,7 @@ class StreamParser {
   Timeline frame_timeline_;
   Timeline clock_timeline_;
   std::map<std::uint16_t, Timeline::ClockReference> paused_clocks_;  // By the PID of a replaced boundary stream.
+  std::map<std::uint16_t, std::uint64_t> substitute_timestamps_;     // At the end of the last pause, by PID.
   std::optional<PartialFrame> partial_frame_;
   std::map<std::uint16_t, ContinuityCounter> continuity_counters_;  // For each PID of the program.
   std::map<std::uint16_t, AudioDropoutDetector> audio_dropout_detectors_;

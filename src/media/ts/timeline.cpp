@@ -12,6 +12,8 @@ constexpr std::chrono::milliseconds kMaxReordering = 500ms;  // Some muxers omit
 constexpr std::chrono::milliseconds kMaxSuspectedReordering = 200ms;
 constexpr Ticks kMinPauseStep = 1s;
 constexpr Ticks kMaxFrameDelay = 10s;  // 250 frames of lookahead at 25 frames per second.
+// The substitute stream omits at most the skew between the streams, once at each end of a pause.
+constexpr Ticks kMaxResumeAdvance = 2s;
 
 }  // namespace
 
@@ -42,7 +44,7 @@ void Timeline::change_clock(Ticks elapsed_time) {
 void Timeline::resume_clock(const ClockReference& reference, std::uint64_t timestamp) {
   const Ticks step = subtract_timestamps(timestamp, reference.timestamp);
   const Ticks advance = reference.position + step - position_;
-  if (-step > kMaxReordering || advance > kMaxStep) return change_clock({});
+  if (step <= 0s || advance > kMaxResumeAdvance) return change_clock({});
   change_clock(std::max(advance, Ticks{}));
   lead_.duration = std::max(-advance, Ticks{});
 }
@@ -56,9 +58,10 @@ void Timeline::resume_skewed_clock(std::uint64_t timestamp) {
 
 bool Timeline::has_pending_pause() const { return lead_.duration > kMinPauseStep; }
 
-// An estimated lead may result from a restart of the encoder, so it must not apply to later pauses.
-Timeline::ClockReference Timeline::get_reference() const {
-  return {get_timestamp(), lead_.is_estimate ? position_ : position_ - lead_.duration};
+// An estimated lead may result from a restart of the encoder, so the position of the timestamp is unknown.
+std::optional<Timeline::ClockReference> Timeline::get_reference() const {
+  if (lead_.is_estimate) return std::nullopt;
+  return ClockReference{get_timestamp(), position_ - lead_.duration};
 }
 
 }  // namespace braidcast

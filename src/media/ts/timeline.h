@@ -35,8 +35,10 @@ class Timeline {
   void resume_clock(const ClockReference& reference, std::uint64_t timestamp);
   // The same without a reference, for a stream that is on the current clock with an unknown skew.
   void resume_skewed_clock(std::uint64_t timestamp);
+  // Records that the timestamps have restarted, so the frames since the pause were not delayed.
+  void discard_lead() { lead_ = {}; }
 
-  [[nodiscard]] ClockReference get_reference() const;
+  [[nodiscard]] std::optional<ClockReference> get_reference() const;
   // Whether the position includes a pause that the timestamps have yet to show.
   [[nodiscard]] bool has_pending_pause() const;
   // Whether a lead was deducted from the last step.

@@ -60,6 +60,27 @@ struct PausingFeed {
   }
 };
 
+// The output of one encoder process. Its audio continues after `video_duration`.
+struct Clip {
+  Duration start_time{};
+  Duration duration = 12s;
+  Duration video_duration = duration;
+  Duration frame_interval = kFrameInterval;
+  Duration origin = 100s;
+
+  void append_runs(std::vector<PacketRun>& runs) const {
+    StreamBuilder builder;
+    for (Duration time{}; time < duration; time += kFrameInterval) {
+      Bytes packets = builder.build_tables();
+      if (time < video_duration && time % frame_interval == 0s) {
+        append_bytes(packets, builder.build_frame(origin + time, time % 1s == 0s));
+      }
+      append_bytes(packets, builder.build_pes(builder.audio_pid, origin + time, Bytes(200)));
+      runs.push_back({TimePoint{start_time + time}, packets});
+    }
+  }
+};
+
 SegmentRecorder cut_runs(const std::vector<PacketRun>& runs) {
   SegmentRecorder recorder;
   Segmenter segmenter(InputKind::kNetwork, recorder.make_handler());
@@ -227,6 +248,59 @@ TEST(VideoPauseTest, EncoderRestartDuringAPauseDoesNotShortenLaterPauses) {
     for (const PacketRun& run : feed.generate_runs()) runs.push_back({run.ingest_time + 9s, run.packets});
     EXPECT_NEAR(sum_seconds(cut_runs(runs)), first_duration_s + to_seconds(feed.get_video_duration()), 0.4);
   }
+}
+
+TEST(VideoPauseTest, RestartedTimestampsDoNotShortenASlideShow) {
+  for (const Duration origin : {99'800ms, 100'000ms, 104'000ms}) {
+    std::vector<PacketRun> runs;
+    Clip{.duration = 40s, .video_duration = kFrameInterval}.append_runs(runs);
+    Clip{.start_time = 40s, .duration = 50s, .frame_interval = 2s, .origin = origin}.append_runs(runs);
+    EXPECT_NEAR(sum_seconds(cut_runs(runs)), 90, 0.1) << "origin=" << to_seconds(origin);
+    EXPECT_NEAR(to_seconds(measure_pacing_drift(runs)), 0, 0.1) << "origin=" << to_seconds(origin);
+  }
+}
+
+TEST(VideoPauseTest, ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted) {
+  std::vector<PacketRun> runs;
+  Clip{.duration = 9s, .video_duration = 4s}.append_runs(runs);
+  Clip{.start_time = 9s, .origin = 116s}.append_runs(runs);
+  EXPECT_NEAR(sum_seconds(cut_runs(runs)), 21, 0.1);
+}
+
+// ffmpeg's muxer emits the queued video once the audio is `max_interleave_delta` ahead of it.
+TEST(VideoPauseTest, JoinBeforeFramesThatAreFlushedDuringAPauseCountsThatPauseOnce) {
+  StreamBuilder builder;
+  std::vector<PacketRun> runs;
+  for (Duration time = 5s; time < 30s; time += kFrameInterval) {
+    Bytes packets = builder.build_tables();
+    if (time >= 11'600ms && time < 12s) append_bytes(packets, builder.build_frame(time - 8s, false));
+    if (time >= 22s) append_bytes(packets, builder.build_frame(time, time % 1s == 0s));
+    append_bytes(packets, builder.build_pes(builder.audio_pid, time, Bytes(200)));
+    runs.push_back({TimePoint{time}, packets});
+  }
+  EXPECT_NEAR(sum_seconds(cut_runs(runs)), 25, 0.1);
+}
+
+TEST(VideoPauseTest, KnownIssueGapEarlyInAPauseIncludesTheAudioBeforeIt) {
+  std::vector<PacketRun> runs;
+  Clip{.video_duration = 3s}.append_runs(runs);
+  erase_runs(runs, 4s, 6s).continuity = Continuity::kAfterLoss;
+  const SegmentRecorder recorder = cut_runs(runs);
+  ASSERT_EQ(recorder.gaps.size(), 1);
+  const RecordedSegment segment = std::ranges::max(recorder.segments, {}, &RecordedSegment::gap);
+  const Duration missing_duration = segment.ingest_time - TimePoint{4s};
+  EXPECT_NEAR(to_seconds(segment.gap - missing_duration), 1, 0.15);  // It should be 0.
+}
+
+TEST(VideoPauseTest, KnownIssueEncoderRestartDuringAPauseIsNotReported) {
+  const auto collect_gaps = [](Duration video_duration) {
+    std::vector<PacketRun> runs;
+    Clip{.duration = 9s, .video_duration = video_duration}.append_runs(runs);
+    Clip{.start_time = 16s}.append_runs(runs);
+    return cut_runs(runs).gaps;
+  };
+  EXPECT_THAT(collect_gaps(9s), testing::ElementsAre(7s));
+  EXPECT_THAT(collect_gaps(4s), testing::IsEmpty());  // It should be the same.
 }
 
 }  // namespace

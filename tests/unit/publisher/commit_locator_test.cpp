@@ -70,6 +70,19 @@ TEST_F(CommitLocatorTest, FramelessSegmentDoesNotMatchTheSameBytesAtAnotherPosit
   EXPECT_EQ(find_resume_offset(add_commit(second, 2, 1ms)), 3 * kSegmentSize);
 }
 
+TEST_F(CommitLocatorTest, KnownIssueTakeoverAfterAnInitialStillPictureRepeatsTheStream) {
+  constexpr MediaTimestamp kPictureTimestamp = 126'000;
+  for (std::uint8_t content = 1; content <= 3; ++content) {
+    buffer_.append_media(now_, Bytes(kSegmentSize, content));
+    now_ += 1s;
+    buffer_.finish_segment(now_, {.starts_with_keyframe = content == 1}, 1ms, kPictureTimestamp);
+  }
+  Commit second = add_commit(add_commit({}, 1, 1ms), 2, 1ms);
+  second.end_timestamp = kPictureTimestamp;
+  EXPECT_EQ(locator_.find_location(second.descriptor.segment), nullptr);
+  EXPECT_EQ(find_resume_offset(second), 0);  // It should be 2 * kSegmentSize.
+}
+
 // After a pause of the process, the commits may be read before the input, which keeps its arrival times.
 TEST_F(CommitLocatorTest, BacklogOfALoopedFeedKeepsItsIteration) {
   Commit commit = join_looped_feed();
