@@ -13,6 +13,9 @@ returned about 5 s later than with closed GOPs. A rerun with numbered pictures a
 
 On real processes, with gaps of 0.3 to 16 s and GOPs of 12 to 100 frames, no decode error remained.
 
+**Cost.** After a 4 s gap in intra refresh with B-frames, Chromium resumes 1.3 to 4 s later than before (4 of 5 runs on real processes), where it used to
+show stale pictures.
+
 **Rejected.**
 
 - A new instance of hls.js at each such discontinuity lost up to 0.6 s of pictures before the gap.

@@ -48,7 +48,7 @@ export class HlsSegmentAdapter {
       const hiddenVideoCodec = hideUnplayableVideo(media, this.hiddenVideoCodec);
       // Elsewhere, a new instance could search backward for a keyframe, and find the old tracks.
       const canRestart = isDiscontinuity || startsWithKeyframe(media);
-      const audioTrack = selectAudioTrack(media, previous?.audioPid, canRestart);
+      const audioTrack = selectAudioTrack(media, previous?.audioPid, isDiscontinuity);
       if (videoTrack.isReplacement || audioTrack.isReplacement) return null;
       if (!previous) hideStaleAudio(media, audioTrack.pid);
       const hasAacChanged = aacFilter.hideOtherConfigurations(media);

@@ -106,11 +106,15 @@ export function selectProgram(media, previousPid) {
   return track;
 }
 
-// Call after hideUnplayableAudio. Returns the result of selectPid.
-export function selectAudioTrack(media, previousPid, canReplace) {
+// Call after hideUnplayableAudio. Returns the result of selectPid. The first track is omitted only at a recognizable
+// random access point: in H.264 without the random_access_indicator, the page could never return to that track.
+export function selectAudioTrack(media, previousPid, isDiscontinuity) {
   const starts = collectUnitStarts(media);
   const types = [AAC_TYPE, ...MPEG_AUDIO_TYPES];
-  const track = selectPid(starts, listPids(listPmtEntries(starts), types), previousPid, () => canReplace);
+  const isRandomAccessPoint = findH264Pid(media) === undefined || startsWithKeyframe(media);
+  const isCandidate = (pid, index) => isRandomAccessPoint || index === 0 || pid === previousPid;
+  const pids = listPids(listPmtEntries(starts), types).filter(isCandidate);
+  const track = selectPid(starts, pids, previousPid, () => isRandomAccessPoint || isDiscontinuity);
   hidePrecedingTracks(starts, types, track.pid);
   return track;
 }

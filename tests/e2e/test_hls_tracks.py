@@ -88,6 +88,38 @@ def test_hls_fallback_changes_to_the_first_audio_track_when_its_packets_begin(si
     assert list_requested_numbers(site)[:5] == [0, 1, 2, 2, 3]
 
 
+def test_hls_fallback_changes_to_the_first_audio_track_without_video(site, browser):
+    subprocess.run([*FFMPEG, "-f", "lavfi", "-i", INPUTS[2], "-f", "lavfi", "-i", INPUTS[3], "-map", "0", "-map", "1",
+                    "-t", "12", "-c:a", "aac", "-bsf:0", r"noise=drop=lt(n\,200)", "-max_interleave_delta", "0", "-f",
+                    "segment", "-reference_stream", "1", site.directory / "%d.ts"], check=True)
+    play_fixed_playlist(site, browser, PLAYLIST_HEADER + "".join(f"#EXTINF:2,\n{number}.ts\n" for number in range(6)))
+    wait_for_position(browser, 8)
+    assert browser.read_video_property("webkitAudioDecodedByteCount") > 15_000
+    assert list_requested_numbers(site)[:5] == [0, 1, 2, 2, 3]
+
+
+@pytest.mark.parametrize("options, timeout_s", [
+    pytest.param(r"-map 0 -map 2 -map 3 -bsf:1 noise=drop=lt(n\,200)", 40, id="late_first_track"),
+    pytest.param("-map 0 -map 3 -map 2 -bsf:1 noise=drop=1", 8, id="empty_first_track", marks=pytest.mark.xfail(
+        reason="the page keeps the first track, since it could not return to it", strict=True, raises=AssertionError))])
+def test_hls_fallback_selects_audio_without_the_random_access_indicator(site, browser, options, timeout_s):
+    playlist = write_clip(site, options)
+    for path in site.directory.glob("*.ts"):
+        media = bytearray(path.read_bytes())
+        for offset in range(0, len(media), 188):
+            if media[offset + 3] & 0x20 and media[offset + 4]:
+                media[offset + 5] &= ~0x40
+        path.write_bytes(media)
+    play_fixed_playlist(site, browser, playlist)
+
+    def advance_playlist():
+        # Only an advancing playlist causes a restart, which then begins at 3.ts.
+        replace_playlist(site, playlist.replace("TIME-OFFSET=0", "TIME-OFFSET=6") + f"# {len(site.request_log)}\n")
+        return browser.read_video_property("webkitAudioDecodedByteCount") > 15_000
+
+    wait_until(advance_playlist, "15 kB of decoded audio", timeout_s=timeout_s)
+
+
 @pytest.mark.parametrize("options, codec_name", [
     ("-c:a ac3", "AC-3"), ("-c:a ac3 -mpegts_flags system_b", "AC-3"), ("-c:a libopus", "Opus"),
     ("-mpegts_flags latm", "AAC LATM")])
