@@ -13,5 +13,6 @@ the timestamps, by which the first segment is within `kCutTolerance` of the pred
 
 **Test.** `CommitLocatorTest.KnownIssueTakeoverAfterAnInitialStillPictureRepeatsTheStream`.
 
-**Related, without a test.** Two publishers that read a file of that clip followed by a slide show (one picture per 2 s) took over from each other
+**Related.** Two publishers that read a file of that clip followed by a slide show (one picture per 2 s) took over from each other
 2 to 10 times without a fault, and repeated 2 to 6 s at a time. The cause of those takeovers is unknown.
+`test_file_of_still_pictures_causes_no_takeover` is the expected failure.

@@ -144,3 +144,19 @@ def test_standby_exits_with_a_restartable_error_if_nothing_of_its_file_is_publis
         seeder.kill()
     assert standby.wait(60) == 1
     assert standby.read_events("published") == []
+
+
+@pytest.mark.xfail(reason="the publishers take over from each other", strict=False, raises=pytest.fail.Exception)
+def test_file_of_still_pictures_causes_no_takeover(deployment, tmp_path):
+    path = tmp_path / "slides.ts"
+    path.write_bytes(b"".join(
+        subprocess.run([*make_encoder_command(12, "128x72"), "-vf", f"trim=end=12,select='{selection}'",
+                        "-fps_mode", "vfr", "-g", "1", "-"], check=True, capture_output=True).stdout
+        for selection in ("eq(n,0)", "not(mod(n,50))")))
+    standby_address = allocate_address()
+    deployment.start_seeders(4, "--publisher", f"{deployment.publisher_address},{standby_address}")
+    primary = deployment.start_publisher(path)
+    standby = deployment.start_publisher(path, "--standby", address=standby_address)
+    wait_until(lambda: standby.read_events("published") or primary.poll() is not None, "a takeover or an exit", 120)
+    if standby.read_events("published"):
+        pytest.fail("the standby has published a segment")
