@@ -27,9 +27,22 @@ loses media, and 1,000 plans per row without a loop have unchanged logs.
 **Tests.** `SuccessionTest.StandbyThatJoinsALoopedFeedContinuesInTheSameIteration` and `LaterCopyOfAWholeLoopedFeedKeepsItsIteration`;
 `CommitLocatorTest.BacklogOfALoopedFeedKeepsItsIteration` and `DamagedSegmentOfALoopedFeedKeepsItsIteration`.
 
+**Regression.** A second independent test on real processes interrupted one publisher's feed for over one iteration. Its later takeover
+cost an iteration without a report. The timestamps measure such an outage without its whole iterations, so the input matched at its
+old offset, like a later copy. Matches with input before the anchor, now excluded, had corrected that by chance in loops of 3 and 6 s.
+
+The first match after a gap whose arrival times exceed its positions by over 1 s now selects the closest iteration again
+(`follows_understated_gap`). A stall without a gap does not, because a backlog may follow. All 20 runs with such an outage of one RTP or
+UDP feed then played every byte. The tests are `CommitLocatorTest.InputOutageOfOverOneIterationKeepsTheLiveIteration` and
+`InputStallOfOverOneIterationMakesALaterCopy`.
+
 **Open.** Lags that differ by a whole iteration give a publisher that joins the same bytes at the same times.
 
 - Feeds that are over half an iteration apart repeat or omit whole iterations
   (`SuccessionTest.KnownIssueStandbyThatJoinsALoopedFeedOneIterationLateRepeatsIt`).
 - A publisher that has received no segment while the stream was running may take the next iteration for a later copy, and nobody reports the
   omitted one (`KnownIssueRestartOnALoopedFeedOmitsAnIterationWithoutAReport`).
+- An outage of all feeds for over one iteration is reported without its whole iterations.
+- An input that begins about 0.1 s before an iteration's start can still cost up to 2 s at a takeover, with a report.
+- The input takes an SRT sender that reconnects for a later copy, and resumes at the next byte of a later iteration. The standby then lags
+  by whole iterations. Before the first fix, a match with earlier input could correct that by chance.

@@ -87,9 +87,27 @@ void CommitLocator::search_commits() {
     }
     search_buffer(record, is_recent);
     const auto shares_offset = [&match = record](const auto& each) { return has_same_offset(each.second, match); };
-    if (record.location && !required_offset_ && std::ranges::count_if(records_, shares_offset) == 1)
+    if (record.location && !required_offset_ &&
+        (std::ranges::count_if(records_, shares_offset) == 1 || follows_understated_gap(record))) {
       first_matched_segment_ = segment;
+    }
   }
+}
+
+// The timestamps of a looped feed measure an outage without its whole iterations.
+bool CommitLocator::follows_understated_gap(const Record& record) const {
+  const Location& location = record.location.value();
+  const auto previous =
+      std::find_if(std::make_reverse_iterator(records_.find(record.commit.descriptor.segment)), records_.rend(),
+                   [&](const auto& each) { return has_same_offset(each.second, record); });
+  if (previous == records_.rend()) return false;
+  const Location& previous_location = previous->second.location.value();
+  const Duration media_duration = record.commit.descriptor.position - previous->second.commit.descriptor.position;
+  return location.ingest_time - previous_location.ingest_time > media_duration + kMaxOffsetError &&
+         std::ranges::any_of(buffer_.get_segments(), [&](const InputSegment& segment) {
+           return segment.gap > 0s && segment.offset >= previous_location.end_offset &&
+                  segment.offset < location.end_offset;
+         });
 }
 
 // The first match in a looped feed is with the oldest known iteration. The commit with the same bytes whose publication
@@ -99,8 +117,10 @@ bool CommitLocator::select_closest_iteration() {
   const Record first = records_.at(*first_matched_segment_);
   const SegmentDescriptor& descriptor = first.commit.descriptor;
   Location location = first.location.value();
+  const bool follows_gap = follows_understated_gap(first);
   // Both inputs have begun at the same byte.
-  if (abs(location.position_offset - first.commit.history.input_origin) < kMinFrameDuration) return false;
+  if (!follows_gap && abs(location.position_offset - first.commit.history.input_origin) < kMinFrameDuration)
+    return false;
 
   // A commit became known before the next byte of the input arrived.
   const auto newest = std::find_if(records_.rbegin(), records_.rend(), [&](const auto& each) {
@@ -132,6 +152,7 @@ bool CommitLocator::select_closest_iteration() {
   }
 
   for (auto& [segment, record] : records_) {
+    if (follows_gap && segment < descriptor.segment) continue;
     if (has_same_offset(record, first)) record = {.commit = record.commit, .input_size = record.input_size};
   }
   location.position_offset += closest->commit.descriptor.position - descriptor.position;

@@ -82,6 +82,9 @@ class CommitLocator {
 
  private:
   void search_commits();
+  // Whether the located `record` is the first match after a gap of the input that lasted longer than its positions
+  // show.
+  [[nodiscard]] bool follows_understated_gap(const Record& record) const;
   // Returns whether it has moved the first match to a later commit, and discarded the matches that followed from it.
   bool select_closest_iteration();
   void search_exact_position(Record& record);

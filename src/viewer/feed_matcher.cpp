@@ -19,27 +19,15 @@ void FeedMatcher::add_commit(const Commit& commit) {
             (sample.end_position == end_position || sample.end_position + kSampleRange < end_position));
   });
   if (samples_.size() == kMaxSampleCount) samples_.erase(samples_.begin());
-  const auto has_same_frames = [&](const Sample& sample) {
-    return sample.digest == commit.digest && commit.end_timestamp != 0 && sample.end_timestamp == commit.end_timestamp;
-  };
-  const bool is_repeated = std::ranges::any_of(samples_, [&](const Sample& sample) {
-    return sample.timeline == descriptor.timeline && has_same_frames(sample);
-  });
   samples_.push_back({descriptor.timeline, end_position, descriptor.ingest_time,
-                      descriptor.ingest_time + commit.ingest_duration, commit.digest, commit.end_timestamp,
-                      is_repeated});
+                      descriptor.ingest_time + commit.ingest_duration, commit.digest, commit.end_timestamp});
   for (const Sample& sample : samples_) {
+    // The positions must agree, because a looped clip has the same bytes in every iteration.
+    const bool has_same_bytes = (sample.digest == commit.digest && sample.end_position == end_position &&
+                                 commit.end_timestamp != 0 && sample.end_timestamp == commit.end_timestamp) ||
+                                (sample.digest == commit.previous_digest && sample.end_position == descriptor.position);
     const auto [earlier, later] = std::minmax(sample.timeline, descriptor.timeline);
-    if (earlier == later || (!has_same_frames(sample) && sample.digest != commit.previous_digest)) continue;
-    const bool precedes_commit = sample.digest == commit.previous_digest &&
-                                 (!has_same_frames(sample) || sample.end_position == descriptor.position);
-    const Duration offset = (precedes_commit ? descriptor.position : end_position) - sample.end_position;
-    // Tables recur, and a looped clip has the same bytes in every iteration. Only equal positions relate those.
-    const bool is_ambiguous = sample.end_timestamp == 0 || has_same_feed(earlier, later) ||
-                              std::ranges::any_of(samples_, &Sample::is_repeated);
-    if ((offset != 0s && is_ambiguous) || !are_concurrent(earlier, later)) continue;
-    matched_timelines_ = {earlier, later};
-    position_offset_ = later == descriptor.timeline ? offset : -offset;
+    if (has_same_bytes && earlier != later && are_concurrent(earlier, later)) matched_timelines_ = {earlier, later};
   }
 }
 
@@ -50,9 +38,8 @@ void FeedMatcher::add_descriptor(const SegmentDescriptor& descriptor) {
 
 std::optional<Duration> FeedMatcher::find_position_offset(SegmentNumber source_timeline,
                                                           SegmentNumber target_timeline) const {
-  if (source_timeline == target_timeline) return 0s;
-  if (!has_same_feed(source_timeline, target_timeline)) return std::nullopt;
-  return source_timeline < target_timeline ? position_offset_ : -position_offset_;
+  if (source_timeline == target_timeline || has_same_feed(source_timeline, target_timeline)) return 0s;
+  return std::nullopt;
 }
 
 // A timeline that begins after the other's last segment may be the same clip, sent again. Its number is at least the

@@ -8,8 +8,8 @@
 
 namespace braidcast {
 
-// Finds two concurrent timelines with the same bytes. The sides of a split network begin them if both start on one
-// feed.
+// Finds two concurrent timelines with the same bytes at the same positions. The sides of a split network begin them if
+// both start on one feed.
 class FeedMatcher {
  public:
   void add_commit(const Commit& commit);
@@ -30,14 +30,12 @@ class FeedMatcher {
     StreamTime end_time{};
     MediaDigest digest = 0;
     MediaTimestamp end_timestamp = 0;
-    bool is_repeated = false;  // Its timeline has the same frames at another position.
   };
 
   [[nodiscard]] bool are_concurrent(SegmentNumber earlier_timeline, SegmentNumber later_timeline) const;
 
   std::vector<Sample> samples_;                                // By arrival.
   std::pair<SegmentNumber, SegmentNumber> matched_timelines_;  // The latest, in ascending order.
-  Duration position_offset_{};                                 // From the first of those to the second.
 };
 
 }  // namespace braidcast

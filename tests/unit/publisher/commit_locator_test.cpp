@@ -100,5 +100,30 @@ TEST_F(CommitLocatorTest, DamagedSegmentOfALoopedFeedKeepsItsIteration) {
   EXPECT_EQ(locator_.compute_input_lead(), 0s);
 }
 
+// The timestamps of a loop of 4 s advance by only 1 s in an outage of 5 s.
+TEST_F(CommitLocatorTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
+  Commit commit;
+  for (int index = 0; index < 20; ++index) {
+    if (index == 14) {
+      now_ += 5s;
+      buffer_.add_gap(1s);
+    }
+    if (index < 9 || index >= 14) append_segment(index % 4);
+    commit = add_commit(commit, index % 4);
+  }
+  EXPECT_EQ(locator_.compute_input_lead(), 0s);
+}
+
+TEST_F(CommitLocatorTest, InputStallOfOverOneIterationMakesALaterCopy) {
+  Commit commit;
+  for (int index = 0; index < 20; ++index) {
+    if (index == 14) now_ += 5s;
+    if (index < 9) append_segment(index % 4);
+    if (index >= 14) append_segment((index - 5) % 4);
+    commit = add_commit(commit, index % 4);
+  }
+  EXPECT_EQ(locator_.compute_input_lead(), -5s);
+}
+
 }  // namespace
 }  // namespace braidcast
