@@ -51,3 +51,6 @@ A digest of the input's start in every commit would cover both, but a commit has
 **Tests.** `SplitPlayoutTest` (`PlaysTheSecondIterationOfALoopFromTheOtherSide` for the revert), `LaggingTimelineTest.PlaysEachSegmentOnce`,
 `PlaysAClipAgainThatBeginsAfterTheLastCommit`, `PlaysEveryIterationOfALoopedClip` and
 `TwoStreamTest.PlaysTheSameBytesAgainAsTheNextStream`.
+
+**Not examined.** With `first_index` 0, so that the higher epoch's first four numbers are never announced,
+`WaitsForTheCommitOfASegmentThatIsPublishedAgain` reports 4 s as skipped instead of playing them.

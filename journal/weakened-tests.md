@@ -147,3 +147,8 @@ Three further models judged these. All that are not listed were as strict or str
 | what had changed | verdict |
 | --- | --- |
 | 2447595 removes `test_hls_fallback_keeps_its_program_when_the_video_of_another_begins`. | That test was wrong: it required the page to stay on the second program. Its three replacements also check the requests, and fail without the fix. |
+
+## The revert of b2c21e1
+
+Nobody has checked this independently. Three tests of timelines with different positions are expected failures.
+`WaitsForTheCommitOfASegmentThatIsPublishedAgain` keeps its assertions, and has equal positions on both sides.

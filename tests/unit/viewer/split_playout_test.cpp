@@ -10,7 +10,8 @@ struct Side {
   SegmentNumber epoch = kOldEpoch;
   SegmentNumber timeline = epoch;
   int lag_s = 0;
-  int first_index = 0;  // The source segment at position 0.
+  int first_index = 0;  // The source segment that begins the epoch.
+  Duration first_position{};
 };
 
 class SplitPlayoutTest : public PlayoutTest {
@@ -18,7 +19,7 @@ class SplitPlayoutTest : public PlayoutTest {
   static Segment seal_copy(int index, const Side& side = {}, int loop_length = 100) {
     SegmentDescriptor descriptor = describe_segment(index + side.lag_s, side.epoch + index - side.first_index);
     descriptor.timeline = side.timeline;
-    descriptor.position = 1s * (index - side.first_index);
+    descriptor.position = side.first_position + 1s * (index - side.first_index);
     const int content = (index + 12) % loop_length;
     Segment segment = sample::seal_segment(sample::generate_media(kMediaSize - content, content), descriptor);
     segment.commit.end_timestamp = 90'000 * (content + 1);
@@ -122,7 +123,7 @@ TEST_F(SplitPlayoutTest, PlaysTheSecondIterationOfAShortLoopAtOtherPositions) {
 }
 
 TEST_F(SplitPlayoutTest, WaitsForTheCommitOfASegmentThatIsPublishedAgain) {
-  const Side higher{.epoch = kNewEpoch, .lag_s = 5};
+  const Side higher{.epoch = kNewEpoch, .lag_s = 5, .first_index = 4, .first_position = 4s};
   for (int index = 0; index < 8; ++index) deliver_segment(seal_copy(index));
   advance_time(11'900ms);
   playout.add_edge(now, seal_copy(4, higher).commit.descriptor);
