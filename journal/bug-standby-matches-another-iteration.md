@@ -32,7 +32,7 @@ cost an iteration without a report. The timestamps measure such an outage withou
 old offset, like a later copy. Matches with input before the anchor, now excluded, had corrected that by chance in loops of 3 and 6 s.
 
 The first match after a gap whose arrival times exceed its positions by over 1 s now selects the closest iteration again
-(`follows_understated_gap`). A stall without a gap does not, because a backlog may follow. All 20 runs with such an outage of one RTP or
+(`follows_understated_gap`). A stall without a gap does not, because a backlog may follow. All runs with such an outage of one RTP or
 UDP feed then played every byte. The tests are `CommitLocatorTest.InputOutageOfOverOneIterationKeepsTheLiveIteration` and
 `InputStallOfOverOneIterationMakesALaterCopy`.
 
@@ -44,5 +44,5 @@ UDP feed then played every byte. The tests are `CommitLocatorTest.InputOutageOfO
   omitted one (`KnownIssueRestartOnALoopedFeedOmitsAnIterationWithoutAReport`).
 - An outage of all feeds for over one iteration is reported without its whole iterations.
 - An input that begins about 0.1 s before an iteration's start can still cost up to 2 s at a takeover, with a report.
-- The input takes an SRT sender that reconnects for a later copy, and resumes at the next byte of a later iteration. The standby then lags
-  by whole iterations. Before the first fix, a match with earlier input could correct that by chance.
+- After an SRT sender has reconnected, the input may resume at the next byte of a later iteration, without a gap. The standby then lags
+  by whole iterations.
