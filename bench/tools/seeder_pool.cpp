@@ -3,9 +3,9 @@
 #include <deque>
 #include <fstream>
 
-#include "runtime/clock.h"
-#include "runtime/node_host.h"
-#include "runtime/socket_address.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/host/node_host.h"
+#include "runtime/loop/clock.h"
 #include "seeder/seeder.h"
 #include "support/command.h"
 

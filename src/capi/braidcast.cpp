@@ -5,10 +5,10 @@
 
 #include "capi/event_translator.h"
 #include "common/error.h"
-#include "runtime/hosted_viewer.h"
-#include "runtime/live_delay.h"
-#include "runtime/socket_address.h"
-#include "runtime/stream_link.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/address/stream_link.h"
+#include "runtime/viewer/hosted_viewer.h"
+#include "runtime/viewer/live_delay.h"
 
 namespace braidcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "capi/event_translator.h"
 
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/command.h"
 #include "cli/toml_options.h"
 #include "common/error.h"
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 
 namespace braidcast {
 namespace {

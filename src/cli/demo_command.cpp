@@ -8,7 +8,7 @@
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
 #include "cli/watch_session.h"
-#include "runtime/socket_address.h"
+#include "runtime/address/socket_address.h"
 #include "testbed/lab/demo_pool.h"
 
 namespace braidcast {

@@ -4,7 +4,7 @@
 #include <fstream>
 
 #include "common/error.h"
-#include "runtime/http_server.h"
+#include "runtime/http/http_server.h"
 
 namespace braidcast {
 

@@ -11,9 +11,9 @@
 #include "common/error.h"
 #include "common/file_descriptor.h"
 #include "media/cdn_origin.h"
-#include "runtime/directory_sync.h"
-#include "runtime/log.h"
-#include "runtime/output_check.h"
+#include "runtime/logging/log.h"
+#include "runtime/logging/output_check.h"
+#include "runtime/storage/directory_sync.h"
 
 namespace braidcast {
 namespace {

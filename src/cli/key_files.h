@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <span>
 
-#include "runtime/stream_link.h"
+#include "runtime/address/stream_link.h"
 
 namespace braidcast {
 

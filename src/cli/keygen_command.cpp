@@ -7,8 +7,8 @@
 #include "cli/key_files.h"
 #include "common/error.h"
 #include "common/file_descriptor.h"
-#include "runtime/log.h"
-#include "runtime/output_check.h"
+#include "runtime/logging/log.h"
+#include "runtime/logging/output_check.h"
 
 namespace braidcast {
 namespace {

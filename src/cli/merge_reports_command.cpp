@@ -2,7 +2,7 @@
 
 #include "cli/report_options.h"
 #include "common/error.h"
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 #include "testbed/lab/host_merge.h"
 #include "testbed/lab/records_file.h"
 

@@ -5,8 +5,8 @@
 #include "cli/page_config.h"
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
-#include "runtime/live_delay.h"
-#include "runtime/socket_address.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/viewer/live_delay.h"
 #include "webtransport/certificate.h"
 
 namespace braidcast {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 
 namespace braidcast {
 

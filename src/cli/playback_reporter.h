@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "media/player_segment.h"
-#include "runtime/event_log.h"
+#include "runtime/logging/event_log.h"
 
 namespace braidcast {
 

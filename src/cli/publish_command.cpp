@@ -4,9 +4,9 @@
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
-#include "runtime/epoch_file.h"
-#include "runtime/live_delay.h"
-#include "runtime/revocation_file.h"
+#include "runtime/revocation/revocation_file.h"
+#include "runtime/storage/epoch_file.h"
+#include "runtime/viewer/live_delay.h"
 
 namespace braidcast {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/publish_session.h"
 
-#include "runtime/role_metrics.h"
+#include "runtime/monitoring/role_metrics.h"
 
 namespace braidcast {
 namespace {

@@ -3,7 +3,7 @@
 #include "media/input.h"
 #include "media/ts/filler_gate.h"
 #include "publisher/publisher.h"
-#include "runtime/role_process.h"
+#include "runtime/host/role_process.h"
 
 namespace braidcast {
 

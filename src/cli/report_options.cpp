@@ -4,7 +4,7 @@
 
 #include "cli/standard_output.h"
 #include "common/error.h"
-#include "runtime/output_check.h"
+#include "runtime/logging/output_check.h"
 
 namespace braidcast {
 namespace {

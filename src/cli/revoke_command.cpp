@@ -9,8 +9,8 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "common/error.h"
-#include "runtime/log.h"
-#include "runtime/revocation_submitter.h"
+#include "runtime/logging/log.h"
+#include "runtime/revocation/revocation_submitter.h"
 #include "serve/revocation_log.h"
 
 namespace braidcast {

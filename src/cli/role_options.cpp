@@ -7,7 +7,7 @@
 #include "cli/decimal_option.h"
 #include "cli/key_files.h"
 #include "common/error.h"
-#include "runtime/live_delay.h"
+#include "runtime/viewer/live_delay.h"
 
 namespace braidcast {
 namespace {

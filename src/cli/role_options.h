@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cli/command.h"
-#include "runtime/role_process.h"
-#include "runtime/stream_link.h"
+#include "runtime/address/stream_link.h"
+#include "runtime/host/role_process.h"
 #include "testbed/lab/link_option.h"
 #include "viewer/viewer.h"
 

@@ -4,10 +4,10 @@
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
 #include "common/error.h"
-#include "runtime/core_count.h"
-#include "runtime/revocation_file.h"
-#include "runtime/seeder_process.h"
-#include "runtime/serving_threads.h"
+#include "runtime/loop/core_count.h"
+#include "runtime/revocation/revocation_file.h"
+#include "runtime/seeder/seeder_process.h"
+#include "runtime/seeder/serving_threads.h"
 
 namespace braidcast {
 namespace {

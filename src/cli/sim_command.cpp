@@ -2,8 +2,8 @@
 
 #include "cli/decimal_option.h"
 #include "cli/scenario_options.h"
-#include "runtime/core_count.h"
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
+#include "runtime/loop/core_count.h"
 #include "testbed/sim/event_writer.h"
 
 namespace braidcast {

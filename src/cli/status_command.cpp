@@ -5,8 +5,8 @@
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
 #include "common/error.h"
-#include "runtime/log.h"
-#include "runtime/pool_survey.h"
+#include "runtime/logging/log.h"
+#include "runtime/monitoring/pool_survey.h"
 #include "viewer/refusal_monitor.h"
 
 namespace braidcast {

@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 #include "common/file_descriptor.h"
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 
 namespace braidcast {
 namespace {

@@ -4,9 +4,9 @@
 
 #include "common/error.h"
 #include "media/outputs/player_queue.h"
-#include "runtime/log.h"
-#include "runtime/output_check.h"
-#include "runtime/role_metrics.h"
+#include "runtime/logging/log.h"
+#include "runtime/logging/output_check.h"
+#include "runtime/monitoring/role_metrics.h"
 
 namespace braidcast {
 namespace {

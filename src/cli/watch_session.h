@@ -4,10 +4,10 @@
 #include "media/cdn_origin.h"
 #include "media/file_output.h"
 #include "media/http_output.h"
-#include "runtime/clock.h"
-#include "runtime/hosted_viewer.h"
-#include "runtime/role_process.h"
-#include "runtime/viewer_health.h"
+#include "runtime/host/role_process.h"
+#include "runtime/loop/clock.h"
+#include "runtime/monitoring/viewer_health.h"
+#include "runtime/viewer/hosted_viewer.h"
 #include "viewer/release_gate.h"
 
 namespace braidcast {

@@ -7,7 +7,7 @@
 #include "common/error.h"
 #include "media/outputs/media_response.h"
 #include "media/outputs/origin_content.h"
-#include "runtime/http_server.h"
+#include "runtime/http/http_server.h"
 
 namespace braidcast {
 namespace {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "media/player_segment.h"
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 

@@ -11,8 +11,8 @@
 #include "media/outputs/page_statistics.h"
 #include "media/outputs/stream_hub.h"
 #include "media/outputs/web_assets.h"
-#include "runtime/clock.h"
-#include "runtime/http_server.h"
+#include "runtime/http/http_server.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 namespace {

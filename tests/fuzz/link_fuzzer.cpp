@@ -4,8 +4,8 @@
 #include "fuzz/fuzz_support.h"
 #include "media/outputs/origin_check.h"
 #include "media/sources/srt_settings.h"
-#include "runtime/socket_address.h"
-#include "runtime/stream_link.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/address/stream_link.h"
 #include "support/sample_segment.h"
 
 namespace braidcast {

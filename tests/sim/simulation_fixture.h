@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/node_decorator.h"
+#include "runtime/host/node_decorator.h"
 #include "testbed/sim/addressing.h"
 #include "testbed/sim/simulation.h"
 

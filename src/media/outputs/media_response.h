@@ -1,7 +1,7 @@
 #pragma once
 
 #include "media/player_segment.h"
-#include "runtime/http_message.h"
+#include "runtime/http/http_message.h"
 
 namespace braidcast {
 

@@ -11,7 +11,7 @@
 #include <climits>
 
 #include "common/error.h"
-#include "runtime/http_message.h"
+#include "runtime/http/http_message.h"
 
 namespace braidcast {
 namespace {

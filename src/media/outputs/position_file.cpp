@@ -9,7 +9,7 @@
 
 #include "protocol/media_timestamp.h"
 #include "protocol/wire.h"
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 
 namespace braidcast {
 namespace {

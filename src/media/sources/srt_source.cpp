@@ -11,8 +11,8 @@
 #include "media/sources/network_source.h"
 #include "media/sources/srt_arrival_clock.h"
 #include "media/sources/srt_settings.h"
-#include "runtime/detached_task.h"
-#include "runtime/interface_addresses.h"
+#include "runtime/address/interface_addresses.h"
+#include "runtime/loop/detached_task.h"
 
 namespace braidcast {
 namespace {

@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 #include <sys/mman.h>
 
-#include "runtime/udp_socket.h"
+#include "runtime/udp/udp_socket.h"
 #include "testbed/report/file_io.h"
 
 namespace braidcast {

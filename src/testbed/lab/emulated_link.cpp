@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "protocol/control_messages.h"
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 #include "testbed/check/server_recorders.h"
 
 namespace braidcast {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <set>
 
-#include "runtime/node_decorator.h"
+#include "runtime/host/node_decorator.h"
 #include "testbed/link/reno_flows.h"
 #include "testbed/scenario/fault_schedule.h"
 

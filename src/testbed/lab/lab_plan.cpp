@@ -1,7 +1,7 @@
 #include "testbed/lab/lab_plan.h"
 
 #include "common/error.h"
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 #include "testbed/scenario/check_inputs.h"
 
 namespace braidcast {

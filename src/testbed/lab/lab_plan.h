@@ -1,7 +1,7 @@
 // What all machines of a run agree on without talking to each other: which nodes each one hosts, and their addresses.
 #pragma once
 
-#include "runtime/socket_address.h"
+#include "runtime/address/socket_address.h"
 #include "testbed/check/check_config.h"
 #include "testbed/check/records.h"
 #include "testbed/scenario/world.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "runtime/node_decorator.h"
+#include "runtime/host/node_decorator.h"
 
 namespace braidcast {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "runtime/clock.h"
-#include "runtime/node_decorator.h"
+#include "runtime/host/node_decorator.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 

@@ -5,10 +5,10 @@
 #include <future>
 #include <numeric>
 
-#include "runtime/core_count.h"
-#include "runtime/log.h"
-#include "runtime/signal_watcher.h"
-#include "runtime/udp_socket.h"
+#include "runtime/logging/log.h"
+#include "runtime/loop/core_count.h"
+#include "runtime/loop/signal_watcher.h"
+#include "runtime/udp/udp_socket.h"
 #include "testbed/lab/records_file.h"
 #include "testbed/lab/worker_handle.h"
 #include "testbed/scenario/check_inputs.h"

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "protocol/part_assembler.h"
-#include "runtime/node_decorator.h"
+#include "runtime/host/node_decorator.h"
 
 namespace braidcast {
 

@@ -4,8 +4,8 @@
 #include <sys/resource.h>
 
 #include "common/error.h"
-#include "runtime/log.h"
-#include "runtime/signal_watcher.h"
+#include "runtime/logging/log.h"
+#include "runtime/loop/signal_watcher.h"
 
 namespace braidcast {
 namespace {

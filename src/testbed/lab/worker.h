@@ -6,7 +6,7 @@
 
 #include <set>
 
-#include "runtime/node_host.h"
+#include "runtime/host/node_host.h"
 #include "testbed/check/record_collector.h"
 #include "testbed/lab/emulated_link.h"
 #include "testbed/lab/lab_messages.h"

@@ -4,7 +4,7 @@
 
 #include <csignal>
 
-#include "runtime/log.h"
+#include "runtime/logging/log.h"
 
 namespace braidcast {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 #include "testbed/lab/child_process.h"
 #include "testbed/lab/lab_messages.h"
 #include "testbed/lab/message_channel.h"

@@ -5,7 +5,7 @@
 #include <sstream>
 
 #include "common/error.h"
-#include "runtime/output_check.h"
+#include "runtime/logging/output_check.h"
 
 namespace braidcast {
 

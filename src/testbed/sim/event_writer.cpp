@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/output_check.h"
+#include "runtime/logging/output_check.h"
 #include "testbed/sim/addressing.h"
 
 namespace braidcast {

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "protocol/messages.h"
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 namespace braidcast {
 

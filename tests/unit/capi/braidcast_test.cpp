@@ -6,8 +6,8 @@
 #include <mutex>
 #include <thread>
 
-#include "runtime/stream_link.h"
-#include "runtime/udp_socket.h"
+#include "runtime/address/stream_link.h"
+#include "runtime/udp/udp_socket.h"
 #include "support/sample_segment.h"
 
 static std::mutex name_server_mutex;

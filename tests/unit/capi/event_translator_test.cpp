@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 #include "support/sample_segment.h"
 
 namespace braidcast {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
-#include "runtime/seeder_addresses.h"
+#include "runtime/seeder/seeder_addresses.h"
 
 namespace braidcast {
 namespace {

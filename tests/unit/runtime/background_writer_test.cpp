@@ -1,4 +1,4 @@
-#include "runtime/background_writer.h"
+#include "runtime/logging/background_writer.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

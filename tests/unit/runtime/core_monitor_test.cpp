@@ -1,4 +1,4 @@
-#include "runtime/core_monitor.h"
+#include "runtime/seeder/core_monitor.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest-spi.h>

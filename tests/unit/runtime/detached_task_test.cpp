@@ -1,4 +1,4 @@
-#include "runtime/detached_task.h"
+#include "runtime/loop/detached_task.h"
 
 #include <gtest/gtest.h>
 #include <pthread.h>

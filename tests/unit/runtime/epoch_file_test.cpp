@@ -1,4 +1,4 @@
-#include "runtime/epoch_file.h"
+#include "runtime/storage/epoch_file.h"
 
 #include <gtest/gtest.h>
 

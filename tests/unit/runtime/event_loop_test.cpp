@@ -1,4 +1,4 @@
-#include "runtime/event_loop.h"
+#include "runtime/loop/event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/eventfd.h>
@@ -7,7 +7,7 @@
 #include <numeric>
 #include <thread>
 
-#include "runtime/signal_watcher.h"
+#include "runtime/loop/signal_watcher.h"
 
 namespace braidcast {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/node_host.h"
+#include "runtime/host/node_host.h"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>

@@ -1,4 +1,4 @@
-#include "runtime/pool_survey.h"
+#include "runtime/monitoring/pool_survey.h"
 
 #include "../serve/server_fixture.h"
 

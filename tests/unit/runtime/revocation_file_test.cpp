@@ -1,4 +1,4 @@
-#include "runtime/revocation_file.h"
+#include "runtime/revocation/revocation_file.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -9,7 +9,7 @@
 
 #include "../serve/gossip_pool.h"
 #include "common/error.h"
-#include "runtime/revocation_checkpoint.h"
+#include "runtime/revocation/revocation_checkpoint.h"
 
 namespace {
 std::atomic<bool> fails_next_fsync = false;

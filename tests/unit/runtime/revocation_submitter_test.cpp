@@ -1,4 +1,4 @@
-#include "runtime/revocation_submitter.h"
+#include "runtime/revocation/revocation_submitter.h"
 
 #include <gtest/gtest-spi.h>
 

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
-#include "runtime/core_count.h"
-#include "runtime/receive_batch.h"
-#include "runtime/send_batch.h"
+#include "runtime/loop/core_count.h"
+#include "runtime/udp/receive_batch.h"
+#include "runtime/udp/send_batch.h"
 #include "support/sample_segment.h"
 
 namespace braidcast {

@@ -1,11 +1,11 @@
-#include "runtime/socket_steering.h"
+#include "runtime/udp/socket_steering.h"
 
 #include <gtest/gtest.h>
 #include <poll.h>
 
 #include "common/random.h"
 #include "protocol/receive_queue.h"
-#include "runtime/receive_batch.h"
+#include "runtime/udp/receive_batch.h"
 
 namespace braidcast {
 namespace {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
 #include "common/error.h"
-#include "runtime/log.h"
-#include "runtime/socket_address.h"
-#include "runtime/stream_link.h"
+#include "runtime/address/socket_address.h"
+#include "runtime/address/stream_link.h"
+#include "runtime/logging/log.h"
 #include "support/sample_segment.h"
 
 namespace braidcast {

@@ -1,4 +1,4 @@
-#include "runtime/viewer_health.h"
+#include "runtime/monitoring/viewer_health.h"
 
 #include <gtest/gtest.h>
 

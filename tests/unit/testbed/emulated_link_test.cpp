@@ -6,7 +6,7 @@
 
 #include "common/error.h"
 #include "protocol/control_messages.h"
-#include "runtime/clock.h"
+#include "runtime/loop/clock.h"
 #include "support/sample_segment.h"
 #include "testbed/lab/link_option.h"
 

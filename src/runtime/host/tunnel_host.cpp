@@ -1,0 +1,66 @@
+#include "runtime/host/tunnel_host.h"
+
+#include <sys/utsname.h>
+
+#include "runtime/host/node_host.h"
+#include "serve/server.h"
+#include "webtransport/webtransport_client.h"
+#include "webtransport/webtransport_server.h"
+
+namespace braidcast {
+namespace {
+
+// A browser keeps up to 24 sessions for a stream of a few Mbit/s.
+constexpr DataRate kCapPerSession = DataRate::from_kbps(200);
+constexpr std::size_t kMinSessionCount = 256;
+// About 2 GB, and more than the sessions of the browsers that one thread can serve.
+constexpr std::size_t kMaxSessionCount = 32'768;
+
+}  // namespace
+
+TunnelHost::TunnelHost(NodeHost& host, const TunnelFactory& make_tunnel, DatagramHandler handle_datagram)
+    : host_(host),
+      handle_datagram_(std::move(handle_datagram)),
+      tunnel_(make_tunnel(*this)),
+      timer_(host.get_loop(), [this] {
+        tunnel_->process_timeouts(advance_clock(read_clock()));
+        timer_.set_deadline(tunnel_->get_next_timeout());
+      }) {}
+
+bool TunnelHost::receive_packet(TimePoint now, const Datagram& packet) {
+  if (!is_quic_packet(packet.payload)) return false;
+  receive_time_ = now;
+  tunnel_->receive_packet(advance_clock(now), packet);
+  timer_.set_deadline(tunnel_->get_next_timeout());
+  return true;
+}
+
+bool TunnelHost::send_burst(const Burst& burst) {
+  if (!tunnel_->has_peer(burst.destination)) return false;
+  tunnel_->send_burst(advance_clock(read_clock()), burst);
+  timer_.set_deadline(tunnel_->get_next_timeout());
+  return true;
+}
+
+void TunnelHost::send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) {
+  host_.send_segments(destination, datagrams, segment_size);
+}
+
+void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap) {
+  utsname machine{};
+  check_system_call(uname(&machine), "uname");
+  const WebTransportConfig config{
+      .pool_secret = key.pool_secret,
+      .server_name = format_endpoint(host.get_socket()->get_local_endpoint()) + " " + machine.nodename,
+      .read_unix_time = read_unix_time,
+      .max_session_count =
+          std::clamp(static_cast<std::size_t>(upload_cap / kCapPerSession), kMinSessionCount, kMaxSessionCount)};
+  host.attach_tunnel(
+      [&](TunnelOutput& output) { return std::make_unique<WebTransportServer>(config, output, server.get_output()); });
+}
+
+std::unique_ptr<Tunnel> make_client_tunnel(TunnelOutput& output) {
+  return std::make_unique<WebTransportClient>(output);
+}
+
+}  // namespace braidcast

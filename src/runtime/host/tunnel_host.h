@@ -1,0 +1,44 @@
+#pragma once
+
+#include "runtime/loop/event_loop.h"
+#include "webtransport/tunnel.h"
+
+namespace braidcast {
+
+class NodeHost;
+class Server;
+struct SeederKey;
+
+using TunnelFactory = std::function<std::unique_ptr<Tunnel>(TunnelOutput&)>;
+
+// Connects a Tunnel to the socket and the node of a NodeHost, and runs its timer.
+class TunnelHost : private TunnelOutput {
+ public:
+  using DatagramHandler = std::function<void(TimePoint, const Datagram&)>;
+
+  TunnelHost(NodeHost& host, const TunnelFactory& make_tunnel, DatagramHandler handle_datagram);
+
+  // Both return false if their argument is not for the tunnel.
+  bool receive_packet(TimePoint now, const Datagram& packet);
+  bool send_burst(const Burst& burst);
+
+ private:
+  void send_segments(const Endpoint& destination, ByteView datagrams, std::size_t segment_size) override;
+  void deliver_datagram(const Datagram& datagram) override { handle_datagram_(receive_time_, datagram); }
+  TimePoint advance_clock(TimePoint now) { return tunnel_time_ = std::max(tunnel_time_, now); }
+
+  NodeHost& host_;
+  DatagramHandler handle_datagram_;
+  std::unique_ptr<Tunnel> tunnel_;
+  Timer timer_;
+  // The node's time, which a batch of datagrams may share, and the tunnel's, which a send in between advances.
+  TimePoint receive_time_;
+  TimePoint tunnel_time_;
+};
+
+// Lets browsers reach `server` on the port of `host`.
+void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap);
+// Makes a viewer reach its seeders as a browser does.
+std::unique_ptr<Tunnel> make_client_tunnel(TunnelOutput& output);
+
+}  // namespace braidcast

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/events.h"
+#include "runtime/logging/background_writer.h"
+#include "runtime/loop/clock.h"
+
+namespace braidcast {
+
+// The --events file: one JSON object per line. Writing never blocks the caller.
+class EventLog {
+ public:
+  // Appends to `path`. Throws UserError if it cannot be opened.
+  explicit EventLog(const std::string& path);
+
+  void write_published(const PublishedEvent& event);
+  void write_stored(SegmentNumber segment) { write_event("stored", segment, {}); }
+  void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
+  // `unix_time` is when the segment was released or skipped.
+  void write_played(SegmentNumber segment, ByteView media, Duration unix_time = read_unix_time());
+  void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration,
+                     Duration unix_time = read_unix_time());
+
+  // Returns whether every event so far is in the file. A failure has been logged.
+  bool wait_until_written();
+
+ private:
+  // `fields` is empty, or JSON members that each start with a comma.
+  void write_event(std::string_view name, SegmentNumber segment, std::string_view fields,
+                   Duration unix_time = read_unix_time());
+
+  std::string path_;
+  bool needs_line_end_;
+  BackgroundWriter writer_;
+  bool has_discarded_events_ = false;
+};
+
+}  // namespace braidcast

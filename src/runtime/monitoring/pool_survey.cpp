@@ -1,0 +1,123 @@
+#include "runtime/monitoring/pool_survey.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+// Each repetition covers a lost datagram and draws a new member sample.
+constexpr Duration kHelloInterval = 200ms;
+// At most 5,000 Hellos per second, whose Welcomes are 45 Mbit/s.
+constexpr Duration kBatchInterval = 10ms;
+constexpr int kMaxBatchSize = 50;
+constexpr SegmentNumber kMaxLagCount = 4;  // Two segments, each after an unused number.
+// Each seeder dates its own copy, so an older segment may have left the window of a healthy one.
+constexpr Duration kMaxComparedAge = 28s;
+// More in a row are no random loss.
+constexpr int kMaxUnansweredCount = 7;
+
+}  // namespace
+
+PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
+    : output_(output),
+      hello_{.nonce = config.nonce,
+             .claims = config.token.credential.claims,
+             .member_count = kMaxWelcomeMemberCount,
+             .is_survey = true},
+      handshake_key_(derive_handshake_key(config.token.credential.secret)),
+      verifier_(config.token.publisher_public_key) {
+  for (const Endpoint& endpoint : config.bootstrap_seeders) add_entry(endpoint);
+}
+
+std::vector<SurveyedSeeder> PoolSurvey::get_seeders() const {
+  std::map<ProcessId, Endpoint> listed_endpoints;
+  for (const auto& [endpoint, entry] : entries_) {
+    if (entry.seeder.is_live && (entry.is_member || !listed_endpoints.contains(entry.process_id)))
+      listed_endpoints[entry.process_id] = endpoint;
+  }
+  std::vector<SurveyedSeeder> seeders;
+  for (const auto& [endpoint, entry] : entries_) {
+    if (!entry.seeder.is_live || listed_endpoints.at(entry.process_id) == endpoint) seeders.push_back(entry.seeder);
+  }
+  if (!has_current_stream() || commits_.rbegin()->first == expiring_segment_) return seeders;
+  for (SurveyedSeeder& seeder : seeders) {
+    seeder.is_lagging = seeder.newest_segment + kMaxLagCount < commits_.rbegin()->first;
+    if (seeder.is_lagging) seeder.available_rate = {};
+  }
+  return seeders;
+}
+
+DataRate PoolSurvey::compute_media_rate() const {
+  DataRate rate;
+  for (const SurveyedSeeder& seeder : get_seeders()) {
+    if (!seeder.is_lagging) rate = std::max(rate, seeder.media_rate);
+  }
+  return rate;
+}
+
+bool PoolSurvey::has_current_stream() const {
+  return !commits_.empty() && !commits_.rbegin()->second.flags.is_end_of_stream;
+}
+
+void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
+  const auto entry = entries_.find(datagram.source);
+  if (entry == entries_.end()) return;
+  if (const auto refusal = decode_message<Refusal>(datagram.payload); refusal && refusal->nonce == hello_.nonce) {
+    refusal_reason_ = refusal->reason;
+  }
+  const auto welcome = decode_message<Welcome>(datagram.payload);
+  if (!welcome || welcome->nonce != hello_.nonce || !verify_mac(datagram.payload, handshake_key_)) return;
+
+  const SegmentNumber newest_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment : 0;
+  // Waiting viewers take partial grants and return them, so one Welcome can overstate what is free.
+  const SurveyedSeeder& previous = entry->second.seeder;
+  const DataRate available_rate =
+      std::min(welcome->available_rate, previous.is_live ? previous.available_rate : welcome->upload_cap);
+  entry->second.seeder = {datagram.source, true, welcome->upload_cap, available_rate, welcome->load, newest_segment};
+  entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
+  entry->second.process_id = welcome->process_id;
+  entry->second.unanswered_count = 0;
+  if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {
+    commits_.emplace(newest_segment, *welcome->newest_commit);
+  }
+  if (const auto commit = commits_.find(newest_segment); commit != commits_.end()) {
+    const SegmentDescriptor& descriptor = commit->second.descriptor;
+    if (welcome->clock.epoch == descriptor.epoch && welcome->clock.time > descriptor.ingest_time + kMaxComparedAge)
+      expiring_segment_ = std::max(expiring_segment_, newest_segment);
+  }
+  for (const MemberRecord& member : welcome->members) {
+    const auto known = entries_.find(member.endpoint);
+    if ((known != entries_.end() && known->second.is_member) || !verify_record(member, verifier_)) continue;
+    Entry& member_entry = add_entry(member.endpoint);
+    member_entry.is_member = true;
+    member_entry.seeder.upload_cap = member.upload_cap;
+  }
+}
+
+void PoolSurvey::process_timeouts(TimePoint now) {
+  if (now < next_send_time_) return;
+  MessageBuffer buffer;
+  const ByteView message = encode_message(hello_, handshake_key_, buffer);
+  for (int count = 0; count < kMaxBatchSize && !hello_queue_.empty() && hello_queue_.begin()->first <= now; ++count) {
+    auto item = hello_queue_.extract(hello_queue_.begin());
+    output_.send_message(item.mapped(), message);
+    Entry& entry = entries_.at(item.mapped());
+    if (++entry.unanswered_count > kMaxUnansweredCount) entry.seeder = {item.mapped(), false, entry.seeder.upload_cap};
+    item.key() = now + kHelloInterval;
+    hello_queue_.insert(std::move(item));
+  }
+  next_send_time_ = now + kBatchInterval;
+}
+
+void PoolSurvey::begin_shutdown(TimePoint /*now*/) {
+  next_send_time_ = kNever;
+  output_.emit_event(FinishedEvent{});
+}
+
+PoolSurvey::Entry& PoolSurvey::add_entry(const Endpoint& endpoint) {
+  const auto [entry, is_new] = entries_.try_emplace(endpoint, Entry{.seeder = {endpoint}});
+  if (is_new) hello_queue_.emplace(kDistantPast, endpoint);
+  return entry->second;
+}
+
+}  // namespace braidcast

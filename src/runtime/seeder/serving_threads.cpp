@@ -1,0 +1,206 @@
+#include "runtime/seeder/serving_threads.h"
+
+#include <thread>
+
+#include "runtime/host/tunnel_host.h"
+#include "runtime/seeder/core_monitor.h"
+#include "runtime/udp/socket_steering.h"
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kBudgetInterval = 100ms;
+
+using CorruptionReportHandler = std::function<void(const ForwardedReport&)>;
+
+struct ServerNodeConfig {
+  ServerConfig server;
+  CorruptionReportHandler handle_corruption_report;
+};
+
+class ServerNode : public Node {
+ public:
+  ServerNode(const ServerNodeConfig& config, NodeOutput& output)
+      : server(config.server, output), handle_corruption_report_(config.handle_corruption_report) {}
+
+  void receive_datagram(TimePoint now, const Datagram& datagram) override {
+    if (datagram.payload.empty() || static_cast<MessageType>(datagram.payload[0]) != MessageType::kCorruptionReport)
+      return server.receive_datagram(now, datagram);
+    if (const auto report = server.accept_corruption_report(now, datagram)) handle_corruption_report_(*report);
+  }
+  void process_timeouts(TimePoint now) override { server.process_timeouts(now); }
+  [[nodiscard]] TimePoint get_next_timeout() const override { return server.get_next_timeout(); }
+  // Draining arrives with the content.
+  void begin_shutdown(TimePoint /*now*/) override {}
+
+  Server server;
+
+ private:
+  CorruptionReportHandler handle_corruption_report_;
+};
+
+}  // namespace
+
+// Periodically renews a server's budget, and tells it how busy its thread is.
+class ServingThreads::BudgetTimer {
+ public:
+  BudgetTimer(NodeHost& host, Server& server, BudgetPool& pool, int index)
+      : host_(host), pool_(pool), index_(index), server_(server), timer_(host.get_loop(), [this] {
+          host_.call_node([this](TimePoint now) {
+            server_.record_thread_times(now, {read_thread_cpu_time(), host_.get_loop().get_idle_time(),
+                                              core_monitor_.read_busy_time(now), read_run_queue_delay()});
+            server_.set_unix_time_offset(now, read_unix_time_offset());
+            update_budget(now);
+          });
+        }) {
+    update_budget(read_clock());
+  }
+
+  // Call it only on the server's thread, within a call of its node.
+  void renew_budget(TimePoint now) {
+    server_.set_upload_budget(now, pool_.update_budget(index_, server_.get_statistics()));
+  }
+
+  // May be called from any thread. `on_renewal` runs on the server's thread.
+  void post_renewal(Callback on_renewal = [] {}) {
+    host_.get_loop().post_task([this, on_renewal = std::move(on_renewal)] {
+      host_.call_node([this](TimePoint now) { renew_budget(now); });
+      on_renewal();
+    });
+  }
+
+  // As of the last renewal. May be called from any thread.
+  [[nodiscard]] SocketStatistics get_socket_statistics() const {
+    const std::lock_guard lock(mutex_);
+    return socket_statistics_;
+  }
+
+ private:
+  void update_budget(TimePoint now) {
+    renew_budget(now);
+    timer_.set_deadline(now + kBudgetInterval);
+    const std::lock_guard lock(mutex_);
+    socket_statistics_ = host_.get_socket_statistics();
+  }
+
+  NodeHost& host_;
+  BudgetPool& pool_;
+  int index_;
+  Server& server_;
+  CoreMonitor core_monitor_;
+  Timer timer_;
+  mutable std::mutex mutex_;
+  SocketStatistics socket_statistics_;
+};
+
+class ServingThreads::Worker {
+ public:
+  Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
+      : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
+        budget_timer_(host_, host_.get_node().server, pool, index) {
+    host_.attach_server(host_.get_node().server);
+    accept_browsers(host_, host_.get_node().server, config.server.key, config.server.upload_cap);
+    thread_ = std::thread([this] { loop_.run_until_stopped(); });
+  }
+  Worker(const Worker&) = delete;
+  Worker& operator=(const Worker&) = delete;
+  ~Worker() {
+    loop_.request_stop();
+    thread_.join();
+  }
+
+  void post_content(std::shared_ptr<const ServerContent> content) {
+    loop_.post_task([this, content = std::move(content)] {
+      host_.call_node([&](TimePoint now) { host_.get_node().server.set_content(now, content); });
+    });
+  }
+
+  BudgetTimer& get_budget_timer() { return budget_timer_; }
+
+ private:
+  EventLoop loop_{kBusyPollInterval};
+  HostedNode<ServerNode> host_;
+  BudgetTimer budget_timer_;
+  std::thread thread_;
+};
+
+int limit_serving_thread_count(int thread_count, DataRate upload_cap) {
+  // One thread serves a connection, so its share of the cap must cover the burst rate of a distant, lossy viewer.
+  constexpr DataRate kMinCapPerThread = DataRate::from_mbps(20);
+  static_assert(kMinCapPerThread >= kMinCapPerServer);
+  return static_cast<int>(std::clamp<double>(upload_cap / kMinCapPerThread, 1, thread_count));
+}
+
+ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seeder, const SeederConfig& config,
+                               int thread_count)
+    : NodeDecorator(host), seeder_(seeder), pool_(config.upload_cap, thread_count) {
+  NodeDecorator::attach_node(seeder);
+  host.attach_server(seeder.get_server());
+  accept_browsers(host, seeder.get_server(), config.key, config.upload_cap);
+  budget_timer_ = std::make_unique<BudgetTimer>(host, seeder.get_server(), pool_, 0);
+
+  socket.local_endpoint = host.get_socket()->get_local_endpoint();
+  socket.reuses_port = true;
+  const auto post_corruption_report = [&host, &seeder](const ForwardedReport& report) {
+    host.get_loop().post_task([&host, &seeder, report] {
+      host.call_node([&](TimePoint now) { seeder.forward_corruption_report(now, report); });
+    });
+  };
+  for (int index = 1; index < thread_count; ++index) {
+    const ServerConfig server{.key = config.key,
+                              .entropy = generate_secret(),
+                              .upload_cap = config.upload_cap,
+                              .unix_time_offset = config.unix_time_offset,
+                              .process_id = seeder.get_server().get_process_id()};
+    workers_.push_back(
+        std::make_unique<Worker>(socket, ServerNodeConfig{server, post_corruption_report}, pool_, index));
+  }
+  attach_steering_program(*host.get_socket(), thread_count);
+  distribute_content();
+}
+
+ServingThreads::~ServingThreads() = default;
+
+void ServingThreads::receive_datagram(TimePoint now, const Datagram& datagram) {
+  seeder_.receive_datagram(now, datagram);
+  distribute_content();
+}
+
+void ServingThreads::process_timeouts(TimePoint now) {
+  seeder_.process_timeouts(now);
+  distribute_content();
+  update_replication_backlog(now);
+}
+
+void ServingThreads::begin_shutdown(TimePoint now) {
+  seeder_.begin_shutdown(now);
+  distribute_content();
+}
+
+SocketStatistics ServingThreads::get_socket_statistics() const {
+  SocketStatistics total = budget_timer_->get_socket_statistics();
+  for (const auto& worker : workers_) {
+    const SocketStatistics part = worker->get_budget_timer().get_socket_statistics();
+    total.received_datagram_count += part.received_datagram_count;
+    total.receive_drop_count += part.receive_drop_count;
+    total.send_error_count += part.send_error_count;
+  }
+  return total;
+}
+
+void ServingThreads::distribute_content() {
+  if (content_ == seeder_.get_content()) return;
+  content_ = seeder_.get_content();
+  for (const auto& worker : workers_) worker->post_content(content_);
+}
+
+// Waiting for the periodic renewals would take a tenth of the time in which three holders must be restored.
+void ServingThreads::update_replication_backlog(TimePoint now) {
+  if (workers_.empty() || !pool_.set_replication_backlog(seeder_.get_server().get_replication_backlog(now))) return;
+  budget_timer_->renew_budget(now);
+  for (const auto& worker : workers_) {
+    worker->get_budget_timer().post_renewal([this] { budget_timer_->post_renewal(); });
+  }
+}
+
+}  // namespace braidcast

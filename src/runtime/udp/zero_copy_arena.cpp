@@ -1,0 +1,107 @@
+#include "runtime/udp/zero_copy_arena.h"
+
+#include <linux/errqueue.h>
+#include <sys/socket.h>
+
+#include "runtime/loop/clock.h"
+#include "runtime/udp/control_value.h"
+
+namespace braidcast {
+namespace {
+
+// A completion costs as much as copying this many packets.
+constexpr int kMinPacketCount = 8;
+// So does pinning a run.
+constexpr int kMinMeanRunLength = 3;
+constexpr int kMaxPinnedRunCount = 15;  // A socket buffer has 17 fragments.
+constexpr std::size_t kMaxPartSize = kPacketsPerPart * kPacketSize;
+constexpr int kCompletionBatchSize = 32;
+constexpr int kMaxCopiedExcessCount = 64;
+constexpr std::int64_t kMaxCreditCount = 1000;
+constexpr Duration kSuspensionDuration = 10s;
+
+std::optional<sock_extended_err> find_completion(msghdr& header) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level != SOL_SOCKET) return read_control_value<sock_extended_err>(control);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+bool ZeroCopyArena::can_store_burst(const Burst& burst) const {
+  int packet_count = 0;
+  int run_count = 0;
+  for (const auto& [part, packets] : burst.selections) {
+    packet_count += std::popcount(packets);
+    run_count += std::popcount(packets & ~(packets << 1));
+  }
+  return packet_count >= std::max(kMinPacketCount, kMinMeanRunLength * run_count) && run_count <= kMaxPinnedRunCount &&
+         !splicing_.is_suspended() && part_buffer_.get_free_size() >= burst.selections.size() * kMaxPartSize &&
+         message_buffer_.get_free_size() >= burst.message.size();
+}
+
+const std::uint8_t* ZeroCopyArena::store_part(const Part& part) {
+  auto& [reference, copy] = parts_[&part];
+  if (!reference) {
+    reference = part.shared_from_this();
+    copy = part_buffer_.append_bytes(part.get_packets(0, part.get_packet_count()));
+  }
+  return copy;
+}
+
+int ZeroCopyArena::send_messages(std::span<mmsghdr> messages) {
+  if (is_splicing()) {
+    const int count = pipe_.send_messages(descriptor_, messages);
+    // A full send buffer refuses a copy too.
+    if (count > 0 || errno != EAGAIN) splicing_.add_results(std::max(count, 1), count == 0);
+    return count;
+  }
+  const int count = std::max(sendmmsg(descriptor_, messages.data(), messages.size(), MSG_ZEROCOPY), 0);
+  // EMSGSIZE: the message has too many fragments. ENOBUFS, which passes: too many messages are outstanding.
+  if (count == 0 && errno == EMSGSIZE && mode_ == ZeroCopyMode::kAuto) pinning_.add_results(1, true);
+  unread_count_ += count;
+  return count;
+}
+
+void ZeroCopyArena::reclaim_memory() {
+  // The event loop reads them once per iteration, which suffices unless a backlog is being sent.
+  if (unread_count_ >= kCompletionBatchSize) read_completions();
+  pinning_.resume_if_due();
+  splicing_.resume_if_due();
+  if (message_buffer_.is_nearly_full()) message_buffer_.replace_pages();
+  if (!part_buffer_.is_nearly_full()) return;
+  part_buffer_.replace_pages();
+  parts_.clear();
+}
+
+void ZeroCopyArena::read_completions() {
+  unread_count_ = 0;
+  // With SO_TIMESTAMP, the time precedes the completion.
+  using Control = ByteArray<CMSG_SPACE(sizeof(timeval)) + CMSG_SPACE(sizeof(sock_extended_err))>;
+  alignas(cmsghdr) std::array<Control, kCompletionBatchSize> controls;
+  std::array<mmsghdr, kCompletionBatchSize> messages;
+  for (int count = kCompletionBatchSize; count == kCompletionBatchSize;) {
+    for (int index = 0; index < count; ++index)
+      messages[index].msg_hdr = {.msg_control = &controls[index], .msg_controllen = sizeof(Control)};
+    count = recvmmsg(descriptor_, messages.data(), count, MSG_ERRQUEUE, nullptr);
+    for (int index = 0; index < count && mode_ == ZeroCopyMode::kAuto; ++index) {
+      if (const auto error = find_completion(messages[index].msg_hdr))
+        pinning_.add_results(error->ee_data - error->ee_info + 1, error->ee_code == SO_EE_CODE_ZEROCOPY_COPIED);
+    }
+  }
+}
+
+void ZeroCopyArena::Method::add_results(std::int64_t count, bool was_copied) {
+  // The credit keeps a burst of replication to a seeder on the same machine from suspending it.
+  copied_excess_count_ = std::max(copied_excess_count_ + (was_copied ? count : -count), -kMaxCreditCount);
+  if (copied_excess_count_ < kMaxCopiedExcessCount) return;
+  copied_excess_count_ = 0;
+  resume_time_ = read_clock() + kSuspensionDuration;
+}
+
+void ZeroCopyArena::Method::resume_if_due() {
+  if (resume_time_ && *resume_time_ <= read_clock()) resume_time_.reset();
+}
+
+}  // namespace braidcast

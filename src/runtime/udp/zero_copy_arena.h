@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/node.h"
+#include "runtime/udp/append_buffer.h"
+#include "runtime/udp/splice_pipe.h"
+
+namespace braidcast {
+
+// kOn is MSG_ZEROCOPY. kAuto starts with it, and splices for a while after the kernel has reported that it had to copy,
+// as for loopback or a veth.
+enum class ZeroCopyMode : std::uint8_t { kOff, kAuto, kOn };
+
+// The memory from which one socket sends by reference. A part is copied into it once, instead of once per viewer.
+class ZeroCopyArena {
+ public:
+  // `descriptor` has SO_ZEROCOPY, and must stay open.
+  ZeroCopyArena(int descriptor, ZeroCopyMode mode) : descriptor_(descriptor), mode_(mode) {}
+
+  // Whether `burst` should and can be sent from the arena. If so, the next two return its contents there.
+  [[nodiscard]] bool can_store_burst(const Burst& burst) const;
+  const std::uint8_t* store_part(const Part& part);
+  const std::uint8_t* store_bytes(ByteView bytes) { return message_buffer_.append_bytes(bytes); }
+
+  // Sends the first of `messages`, whose bytes are in the arena, and returns how many.
+  int send_messages(std::span<mmsghdr> messages);
+  [[nodiscard]] bool is_splicing() const { return pinning_.is_suspended(); }
+
+  // Empties the arena if it is full. Requires that no stored burst is unsent.
+  void reclaim_memory();
+  void read_completions();
+
+ private:
+  // Suspends a way of sending for a while once most of its messages are copied anyway.
+  class Method {
+   public:
+    void add_results(std::int64_t count, bool was_copied);
+    void resume_if_due();
+    [[nodiscard]] bool is_suspended() const { return resume_time_.has_value(); }
+
+   private:
+    std::int64_t copied_excess_count_ = 0;  // Of recent copied messages over the others.
+    std::optional<TimePoint> resume_time_;
+  };
+
+  int descriptor_;
+  ZeroCopyMode mode_;
+  Method pinning_;  // MSG_ZEROCOPY.
+  Method splicing_;
+  SplicePipe pipe_;
+  // Within a huge page, adjacent packets are one fragment of a socket buffer, also those of consecutive parts.
+  AppendBuffer part_buffer_{2 * kHugePageSize};
+  AppendBuffer message_buffer_{kHugePageSize};
+  int unread_count_ = 0;  // Messages since the completions were last read.
+  // The reference keeps another part from taking the address.
+  absl::flat_hash_map<const Part*, std::pair<PartPointer, const std::uint8_t*>> parts_;
+};
+
+}  // namespace braidcast
