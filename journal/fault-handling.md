@@ -6,7 +6,7 @@ All figures are simulated unless they name the audit, which runs real processes 
 
 Each single fault passed its test, but 900 random schedules of 2 to 7 faults broke `deadline` 15 times, `recovery` 21
 times and `replication` 4 times. The schedules use pools of 3 to 16 seeders and 4 viewers, and one fault hits up to half
-of the pool plus one. The regression tests are in `tests/sim/combined_fault_test.cpp`.
+of the pool plus one. The regression tests are in `tests/sim/recovery/combined_fault_test.cpp`.
 
 ## Causes
 

@@ -78,7 +78,7 @@ single holder of 80 to 150 Mbit/s. fault-handling.md has the first attempts on t
 The 2 s limit was documented with three conditions that were limits of the design: every restarted seeder fetched the
 same bytes, it found a holder only through a publisher, and it dropped a holder that corrupted packets.
 
-To separate those from physics, `tests/sim/restoration_bound.cpp` computes a **load** for each deficit of a run: the bytes
+To separate those from physics, `tests/sim/support/restoration_bound.cpp` computes a **load** for each deficit of a run: the bytes
 that must cross the narrowest cut, over what the links carry in 2 s. The schedules are those of
 `random_restoration_test.cpp`, which are far harder than the earlier ones. A failure is **feasible** if its load is at most
 1 with 75% of the rates, after 150 ms and six round trips. That margin was set from the measured failures.

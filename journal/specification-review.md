@@ -55,7 +55,7 @@ streams from ffmpeg exercise the first two.
 
 ## Reading the fetcher for a lying seeder
 
-Three lies were suspected from reading, and each now has a case in `tests/sim/lying_seeder_test.cpp`, at a 2 s live delay.
+Three lies were suspected from reading, and each now has a case in `tests/sim/integrity/lying_seeder_test.cpp`, at a 2 s live delay.
 
 | lie | suspected effect | without the fix |
 | --- | --- | --- |

@@ -1,0 +1,1007 @@
+// Takeovers, restarts and ends of a stream, for every kind of input and start time.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
+#include "common/random.h"
+#include "sim/support/simulation_fixture.h"
+#include "sim/support/succession_network.h"
+
+namespace braidcast {
+namespace {
+
+using enum InputKind;
+using testing::HasSubstr;
+
+// The position in the source at which the stream begins.
+Duration get_stream_origin(const SuccessionResult& result) {
+  const Commit& commit = result.commits.at(0);
+  return 1ms * (commit.end_timestamp / 90) - kFirstTimestamp - commit.get_end_position();
+}
+
+// The position from which the viewer accounts for the source. It need not report what precedes the first keyframe.
+Duration get_start_position(const SuccessionResult& result) {
+  const auto commit =
+      std::ranges::find_if(result.commits, [](const Commit& each) { return each.flags.starts_with_keyframe; });
+  const auto& [frame, skipped_duration, time] = result.played_frames.at(0);
+  const Duration origin = get_stream_origin(result);
+  return std::clamp(kFrameDuration * frame.index - skipped_duration, origin,
+                    origin + commit->descriptor.position - result.commits[0].descriptor.position);
+}
+
+// For one encoder: each frame is played at most once, and the reports before it match the missing frames.
+void expect_exact_reports(const SuccessionResult& result) {
+  std::int64_t next_index = get_start_position(result) / kFrameDuration;
+  for (const auto& [frame, skipped_duration, time] : result.played_frames) {
+    const Duration missing_duration = kFrameDuration * (frame.index - std::exchange(next_index, frame.index + 1));
+    ASSERT_GE(missing_duration, 0s) << "frame " << frame.index << '\n' << result.log;
+    ASSERT_EQ(skipped_duration, missing_duration) << "frame " << frame.index << '\n' << result.log;
+  }
+}
+
+void expect_whole_source(const SuccessionResult& result, Duration duration = 12s) {
+  expect_exact_reports(result);
+  EXPECT_EQ(std::ssize(result.played_frames), duration / kFrameDuration) << result.log;
+  EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+}
+
+void expect_clean_end(const SuccessionResult& result, std::size_t exit_count) {
+  EXPECT_TRUE(result.has_viewer_finished) << result.log;
+  EXPECT_EQ(result.exits.size(), exit_count) << result.log;
+  for (const auto& [index, exit] : result.exits) EXPECT_EQ(exit.error, "") << result.log;
+}
+
+TEST(SuccessionTest, LateStandbyOnTheSameFileRepeatsNothing) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 50s},
+                            {.kind = kFile, .start_time = 42s, .input_duration = 50s, .is_standby = true}},
+                           56s});
+  expect_whole_source(result, 50s);
+  expect_clean_end(result, 2);
+}
+
+TEST(SuccessionTest, RestartContinuesTheSameFileAndPlaysAnotherFromItsStart) {
+  SuccessionPlan plan{{{.kind = kFile, .start_time = 0s, .kill_time = 6500ms}, {.kind = kFile, .start_time = 7s}}, 25s};
+  expect_whole_source(simulate_succession(plan));
+  plan.publishers[1].encoder = 1;
+  for (const Duration duration : {3s, 12s}) {
+    plan.publishers[1].input_duration = duration;
+    EXPECT_EQ(sum_played_duration(simulate_succession(plan), 1), duration);
+  }
+}
+
+// The timeline begins with 3 s of another encoder. `file` follows, and its publisher is replaced after 15 s.
+void expect_file_is_played_once(PublisherPlan file) {
+  file.kind = kFile;
+  file.input_duration = 21s;
+  for (const Duration start_time : {16s, 20s}) {
+    SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 45s};
+    plan.publishers[1].start_time = 4s;
+    plan.publishers[1].kill_time = 19800ms;
+    plan.publishers[2].start_time = start_time;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 0), file.input_duration) << result.log;
+    expect_clean_end(result, 1);
+    EXPECT_LT(result.exits.at(2).time, 29s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, FileWithATimestampDiscontinuityContinuesAfterAnEarlierStream) {
+  for (const Duration position : {3s, 10s, 14s, 15s, 18s})
+    expect_file_is_played_once({.timestamp_reset_position = position});
+}
+
+TEST(SuccessionTest, SearchOfALongUnrelatedFileIsUnpaced) {
+  const PublisherPlan file{
+      .kind = kFile, .start_time = 4s, .input_duration = 200s, .encoder = 1, .is_read_in_batches = true};
+  const SuccessionResult result = simulate_succession({{{.kill_time = 3500ms}, file}, 14s});
+  EXPECT_GE(sum_played_duration(result, 1), 2s) << result.log;
+}
+
+TEST(SuccessionTest, ReadAheadOfASearchIsNotPublishedInABurst) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 30s, .timestamp_reset_position = 14s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 45s};
+  plan.publishers[1].start_time = 4s;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 19800ms;
+  plan.publishers[2].is_read_in_batches = true;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(result, 0), file.input_duration) << result.log;
+  for (std::size_t index = 1; index + 1 < result.commits.size(); ++index) {
+    EXPECT_GE(result.commits[index].descriptor.ingest_time - result.commits[index - 1].descriptor.ingest_time, 500ms)
+        << "commit " << index;
+  }
+}
+
+TEST(SuccessionTest, LoopedFileContinuesInTheSameIterationAfterAnEarlierStream) {
+  expect_file_is_played_once({.loop_duration = 7s});
+}
+
+// A file with five iterations of 5 s begins at a position of 4.4 s plus `delay`, and its publisher is restarted.
+SuccessionResult simulate_looped_file_restart(Duration delay) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 25s, .loop_duration = 5s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file}, 42s};
+  plan.publishers[1].start_time = 4s + delay;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 13800ms + delay;
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, LoopedFileOmitsNoIterationAfterAnEarlierStream) {
+  for (const Duration delay : {0s, 1s, 3s})
+    EXPECT_EQ(sum_played_duration(simulate_looped_file_restart(delay), 0), 25s) << "delay " << delay / 1ms << " ms";
+}
+
+TEST(SuccessionTest, EarlierStreamOfExactlyOneIterationCostsNoIteration) {
+  EXPECT_EQ(sum_played_duration(simulate_looped_file_restart(600ms), 0), 25s);
+}
+
+TEST(SuccessionTest, SecondSuccessorContinuesALoopedFileAfterAnEarlierStream) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 21s, .loop_duration = 7s};
+  SuccessionPlan plan{{{.kill_time = 3500ms, .encoder = 1}, file, file, file}, 45s};
+  plan.publishers[1].start_time = 4s;
+  plan.publishers[1].kill_time = plan.publishers[2].start_time = 14s;
+  plan.publishers[2].kill_time = plan.publishers[3].start_time = 18s;
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
+  // The second publisher has a live copy, which it joins in the second iteration.
+  plan.publishers[1].kill_time = 16s;
+  plan.publishers[2] = {.start_time = 12s, .lag = 4400ms, .kill_time = 20s, .input_duration = 21s, .loop_duration = 7s};
+  plan.publishers[3].start_time = 20s;
+  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
+}
+
+// A live feed of three iterations of 7 s is joined at 7 s minus `lag`, and a publisher on the file follows.
+SuccessionResult simulate_looped_file_after_live_feed(Duration lag) {
+  return simulate_succession(
+      {{{.start_time = 7s, .lag = lag, .kill_time = 11'500ms, .input_duration = 21s, .loop_duration = 7s},
+        {.kind = kFile, .start_time = 11'600ms, .input_duration = 21s, .loop_duration = 7s}},
+       36s});
+}
+
+// A successor that omitted an iteration in the first history would lose it in the second.
+TEST(SuccessionTest, LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits) {
+  const SuccessionResult second_iteration = simulate_looped_file_after_live_feed(0s);
+  const SuccessionResult first_iteration = simulate_looped_file_after_live_feed(7s);
+  EXPECT_EQ(second_iteration.commits, first_iteration.commits);
+  EXPECT_EQ(sum_played_duration(first_iteration, 0), 21s);
+}
+
+// Expected failure: the previous test shows that no publisher can tell which iteration the live feed has joined.
+TEST(SuccessionTest, KnownIssueLoopedFileRepeatsAnIterationAfterALiveFeedThatJoinedLate) {
+  const Duration played_duration = sum_played_duration(simulate_looped_file_after_live_feed(0s), 0);
+  ASSERT_GE(played_duration, 14s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 14s), "played_duration");
+}
+
+TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
+  for (const Duration kill_time : {8s, 9s, 12s}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kFile, .start_time = 0s, .kill_time = 5800ms},
+                              {.kind = kFile, .start_time = 6s, .kill_time = kill_time, .encoder = 1},
+                              {.kind = kFile, .start_time = kill_time}},
+                             32s});
+    EXPECT_GT(sum_played_duration(result, 1), 0s);
+    EXPECT_EQ(sum_played_duration(result, 0), 5s + 12s) << result.log;
+    expect_clean_end(result, 1);
+  }
+}
+
+TEST(SuccessionTest, FileIsPublishedAgainAfterItsStreamHasEnded) {
+  for (const bool is_standby : {false, true}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 3s},
+                              {.kind = kFile, .start_time = 4s, .input_duration = 3s, .is_standby = is_standby}},
+                             12s});
+    EXPECT_EQ(result.commits.size(), 6);
+    expect_clean_end(result, 2);
+  }
+}
+
+TEST(SuccessionTest, FileOfAStandbyWaitsThroughAnOutageOfThePool) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kFile, .start_time = 0s, .kill_time = 32s, .input_duration = 40s},
+                      {.kind = kFile, .start_time = 200ms, .input_duration = 40s, .is_standby = true}},
+       .duration = 40s,
+       .outage_start_time = 6s,
+       .outage_end_time = 26s});
+  expect_exact_reports(result);
+  EXPECT_THAT(result.log, testing::ContainsRegex("publisher 1: .* at the next byte"));
+}
+
+TEST(SuccessionTest, NewPublisherOnALaterFeedRepeatsNothing) {
+  for (const Duration lag : {1200ms, 3000ms, 9000ms}) {
+    expect_whole_source(
+        simulate_succession({{{.kill_time = 10400ms}, {.start_time = 10600ms, .lag = lag}}, 17s + lag}));
+  }
+}
+
+TEST(SuccessionTest, LaterCopyDoesNotDisplaceAStandbyThatHasTheNextByte) {
+  for (const Duration start_time : {0ms, 10ms, 20ms, 30ms, 40ms}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kill_time = 8100ms}, {.is_standby = true}, {.start_time = start_time, .lag = 4600ms, .is_standby = true}},
+         11s});
+    EXPECT_EQ(sum_published_duration(result), 10s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, InputThatSharesNoCutYetContinuesAtTheNextByte) {
+  for (const PublisherPlan& second :
+       {PublisherPlan{.start_time = 3300ms}, PublisherPlan{.start_time = 6500ms, .lag = 3s}})
+    expect_whole_source(simulate_succession({.publishers = {{.kill_time = 6300ms}, second}, .keyframe_interval = 10s}));
+}
+
+// All servers are killed at 6.5 s. The seeders return 0.5 s later, and a publisher at `start_time`.
+SuccessionResult simulate_total_restart(InputKind kind, Duration start_time) {
+  return simulate_succession({.publishers = {{.kind = kind, .start_time = -400ms, .kill_time = 6500ms},
+                                             {.kind = kind, .start_time = start_time, .lag = 6s}},
+                              .duration = 30s,
+                              .outage_start_time = 6500ms,
+                              .outage_end_time = 7s});
+}
+
+TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
+  for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
+}
+
+// Expected failure: a viewer without a recording that restarts with the servers has no commit to pass to them.
+TEST(SuccessionTest, KnownIssueRestartOfAllServersAndViewersRepeatsAFile) {
+  const Duration published_duration = sum_published_duration(
+      simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                          {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
+                           .duration = 30s,
+                           .outage_start_time = 6500ms,
+                           .outage_end_time = 9s,
+                           .viewer_start_time = 9s}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s), "published_duration");
+}
+
+TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) {
+  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
+                      .duration = 30s,
+                      .outage_start_time = 6500ms,
+                      .outage_end_time = 9s,
+                      .viewer_start_time = 9s};
+  const SuccessionResult new_audience = simulate_succession(plan);
+  EXPECT_EQ(sum_played_duration(new_audience, 0), 12s);
+  plan.recorded_commit = new_audience.commits.at(2);
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(kFrameDuration * result.played_frames.at(0).frame.index, 3s) << result.log;
+  EXPECT_EQ(sum_played_duration(result, 0), 9s);
+  EXPECT_EQ(result.skipped_duration, 3s) << result.log;  // `watch` omits the recorded media from its events.
+}
+
+// The recorder has the first 3 s of a file's stream, and restarts with the seeders after its end.
+SuccessionResult simulate_stale_recorder(Duration start_time, bool has_saved_epoch) {
+  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms},
+                                     {.kind = kFile, .start_time = start_time, .has_saved_epoch = has_saved_epoch}},
+                      .duration = 50s,
+                      .outage_start_time = 20s,
+                      .outage_end_time = 21s,
+                      .viewer_start_time = 21s};
+  plan.recorded_commit = simulate_succession(plan).commits.at(2);
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, RecorderThatMissedTheEndDoesNotShortenTheNextStream) {
+  for (const Duration start_time : {21s, 25s}) {
+    const SuccessionResult result = simulate_stale_recorder(start_time, /*has_saved_epoch=*/true);
+    EXPECT_EQ(sum_published_duration(result), 24s) << result.log;
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+  }
+}
+
+// Expected failure: no running process knows of the end, so this looks like a restart within the stream.
+TEST(SuccessionTest, KnownIssueRecorderShortensTheNextStreamOfAPublisherWithoutState) {
+  const Duration played_duration = sum_played_duration(simulate_stale_recorder(25s, /*has_saved_epoch=*/false), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 12s), "played_duration");
+}
+
+TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
+  for (const Duration duration : {5s, 6s, 24s}) {
+    const SuccessionResult result = simulate_succession(
+        {.publishers =
+             {{.kill_time = 6500ms},
+              {.kind = kPipe, .start_time = 9500ms, .lag = 10500ms, .input_duration = duration, .encoder = 1}},
+         .duration = 40s,
+         .outage_start_time = 6500ms,
+         .outage_end_time = 7s});
+    EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
+    expect_clean_end(result, 1);
+    EXPECT_LT(result.exits.at(1).time, 36s) << "the wait must not remain as delay";
+  }
+}
+
+// After a restart of all servers, two publishers get a new feed. The active one is killed before it has caught up.
+TEST(SuccessionTest, StandbyContinuesTheBacklogOfItsPredecessor) {
+  for (const Duration duration : {10s, 24s}) {
+    const PublisherPlan feed{
+        .kind = kPipe, .start_time = 10500ms, .lag = 11500ms, .input_duration = duration, .encoder = 1};
+    SuccessionPlan plan{.publishers = {{.kill_time = 8500ms}, feed, feed},
+                        .duration = 45s,
+                        .outage_start_time = 8500ms,
+                        .outage_end_time = 9s};
+    plan.publishers[1].kill_time = 23500ms;
+    plan.publishers[2].is_standby = true;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 1), duration) << result.log;
+    expect_clean_end(result, 1);
+  }
+}
+
+TEST(SuccessionTest, InputThatIsPastItsDeadlineCausesNoTakeover) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.input_duration = 12600ms}, {.input_duration = 12600ms, .is_standby = true}},
+                           .duration = 30s,
+                           .outage_start_time = 11500ms,
+                           .outage_end_time = 17500ms,
+                           .is_outage_pause = true});
+  EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+}
+
+TEST(SuccessionTest, StandbyPublishesTheRestOfAnEarlierFeedLongAfterItsEnd) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    for (const Duration lag : {4s, 5s, 6s}) {
+      SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
+      const PublisherPlan standby{.kind = kind, .start_time = lag + 500ms, .is_standby = true};
+      const SuccessionResult result = simulate_succession({{{.lag = lag, .kill_time = lag + 10'500ms}, standby}, 32s});
+      expect_whole_source(result);
+      if (kind == kPipe) expect_clean_end(result, 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyWithAnEarlierFeedAndNoCommonSegmentDiscardsNothing) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    const SuccessionResult result =
+        simulate_succession({{{.lag = 7s, .kill_time = 14'500ms},
+                              {.kind = kind, .start_time = 8s, .input_duration = 20s, .is_standby = true}},
+                             36s});
+    expect_exact_reports(result);
+    EXPECT_EQ(sum_played_duration(result, 0), 19s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, StandbyWhosePipeEndsAheadOfTheStreamStaysUntilItsEnd) {
+  for (const Duration kill_time : {23'500ms, 25'500ms}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kPipe, .lag = 11s, .kill_time = kill_time, .input_duration = 16s},
+                              {.kind = kPipe, .start_time = 12s, .input_duration = 16s, .is_standby = true}},
+                             36s});
+    expect_whole_source(result, 16s);
+    expect_clean_end(result, 1);
+  }
+}
+
+TEST(SuccessionTest, StandbyWithAnEarlierFeedLeavesTheLastSegmentToTheActivePublisher) {
+  for (const InputKind kind : {kNetwork, kPipe}) {
+    for (const Duration lag : {2000ms, 2200ms, 2400ms, 2600ms, 5000ms}) {
+      SCOPED_TRACE(fmt::format("kind={} lag={}", static_cast<int>(kind), lag / 1ms));
+      const PublisherPlan standby{.kind = kind, .start_time = 6s, .input_duration = 12200ms, .is_standby = true};
+      expect_whole_source(simulate_succession({{{.lag = lag, .input_duration = 12200ms}, standby}, 25s}), 12200ms);
+    }
+  }
+}
+
+TEST(SuccessionTest, ImmediateRestartOfAllServersContinuesAFile) {
+  for (const Duration restart_time : {6600ms, 7000ms, 8000ms, 12'000ms, 20'300ms, 41'100ms}) {
+    SCOPED_TRACE(fmt::format("restart_time={}", restart_time / 1ms));
+    const SuccessionResult result =
+        simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                                            {.kind = kFile, .start_time = restart_time, .has_saved_epoch = true}},
+                             .duration = restart_time + 18s,
+                             .outage_start_time = 6500ms,
+                             .outage_end_time = restart_time});
+    expect_exact_reports(result);
+    expect_clean_end(result, 1);
+  }
+}
+
+TEST(SuccessionTest, StandbyLetsAPrimaryStartThatWaitsForViewers) {
+  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
+    for (const auto& [start_time, has_saved_epoch] : {std::pair(-1500ms, true), {0ms, false}, {0ms, true}}) {
+      SCOPED_TRACE(fmt::format("kind={} start_time={} has_saved_epoch={}", static_cast<int>(kind), start_time / 1ms,
+                               has_saved_epoch));
+      const SuccessionResult result =
+          simulate_succession({.publishers = {{.kill_time = -3s},
+                                              {.kind = kFile, .start_time = 0s, .has_saved_epoch = true},
+                                              {.kind = kind,
+                                               .start_time = start_time,
+                                               .encoder = 1,
+                                               .is_standby = true,
+                                               .has_saved_epoch = has_saved_epoch}},
+                               .outage_start_time = -3s,
+                               .outage_end_time = -2s});
+      expect_whole_source(result);
+      EXPECT_EQ(sum_played_duration(result, 0), 12s);
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyLetsThePrimaryStartTheNextStreamOfAPool) {
+  for (const Duration kill_time : {kNoTime, Duration{-1500ms}}) {
+    const SuccessionResult result = simulate_succession(
+        {{{.kind = kFile, .kill_time = kill_time, .input_duration = 4s, .encoder = 2},
+          {.kind = kFile, .start_time = 3s},
+          {.kind = kFile, .start_time = 2s, .input_duration = 8s, .encoder = 1, .is_standby = true}}});
+    EXPECT_THAT(result.log, HasSubstr("publisher 1: publishing"));
+    EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+  }
+}
+
+// `plan` has the earlier publisher. A standby on encoder 1 starts at `start_time`, and a primary on a file 1 s later.
+void expect_primary_starts_next_stream(SuccessionPlan plan, Duration start_time) {
+  plan.duration = start_time + 19s;
+  plan.viewer_outlives_stream = true;
+  plan.publishers.push_back({.kind = kFile, .start_time = start_time + 1s});
+  plan.publishers.push_back({.start_time = start_time, .lag = start_time, .encoder = 1, .is_standby = true});
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    SCOPED_TRACE(fmt::format("kind={} start_time={}", static_cast<int>(kind), start_time / 1ms));
+    plan.publishers.back().kind = kind;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+    EXPECT_EQ(sum_played_duration(result, 1), 0s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartAfterAStreamWithoutAnEndMarker) {
+  for (const Duration start_time : {6s, 13s, 19s})
+    expect_primary_starts_next_stream({{{.shutdown_time = 4s, .encoder = 2}}}, start_time);
+}
+
+TEST(SuccessionTest, LiveStandbyLetsThePrimaryStartIfNoSeederCanDateACommit) {
+  expect_primary_starts_next_stream({{{.shutdown_time = 4s, .input_duration = 0s}}}, 19s);
+  expect_primary_starts_next_stream(
+      {.publishers = {{.shutdown_time = 4s, .encoder = 2}}, .outage_start_time = 10s, .outage_end_time = 11s}, 19s);
+}
+
+// The seeders still report the earlier publisher as active.
+TEST(SuccessionTest, StandbyLetsThePrimaryStartRightAfterTheExitOfAnotherPublisher) {
+  for (const PublisherPlan& earlier : {PublisherPlan{.kind = kPipe, .input_duration = 4s, .encoder = 2},
+                                       PublisherPlan{.shutdown_time = 3500ms, .encoder = 2}}) {
+    const Duration exit_time = simulate_succession({{earlier}, 6s}).exits.at(0).time;
+    for (const Duration delay : {0ms, 100ms, 200ms}) expect_primary_starts_next_stream({{earlier}}, exit_time + delay);
+  }
+}
+
+TEST(SuccessionTest, PublisherThatStartsJustBeforeTheEndPublishesOnlyAnotherFile) {
+  for (const Duration start_time : {5400ms, 5600ms, 5900ms}) {
+    for (const std::uint32_t encoder : {0, 1}) {
+      SCOPED_TRACE(fmt::format("start_time={} encoder={}", start_time / 1ms, encoder));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kFile, .start_time = 0s, .input_duration = 6s},
+                                {.kind = kFile, .start_time = start_time, .input_duration = 6s, .encoder = encoder}}});
+      EXPECT_EQ(result.commits.size(), 6 + 6 * encoder) << result.log;
+      expect_clean_end(result, 2);
+    }
+  }
+}
+
+TEST(SuccessionTest, PipeThatStartsJustBeforeTheEndRepeatsNothing) {
+  for (const Duration start_time : {5020ms, 5400ms}) {
+    for (const Duration duration : {6s, 9s}) {
+      SCOPED_TRACE(fmt::format("start_time={} duration={}", start_time / 1ms, duration / 1ms));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kPipe, .input_duration = 6s},
+                                {.kind = kPipe, .start_time = start_time, .input_duration = duration}}});
+      EXPECT_EQ(sum_published_duration(result), duration) << result.log;
+      expect_clean_end(result, 2);
+    }
+  }
+}
+
+TEST(SuccessionTest, NextStreamIsNoErrorOfAStandbyThatHasSeenTheEnd) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kFile, .start_time = -400ms, .input_duration = 8s},
+                            {.kind = kFile,
+                             .start_time = 20ms,
+                             .disconnect_time = 4770ms,
+                             .reconnect_time = 12'220ms,
+                             .input_duration = 8s,
+                             .is_standby = true},
+                            {.kind = kFile, .start_time = 11'670ms, .input_duration = 4s, .encoder = 1}}});
+  expect_clean_end(result, 3);
+}
+
+// At its return, the seeders no longer have the segments that it has read.
+TEST(SuccessionTest, PublisherThatMissesAllCommitsOfItsFileRepeatsNothing) {
+  for (const std::size_t index : {0, 1}) {
+    SuccessionPlan plan{{{.kind = kFile, .start_time = -400ms, .input_duration = 40s},
+                         {.kind = kFile, .start_time = -400ms, .input_duration = 40s, .is_standby = true}},
+                        52s};
+    plan.publishers[index].disconnect_time = 600ms;
+    plan.publishers[index].reconnect_time = 45s;
+    const SuccessionResult result = simulate_succession(plan);
+    EXPECT_EQ(sum_published_duration(result), 40s) << result.log;
+    expect_clean_end(result, 2);
+  }
+}
+
+// Two publishers have one file, and one is cut off until the second stream runs, has ended, or the third has.
+TEST(SuccessionTest, PublisherThatMissesTheEndOfItsFileRepeatsNothing) {
+  for (const Duration reconnect_time : {17s, 21s, 30s}) {
+    for (const std::size_t index : {0, 1}) {
+      SCOPED_TRACE(fmt::format("reconnect_time={} index={}", reconnect_time / 1ms, index));
+      SuccessionPlan plan{{{.kind = kFile, .start_time = -400ms},
+                           {.kind = kFile, .start_time = 0s, .is_standby = true},
+                           {.kind = kFile, .start_time = 14s, .input_duration = 4s, .encoder = 1},
+                           {.kind = kFile, .start_time = 24s, .input_duration = 2s, .encoder = 2}},
+                          42s};
+      plan.publishers[index].disconnect_time = 3500ms;
+      plan.publishers[index].reconnect_time = reconnect_time;
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(sum_published_duration(result), 12s + 4s + 2s) << result.log;
+      expect_clean_end(result, 4);
+    }
+  }
+}
+
+TEST(SuccessionTest, RestartedStandbyContinuesItsFileWithoutWaitingForAPrimary) {
+  const SuccessionResult result = simulate_succession({{{.kind = kFile, .start_time = -400ms, .kill_time = 6800ms},
+                                                        {.kind = kFile, .start_time = 7500ms, .is_standby = true}}});
+  expect_whole_source(result);
+  expect_clean_end(result, 1);
+}
+
+// The longest time from ingest to playback of a frame at or after `position`, for a feed without lag.
+Duration compute_max_playback_delay(const SuccessionResult& result, Duration position = 0s) {
+  Duration max_delay{};
+  for (const auto& [frame, skipped_duration, time] : result.played_frames) {
+    const Duration ingest_time = kFrameDuration * frame.index;
+    if (ingest_time >= position) max_delay = std::max(max_delay, time - ingest_time);
+  }
+  return max_delay;
+}
+
+TEST(SuccessionTest, WaitForAnAbsentPrimaryCostsNoSegmentAtAShortLiveDelay) {
+  for (const InputKind kind : {kFile, kPipe, kNetwork}) {
+    SCOPED_TRACE(fmt::format("kind={}", static_cast<int>(kind)));
+    const SuccessionResult result = simulate_succession(
+        {.publishers = {{.kind = kind, .start_time = 0s, .is_standby = true}}, .viewer_live_delay = 2s});
+    expect_whole_source(result);
+    EXPECT_LE(compute_max_playback_delay(result), 3300ms);
+    if (kind != kFile) {
+      EXPECT_LE(compute_max_playback_delay(result, 4s), 2s);
+    }
+  }
+}
+
+TEST(SuccessionTest, WaitForAnAbsentPrimaryDoesNotDelayAFeedWhoseStartHasExpired) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.start_time = -1s, .is_standby = true}}, .outage_start_time = -4s, .outage_end_time = 6500ms});
+  EXPECT_GE(sum_played_duration(result, 0), 5s);
+  EXPECT_LE(compute_max_playback_delay(result), 4s);
+}
+
+TEST(SuccessionTest, StandbyPublishesAllInputThatWaitedForAFailedPrimary) {
+  for (const InputKind kind : {kPipe, kNetwork}) {
+    for (const Duration kill_time : {2000ms, 3000ms, 3500ms, 4000ms, 4400ms}) {
+      SCOPED_TRACE(fmt::format("kind={} kill_time={}", static_cast<int>(kind), kill_time / 1ms));
+      const PublisherPlan primary{.kind = kFile, .start_time = 1500ms, .kill_time = kill_time, .has_saved_epoch = true};
+      expect_whole_source(simulate_succession(
+          {.publishers = {{.kill_time = -3s}, primary, {.kind = kind, .start_time = 0s, .is_standby = true}},
+           .outage_start_time = -3s,
+           .outage_end_time = -2s}));
+    }
+  }
+}
+
+// The primary begins its epoch before it hears that the standby has ended its wait.
+TEST(SuccessionTest, SimultaneousFirstEpochsPlayEachFrameOnce) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (const Duration link_delay : {50ms, 140ms}) {
+      for (Duration start_time = 1200ms; start_time < 1900ms; start_time += 30ms) {
+        SCOPED_TRACE(fmt::format("kind={} link_delay={} start_time={}", static_cast<int>(kind), link_delay / 1ms,
+                                 start_time / 1ms));
+        const PublisherPlan primary{.kind = kind,
+                                    .start_time = start_time,
+                                    .lag = start_time + 300ms,
+                                    .input_duration = 6s,
+                                    .link_delay = link_delay};
+        const SuccessionResult result = simulate_succession(
+            {{primary, {.kind = kind, .start_time = 0s, .input_duration = 6s, .is_standby = true}}, 15s});
+        expect_whole_source(result, 6s);
+        expect_clean_end(result, 2);
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, PrimaryThatBeginsTogetherWithAFallbackPublishesAllOfItsInput) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (Duration start_time = 1410ms; start_time < 1550ms; start_time += 60ms) {
+      SCOPED_TRACE(fmt::format("kind={} start_time={}", static_cast<int>(kind), start_time / 1ms));
+      const PublisherPlan primary{
+          .kind = kind, .start_time = start_time, .lag = start_time + 300ms, .input_duration = 6s, .link_delay = 140ms};
+      const SuccessionResult result = simulate_succession(
+          {{primary, {.kind = kind, .start_time = 0s, .input_duration = 6s, .encoder = 1, .is_standby = true}}, 15s});
+      EXPECT_EQ(sum_played_duration(result, 0), 6s) << result.log;
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyWhoseInputHasEndedEarlierDoesNotEndTheStream) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    for (const std::uint32_t encoder : {0, 1}) {
+      const SuccessionResult result = simulate_succession(
+          {{{.kill_time = 6500ms},
+            {.kind = kind, .start_time = 0s, .input_duration = 5s, .encoder = encoder, .is_standby = true},
+            {.start_time = 7500ms}}});
+      EXPECT_FALSE(result.has_viewer_finished) << result.log;
+      EXPECT_EQ(result.exits.at(1).error, "");
+    }
+  }
+}
+
+TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
+  const SuccessionResult result = simulate_succession(
+      {{{.start_time = 0s, .lag = 500ms}, {.start_time = -1s, .lag = -1s, .encoder = 1, .is_standby = true}}});
+  expect_whole_source(result);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+}
+
+// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
+// seeders.
+TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
+  const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
+}
+
+TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
+  for (const Duration lag : {0s, 6s}) {
+    const SuccessionResult result =
+        simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s + lag, .lag = lag}}, 23s});
+    expect_exact_reports(result);
+    EXPECT_EQ(result.skipped_duration, 4s);
+  }
+}
+
+// Only the digests of bytes that `successor` lacks show whether `predecessor` has had the same encoder.
+void expect_same_observations(PublisherPlan predecessor, const PublisherPlan& successor, std::size_t commit_count) {
+  const auto collect_commits = [&](std::uint32_t first_encoder) {
+    predecessor.encoder = first_encoder;
+    const SuccessionResult result = simulate_succession({{predecessor, successor}, 14s});
+    EXPECT_EQ(result.played_frames.at(0).frame.encoder, first_encoder);
+    std::vector<Commit> commits;
+    for (Commit commit : result.commits) {
+      if (commit.descriptor.epoch != result.commits[0].descriptor.epoch) break;
+      EXPECT_LT(commit.get_end_position(), successor.start_time - successor.lag);
+      commit.digest = commit.previous_digest = 0;
+      commit.signature = {};
+      commits.push_back(commit);
+    }
+    return commits;
+  };
+  const std::vector<Commit> commits = collect_commits(0);
+  EXPECT_EQ(commits.size(), commit_count);
+  EXPECT_EQ(commits, collect_commits(1));
+}
+
+// The successor has encoder 1 in both histories. If its predecessor had a later copy of that, 4 s are missing. If it
+// had another encoder that started 3 s later, 1 s is.
+TEST(SuccessionTest, EarlierCopyAndEncoderWithCloseTimestampsGiveTheSameObservations) {
+  expect_same_observations({.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}, 3);
+}
+
+// A copy that lags by 5 s lacks 1 s. After another encoder, this one has started at 5 s, and 6 s are missing.
+TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameObservations) {
+  expect_same_observations({.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s, .encoder = 1}, 2);
+}
+
+// Expected failure: the previous test shows that the successor cannot tell this from an earlier copy.
+TEST(SuccessionTest, KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap) {
+  const SuccessionResult result =
+      simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
+}
+
+// Expected failure: the copy's clock was at 0 after the failure, like that of a restarted encoder.
+TEST(SuccessionTest, KnownIssueRestartOnACopyThatLagsByTheWholeStreamOverstatesTheGap) {
+  const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
+}
+
+TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {
+  for (const Duration time : {1400ms, 5400ms}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kill_time = time}, {.start_time = time, .lag = time + 1s, .encoder = 1}}, 23s});
+    EXPECT_EQ(sum_played_duration(result, 1), 12s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, ClipThatIsSentAgainBeyondTheLagOfACopyIsPublished) {
+  const SuccessionResult result = simulate_succession(
+      {{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 13s, .input_duration = 8s}}, 26s});
+  EXPECT_EQ(sum_played_duration(result, 0), 16s) << result.log;
+}
+
+TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kind, .start_time = -500ms, .kill_time = 9500ms, .loop_duration = 2s},
+                              {.kind = kind,
+                               .start_time = kind == kFile ? 7s : 0s,
+                               .lag = 300ms,
+                               .loop_duration = 2s,
+                               .is_standby = true}}});
+    EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
+    EXPECT_EQ(result.skipped_duration, 0s);
+  }
+}
+
+// A standby joins a looped pipe of 45 s at `start_time`, and takes over at 27.6 s.
+SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration start_time, Duration lag) {
+  const PublisherPlan pipe{.kind = kPipe, .input_duration = 45s, .loop_duration = loop_duration};
+  SuccessionPlan plan{{pipe, pipe}, 62s};
+  plan.publishers[0].kill_time = 27'600ms;
+  plan.publishers[1].start_time = start_time;
+  plan.publishers[1].lag = lag;
+  plan.publishers[1].is_standby = true;
+  return simulate_succession(plan);
+}
+
+TEST(SuccessionTest, StandbyThatJoinsALoopedFeedContinuesInTheSameIteration) {
+  for (const Duration loop_duration : {6s, 10s}) {
+    for (const Duration lag : {-2000ms, 0ms, 300ms, 2000ms}) {
+      const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
+      SCOPED_TRACE(fmt::format("loop_duration={} lag={}\n{}", loop_duration / 1ms, lag / 1ms, result.log));
+      EXPECT_EQ(sum_played_duration(result, 0), 45s);
+      EXPECT_EQ(result.skipped_duration, 0s);
+      expect_clean_end(result, 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, LaterCopyOfAWholeLoopedFeedKeepsItsIteration) {
+  const SuccessionResult result = simulate_late_standby_on_loop(2s, -1s, 2200ms);
+  EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+}
+
+// Expected failure: a copy that lags by one iteration has the same input as one without lag.
+TEST(SuccessionTest, KnownIssueStandbyThatJoinsALoopedFeedOneIterationLateRepeatsIt) {
+  const Duration played_duration = sum_played_duration(simulate_late_standby_on_loop(2s, 13'800ms, 2s), 0);
+  ASSERT_GE(played_duration, 45s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 45s), "played_duration");
+}
+
+// Expected failure: a successor that starts after the failure takes the next iteration for a later copy.
+TEST(SuccessionTest, KnownIssueRestartOnALoopedFeedOmitsAnIterationWithoutAReport) {
+  const SuccessionResult result =
+      simulate_succession({{{.kind = kPipe, .kill_time = 19'500ms, .input_duration = 45s, .loop_duration = 7s},
+                            {.kind = kPipe, .start_time = 22'300ms, .input_duration = 45s, .loop_duration = 7s}},
+                           62s});
+  const Duration accounted_duration = sum_played_duration(result, 0) + result.skipped_duration;
+  ASSERT_GE(accounted_duration, 33s) << result.log;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(accounted_duration, 44s), "accounted_duration");
+}
+
+TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {
+  for (const PublisherPlan& first : {PublisherPlan{.input_duration = 0s}, PublisherPlan{.kill_time = 500ms}}) {
+    expect_whole_source(simulate_succession({.publishers = {first, {.is_standby = true}}, .keyframe_interval = 4s}));
+  }
+}
+
+TEST(SuccessionTest, SeedersThatNameDifferentStandbysDoNotEndTheStream) {
+  const PublisherPlan standby{.encoder = 1, .is_standby = true};
+  const SuccessionResult result = simulate_succession({{{.kind = kPipe, .input_duration = 5480ms}, standby, standby}});
+  EXPECT_FALSE(result.has_viewer_finished);
+  EXPECT_EQ(sum_played_duration(result, 1), 6s) << result.log;
+}
+
+TEST(SuccessionTest, PipeThatEndsDuringAnOutageDoesNotEndTheStream) {
+  const SuccessionResult result =
+      simulate_succession({.publishers = {{.kind = kPipe, .input_duration = 5s}, {.encoder = 1, .is_standby = true}},
+                           .outage_start_time = 3500ms,
+                           .outage_end_time = 6s});
+  EXPECT_FALSE(result.has_viewer_finished);
+  EXPECT_GE(sum_played_duration(result, 1), 6s) << result.log;
+}
+
+TEST(SuccessionTest, StreamEndsWholeBesideAnyCopyThatStopsAtTheSameByte) {
+  for (const auto& [kind, standby_kind] : {std::pair{kPipe, kPipe}, {kPipe, kNetwork}, {kNetwork, kPipe}}) {
+    for (const Duration lag : {0ms, 300ms, 6000ms}) {
+      SCOPED_TRACE(fmt::format("kind={} standby_kind={} lag={}", static_cast<int>(kind), static_cast<int>(standby_kind),
+                               lag / 1ms));
+      const SuccessionResult result =
+          simulate_succession({{{.kind = kind}, {.kind = standby_kind, .lag = lag, .is_standby = true}}, 26s});
+      expect_whole_source(result);
+      expect_clean_end(result, kind == standby_kind ? 2 : 1);
+    }
+  }
+}
+
+TEST(SuccessionTest, LossOfAPipeIsAnErrorEvenIfNoCommitFollows) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe, .shutdown_time = 10s, .input_duration = 20s}}, .outage_start_time = 2s});
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks"));
+}
+
+SuccessionResult simulate_pool_pause(std::vector<PublisherPlan> publishers, Duration start_time, Duration end_time) {
+  return simulate_succession({.publishers = std::move(publishers),
+                              .duration = 28s,
+                              .outage_start_time = start_time,
+                              .outage_end_time = end_time,
+                              .is_outage_pause = true});
+}
+
+TEST(SuccessionTest, PauseOfAllSeedersIsAnErrorIfItCostsMedia) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    const PublisherPlan publisher{.kind = kind, .start_time = -400ms};
+    expect_clean_end(simulate_pool_pause({publisher}, 4s, 5500ms), 1);
+    // Before a segment's quorum, and between that and the arrival of its commit.
+    for (const Duration start_time : {4000ms, 4050ms}) {
+      for (const Duration end_time : {6800ms, 7500ms, 10'000ms}) {
+        SCOPED_TRACE(
+            fmt::format("kind={} start_time={} end_time={}", static_cast<int>(kind), start_time / 1ms, end_time / 1ms));
+        const SuccessionResult result = simulate_pool_pause({publisher}, start_time, end_time);
+        EXPECT_GT(result.skipped_duration, 0s);
+        EXPECT_THAT(result.exits.at(0).error, HasSubstr("bytes of the input"));
+      }
+    }
+  }
+}
+
+TEST(SuccessionTest, ShutdownAfterALateSegmentIsNoError) {
+  for (const InputKind kind : {kFile, kPipe}) {
+    SCOPED_TRACE(fmt::format("kind={}", static_cast<int>(kind)));
+    PublisherPlan publisher{.kind = kind, .start_time = -400ms};
+    ASSERT_THAT(simulate_pool_pause({publisher}, 4050ms, 6800ms).exits.at(0).error, HasSubstr("too late"));
+    publisher.shutdown_time = 9s;
+    EXPECT_EQ(simulate_pool_pause({publisher}, 4050ms, 6800ms).exits.at(0).error, "");
+  }
+}
+
+// An encoder that gets the same signal flushes its last frames, which may begin another segment.
+TEST(SuccessionTest, InputThatEndsDuringAShutdownIsPublishedWhole) {
+  const PublisherPlan publisher{.kind = kPipe, .shutdown_time = 4800ms, .input_duration = 5040ms};
+  const SuccessionResult result = simulate_succession({{publisher}});
+  expect_whole_source(result, 5040ms);
+  expect_clean_end(result, 1);
+  EXPECT_LT(result.exits.at(0).time, 5600ms);
+  for (const Duration lag : {0ms, 300ms}) {
+    const SuccessionResult continued = simulate_succession({{publisher, {.lag = lag, .is_standby = true}}});
+    expect_whole_source(continued);
+    EXPECT_FALSE(continued.has_viewer_finished);
+    EXPECT_EQ(continued.exits.at(0).error, "");
+  }
+}
+
+TEST(SuccessionTest, OnlyThePublisherOfALateSegmentReportsIt) {
+  const SuccessionResult result =
+      simulate_pool_pause({{.kind = kPipe}, {.kind = kPipe, .is_standby = true}}, 4050ms, 6800ms);
+  EXPECT_THAT(result.log, testing::Not(HasSubstr("taking over")));
+  EXPECT_GT(result.skipped_duration, 0s);
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("too late"));
+  EXPECT_EQ(result.exits.at(1).error, "");
+}
+
+TEST(SuccessionTest, StandbyThatContinuesAFileAfterItsDeadlineReportsAnError) {
+  const SuccessionResult result = simulate_pool_pause(
+      {{.kind = kFile, .start_time = -400ms, .kill_time = 6s}, {.kind = kFile, .start_time = 0s, .is_standby = true}},
+      4s, 10s);
+  EXPECT_GT(result.skipped_duration, 0s);
+  EXPECT_THAT(result.exits.at(1).error, HasSubstr("too late"));
+}
+
+TEST(SuccessionTest, LossBeforeAnEmptyEndMarkerIsAnErrorOfTheStandbyToo) {
+  const PublisherPlan standby{.kind = kPipe, .lag = 250ms, .input_duration = 12'360ms, .is_standby = true};
+  const SuccessionResult result =
+      simulate_pool_pause({{.kind = kPipe, .input_duration = 12'360ms}, standby}, 12'400ms, 18'400ms);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s);
+  for (const std::size_t index : {0, 1}) EXPECT_THAT(result.exits.at(index).error, HasSubstr("lacks 1692 bytes"));
+}
+
+TEST(SuccessionTest, PublisherThatReturnsAfterTheEndReportsOnlyARealLoss) {
+  // A standby that starts at 11 s lacks a segment. Beside a later copy, the end is an empty marker.
+  for (const Duration start_time : {-4s, 11s}) {
+    for (const bool has_later_copy : {false, true}) {
+      SCOPED_TRACE(fmt::format("start_time={} has_later_copy={}", start_time / 1ms, has_later_copy));
+      SuccessionPlan plan{{{.kind = kPipe, .disconnect_time = 10'500ms, .reconnect_time = 19s, .input_duration = 15s},
+                           {.kind = kPipe, .start_time = start_time, .input_duration = 15s, .is_standby = true}},
+                          26s};
+      if (has_later_copy)
+        plan.publishers.push_back({.start_time = 13s, .lag = 1s, .input_duration = 15s, .is_standby = true});
+      const SuccessionResult result = simulate_succession(plan);
+      EXPECT_EQ(result.commits.back().media_size == 0, has_later_copy);
+      EXPECT_EQ(result.skipped_duration, start_time > 0s ? 1s : 0s) << result.log;
+      EXPECT_EQ(result.exits.at(0).error.empty(), result.skipped_duration == 0s) << result.exits.at(0).error;
+    }
+  }
+}
+
+// The first stream ends at 12 s, and its last keyframe is at 8 s.
+SuccessionResult simulate_start_near_end(Duration viewer_start_time, Duration next_start_time) {
+  SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe},
+                      {.kind = kFile, .start_time = next_start_time, .input_duration = 6s, .encoder = 1}},
+       .duration = 38s,
+       .keyframe_interval = 4s,
+       .viewer_start_time = viewer_start_time,
+       .viewer_live_delay = 8s});
+  EXPECT_TRUE(result.has_viewer_finished);
+  EXPECT_EQ(result.skipped_duration, 0s);
+  return result;
+}
+
+TEST(SuccessionTest, ViewerThatStartsJustBeforeAnEndPlaysTheRestOfThatStream) {
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(11'800ms, 12'500ms), 0), 4s);
+}
+
+TEST(SuccessionTest, ViewerThatStartsJustAfterAnEndPlaysAllOfTheNextStream) {
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(12'300ms, 12'500ms), 1), 6s);
+  EXPECT_EQ(sum_played_duration(simulate_start_near_end(16'500ms, 21s), 1), 6s);
+}
+
+TEST(SuccessionTest, PublisherWithoutSeedersExits30SecondsAfterItsInput) {
+  const SuccessionResult result = simulate_succession(
+      {.publishers = {{.kind = kPipe, .input_duration = 4s}}, .duration = 35s, .outage_start_time = 2500ms});
+  EXPECT_THAT(result.exits.at(0).error, HasSubstr("the stream lacks 9400 bytes"));
+  EXPECT_NEAR(to_seconds(result.exits.at(0).time), 34, 0.1);
+}
+
+// Two or three publishers of one source. All but the last may fail, and the others start at any time.
+SuccessionPlan draw_plan(Random& random, std::string& description) {
+  constexpr Duration kSourceDuration = 24s;
+  SuccessionPlan plan{.duration = 48s, .keyframe_interval = 1s * (1 << random.draw_index(3))};
+  plan.publishers.resize(2 + random.draw_index(2));
+  for (PublisherPlan& publisher : plan.publishers) {
+    const bool is_first = &publisher == &plan.publishers.front();
+    publisher.kind = std::array{kFile, kPipe, kNetwork}.at(random.draw_index(3));
+    publisher.input_duration = kSourceDuration;
+    publisher.lag = random.draw_between(0s, random.draw_bernoulli(0.5) ? 300ms : 6000ms);
+    const Duration first_lag = plan.publishers.front().lag;
+    if (!is_first) publisher.start_time = first_lag + random.draw_between(-2s, 10s);
+    if (is_first && publisher.kind == kFile) publisher.start_time = first_lag;
+    publisher.is_standby = !is_first && random.draw_bernoulli(0.5);
+    const Duration failure_time = std::max(publisher.start_time, first_lag) + random.draw_between(2500ms, 9s);
+    if (&publisher != &plan.publishers.back() && random.draw_bernoulli(0.8))
+      (random.draw_bernoulli(0.6) ? publisher.kill_time : publisher.shutdown_time) = failure_time;
+    description += fmt::format("kind={} start_time={} lag={} kill_time={} shutdown_time={} is_standby={}\n",
+                               static_cast<int>(publisher.kind), publisher.start_time / 1ms, publisher.lag / 1ms,
+                               publisher.kill_time / 1ms, publisher.shutdown_time / 1ms, publisher.is_standby);
+  }
+  return plan;
+}
+
+TEST(SuccessionTest, RandomPublishersOfOneSourcePlayOrReportEachFrameOnce) {
+  for (int seed = 1; seed <= get_seed_count(30); ++seed) {
+    Random random(seed);
+    std::string description = fmt::format("seed={}\n", seed);
+    const SuccessionPlan plan = draw_plan(random, description);
+    const SuccessionResult result = simulate_succession(plan);
+    SCOPED_TRACE(description + result.log);
+    expect_exact_reports(result);
+    const Duration origin = get_stream_origin(result);
+    EXPECT_EQ(get_start_position(result) + sum_played_duration(result, 0) + result.skipped_duration,
+              plan.publishers[0].input_duration);
+
+    std::set<Duration> published_positions;
+    for (const Commit& commit : result.commits) {
+      for (Duration position = commit.descriptor.position; position < commit.get_end_position();
+           position += kFrameDuration)
+        published_positions.insert(origin + position);
+    }
+    bool has_input_ended = false;
+    for (std::size_t index = 0; index < plan.publishers.size(); ++index) {
+      const PublisherPlan& publisher = plan.publishers[index];
+      if (publisher.kind == kNetwork || std::min(publisher.kill_time, publisher.shutdown_time) != kNoTime) continue;
+      has_input_ended = true;
+      ASSERT_TRUE(result.exits.contains(index));
+      if (!result.exits.at(index).error.empty()) continue;
+      // Its input counts from the first keyframe that the stream has.
+      Duration position{};
+      while (publisher.kind == kPipe && position < publisher.start_time - publisher.lag)
+        position += plan.keyframe_interval;
+      if (publisher.kind == kFile) position = std::max<Duration>(publisher.start_time, 0s) / 1s * 1s;
+      position = *published_positions.lower_bound(position);
+      for (; position < publisher.input_duration; position += kFrameDuration)
+        ASSERT_TRUE(published_positions.contains(position)) << "publisher " << index << ", " << position / 1ms << " ms";
+    }
+    EXPECT_EQ(result.has_viewer_finished, has_input_ended);
+    for (const auto& [index, exit] : result.exits)
+      EXPECT_TRUE(exit.error.empty() || result.skipped_duration > 0s) << exit.error;
+  }
+}
+
+}  // namespace
+}  // namespace braidcast
