@@ -25,7 +25,7 @@ key fingerprint, and `StreamsMixed` fires if one stream has two.
 
 Waiting viewers return partial grants. In a full pool of six, two seeders still offered 2.0 and 0.15 Mbit/s, and answered
 only 2 to 3% of their Hellos with no offer, against 91 to 95% on the others. So `status` compares the sum of the offers
-with one stream. `ViewersRefused` did too, until [that failed](bug-isolated-seeder-raises-refusal-alert.md).
+with one stream. `ViewersRefused` did too, until [that failed](bugs/isolated-seeder-raises-refusal-alert.md).
 
 ## The lossy link
 

@@ -47,7 +47,7 @@ of about 62,600 instrumented edges. It sends no revocation or viewer report. `qu
 | `rtp` | 200 s | 102,000 | 0 |
 | `http3` | 240 s, before ngtcp2 was instrumented | 468,000 | 0 |
 | `quic` | 200 and 300 s | 32,000 and 68,000 | 0 |
-| `records` | 240 s after the fixes | 561,000 | [2](bug-forged-records-file.md), within the first 60 inputs |
+| `records` | 240 s after the fixes | 561,000 | [2](bugs/forged-records-file.md), within the first 60 inputs |
 | `network` | 300 s, and 2 processes for 600 s | 1,481 and 6,797 | 0 |
 
 ## What went wrong

@@ -1,6 +1,6 @@
 # The classes of the hostile search's failures
 
-Seeds 8200001 to 8201000, simulated with the fix of [a late publisher](bug-late-publisher.md). `recovery` fails in 40 scenarios, against 48 before
+Seeds 8200001 to 8201000, simulated with the fix of [a late publisher](bugs/late-publisher.md). `recovery` fails in 40 scenarios, against 48 before
 that fix and its change of the checker. The classes are model-labelled, by the first row that fits a scenario's first forbidden skip.
 
 | class | scenarios | examples | expected failure |
@@ -16,13 +16,13 @@ that fix and its change of the checker. The classes are model-labelled, by the f
 (`RestorationWithoutAPublisher`). In 8200256, which failed before, a seeder with a collapsed uplink loses its heartbeats and leaves
 the quorum (`QuorumWithACongestedSeeder`).
 
-The first five classes have had attempts ([few rounds](bug-recovery-with-few-rounds.md), [a late publisher](bug-late-publisher.md)). Of the other three, two stay open:
+The first five classes have had attempts ([few rounds](bugs/recovery-with-few-rounds.md), [a late publisher](bugs/late-publisher.md)). Of the other three, two stay open:
 
 | class | trace | attempt |
 | --- | --- | --- |
 | `RestartOfAHalfIsolatedPool` | Three seeders remain, so viewers are refused and wait as new ones. For 2 s after the restart, half of the Welcomes offer nothing because their seeders are not ready, and after that 95% because they are full. Without the isolation, the skips fall from 291 to 63. | Waiting viewers probed seven seeders at once instead of one: 1,691 skips in six seeds, against 1,686. Not kept. |
-| `RestorationWithoutAPublisher` | The sole holder needs about 1.3 s of its link, after 0.34 s in which no other seeder runs. The last copy is 0.1 s late. | It is [tight restoration](bug-tight-restoration-is-late.md), whose attempts failed. A pool of three is outside the specified ranges. |
-| `QuorumWithACongestedSeeder` | The quorum falls from four to three. | [Fixed](bug-congested-seeder-lowers-the-quorum.md). |
+| `RestorationWithoutAPublisher` | The sole holder needs about 1.3 s of its link, after 0.34 s in which no other seeder runs. The last copy is 0.1 s late. | It is [tight restoration](bugs/tight-restoration-is-late.md), whose attempts failed. A pool of three is outside the specified ranges. |
+| `QuorumWithACongestedSeeder` | The quorum falls from four to three. | [Fixed](bugs/congested-seeder-lowers-the-quorum.md). |
 
 `RestartOfAHalfIsolatedPool` also breaks `replication` on three of seeds 1 to 4 (`RestorationInAHalfIsolatedPool`): a segment that is published while most seeders
 drain has one or two live holders after 2 s. In seed 2, two of the three remaining seeders store it 2.4 s late, after two later segments,

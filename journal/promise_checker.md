@@ -136,6 +136,6 @@ after 10 s. Seeders now drop stale handshake replies, so that wait is removed.
 ## Limits
 
 - A viewer "learns" of a segment from a Status or a Welcome. One that keeps sending but receives nothing is taken to be cut off
-  for 20 s ([bug-checker-excuses-idle-viewers.md](bug-checker-excuses-idle-viewers.md)).
+  for 20 s ([bugs/checker-excuses-idle-viewers.md](bugs/checker-excuses-idle-viewers.md)).
 - The audit is a sample of one random packet per segment and seeder, so it finds lost segments, not single lost packets.
 - If a machine's records are missing, too few holders cannot be proved, and such segments are counted as unverified.

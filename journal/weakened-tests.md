@@ -44,10 +44,10 @@ present form misses nothing that the earlier one found. **Laxer** means that it 
 | The IPv6 test advertises its wildcard seeder. | As strict together with `test_addresses.py`, whose wildcard seeders do not. |
 | Tests skip without user namespaces. | As strict where those are permitted, as in CI. |
 | `check_alerts.py` accepted an alert that had ended. | Restored, except for `ViewersCutOff`, which by definition ends after a minute. Laxer: `ViewersSkipping` stays optional for two faults, and CI does not run the file, because it needs idle cores. |
-| `check_alerts.py` let `lossy_to_viewers` raise `SeederUnreachable`, let that alert replace `SeederLinkLossy`, and added ten viewers before the clearing check. | Restored for all streams of ef2f06a. Only the later stream `abandoned` may replace its alert, and both must clear. Of two runs, one met all restored assertions, and one failed: see bug-skips-in-full-pool.md. |
+| `check_alerts.py` let `lossy_to_viewers` raise `SeederUnreachable`, let that alert replace `SeederLinkLossy`, and added ten viewers before the clearing check. | Restored for all streams of ef2f06a. Only the later stream `abandoned` may replace its alert, and both must clear. Of two runs, one met all restored assertions, and one failed: see bugs/skips-in-full-pool.md. |
 | `shared_policer` had no limit for the group that exceeds it. | Restored, as an expected failure. The other groups' limits are enforced. |
 | No test loaded seven scenario files. | Every file is loaded, and `shared_policer`, `startup` and `wifi_outages` run. Laxer for the others: `large_pool` takes a minute at a tenth of its audience, `small_seeders` has as many seeders, and `cpu_overload` scaled down leaves no CPU for replication. `cpu_triggers` has no limit; `cpu_overload_test.cpp` has limits for its triggers. |
-| Tests that pass only on their pinned seeds. | Laxer. Seven of them ran on seeds 7001 to 7012 at dd673c0: `BacklogDoesNotOverflowANarrowLink` broke `recovery` on two, `AmpleRateFetchesSegmentsWithFewRepairRounds` and `LargeSegmentsSurviveFailuresOfAQuarterOfThePool` on one each, and the others on none. Each has [a trace and an expected failure](bug-recovery-fails-on-other-seeds.md). |
+| Tests that pass only on their pinned seeds. | Laxer. Seven of them ran on seeds 7001 to 7012 at dd673c0: `BacklogDoesNotOverflowANarrowLink` broke `recovery` on two, `AmpleRateFetchesSegmentsWithFewRepairRounds` and `LargeSegmentsSurviveFailuresOfAQuarterOfThePool` on one each, and the others on none. Each has [a trace and an expected failure](bugs/recovery-fails-on-other-seeds.md). |
 | `near_saturation` exceeds its limit with seed 9201. | It still does, with 101 skips and no violation. That seed draws caps at which utilization reaches 122%, so the limit fits only seeds without an overload. |
 | The fuzzing of the protocol is shallow. | Laxer, and unchanged. docs/testing.md states its limits. |
 

@@ -1,6 +1,6 @@
 // Decides which segments a viewer gives up when a fault leaves its senders short of CPU time. At utilization u, a pool
 // needs u / (1 - u) seconds to drain each second of backlog, and lossy viewers lack repair rounds until then. Dropping
-// the segments that the fault held up protects all later ones. See journal/bug-busy-pool-backlog.md.
+// the segments that the fault held up protects all later ones. See journal/bugs/busy-pool-backlog.md.
 #pragma once
 
 #include "fetch/download.h"

@@ -11,7 +11,7 @@ from processes import allocate_address, allocate_port, wait_until
 from streams import FFMPEG
 from test_page_states import PLAYLIST_HEADER, play_until_stall, write_media_segments
 
-WATCH_RESUMPTION_TIME_S = 2.3  # The longest in journal/bug-browser-returns-late-after-link-outage.md.
+WATCH_RESUMPTION_TIME_S = 2.3  # The longest in journal/bugs/browser-returns-late-after-link-outage.md.
 
 
 def require_playback(browser, timeout_s):

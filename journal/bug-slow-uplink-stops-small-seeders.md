@@ -1,44 +1,0 @@
-# A slow uplink stopped a pool of small seeders
-
-Independent tests of the [feed throttle](bug-slow-servers-counted-as-live.md) found it (`slow_uplink_stops_pool_of_small_seeders`,
-`earlier_congestion_makes_short_one_skip`). With 12 seeders of 15 Mbit/s, nothing was published after the only publisher's uplink
-fell to 12 Mbit/s. An uplink for one copy cost most segments with any seeders.
-
-**Cause.** The throttle guessed a number of feeds from stalls. The publisher still sent bursts at its cap, of which the link's
-queue dropped over 95%.
-
-**Fix.** The publisher measures what its link delivers, paces to that, and derives its feeds from it; docs/replication.md has the
-rules. The throttle is gone.
-
-Skipped segments of 29 before and after, simulated with 12 seeders and a seed that was not used for tuning:
-
-| cap in Mbit/s | round trip in ms | uplink of 6 Mbit/s | 12 | 20 | 35 | 3 for 6 s | 12 for 6 s |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 2 | 10 | 29, 29 | 29, 29 | 29, 7 | 28, 4 | 4, 4 | 4, 5 |
-| 4 | 10 | 29, 28 | 29, 27 | 29, 7 | 10, 0 | 4, 3 | 5, 4 |
-| 7 | 10 | 28, 23 | 21, 6 | 17, 5 | 0, 0 | 8, 4 | 4, 5 |
-| 10 | 10 | 25, 11 | 19, 2 | 9, 0 | 7, 0 | 5, 4 | 2, 2 |
-| 25 | 10 | 17, 0 | 1, 0 | 0, 0 | 0, 0 | 3, 3 | 0, 0 |
-| 4 | 150 | 29, 29 | 29, 29 | 29, 16 | 28, 2 | 5, 5 | 4, 6 |
-| 10 | 150 | 29, 28 | 29, 25 | 29, 7 | 5, 0 | 8, 4 | 9, 6 |
-| 25 | 150 | 29, 20 | 29, 9 | 26, 2 | 0, 0 | 5, 4 | 6, 6 |
-| 100 | 150 | 29, 4 | 26, 4 | 11, 2 | 0, 0 | 5, 4 | 5, 4 |
-
-A congestion of 2.3 s costs nothing in any of these pools.
-
-| what failed | remedy |
-| --- | --- |
-| A first fix throttled small seeders after 5 s without a commit. For 5 minutes afterwards, each short congestion cost segments. | The measurement |
-| Fewer feeds at the first full probe made a congestion of 2.3 s cost up to three segments. | Small or distant pools wait for a second probe. |
-| The server's loss trials lowered the measured rate again, to 40%. | A probe restarts them. |
-| A standby compared its link with a default stream rate, and refused to take over a stream of 200 kbit/s. | It uses its input's rate. |
-| Keeping the fed seeders on a slow link cost up to nine segments when the only one lost its peers. | A pool that can copy replaces it as on any link. |
-
-**Cost.** A probe sends padding for 350 ms, at up to three times the stream's rate per seeder. On a link that stays slow, one every 1 to 30 s
-delays a commit by a round trip or two. Pools near the stream's rate lose up to two more segments to a congestion of 6 s that leaves two copies.
-
-**Open.** The high counts in the table, which have one or two feeds. A fed seeder gets the whole stream, and all of its peers ask it for
-each part at once. Small seeders would have to get different parts from the publisher, which was not attempted.
-`SlowNodeTest.KnownIssueUplinkForOneCopyStopsAPoolWithCapsNearTheStreamRate` shows it.
-
-**Tests.** `SlowNodeTest`, `DeliveryMeterTest`.
