@@ -2,27 +2,27 @@
 
 namespace braidcast {
 
-ClientConnection::ClientConnection(const Ticket& ticket, const Credential& credential)
-    : ticket_(ticket),
+ClientConnection::ClientConnection(const ConnectionOffer& offer, const Credential& credential)
+    : offer_(offer),
       claims_(credential.claims),
-      key_(derive_connection_key(credential.secret, ticket.nonce, ticket.connection_id)) {}
+      key_(derive_connection_key(credential.secret, offer.nonce, offer.connection_id)) {}
 
 void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput& output) {
-  request.connection_id = ticket_.connection_id;
+  request.connection_id = offer_.connection_id;
   request.sequence = ++request_sequence_;
-  if (!is_open()) request.opening = ConnectionOpening{ticket_.nonce, claims_};
+  if (!is_open()) request.opening = ConnectionOpening{offer_.nonce, claims_};
   request.address_token = address_token_;
   request.report.played_count = played_count_ += request.report.played_count;
   request.report.skipped_count = skipped_count_ += request.report.skipped_count;
   request_times_[request_sequence_ % kRequestTimeCount] = now;
   MessageBuffer buffer;
-  output.send_message(ticket_.endpoint, encode_message(request, key_, buffer));
+  output.send_message(offer_.endpoint, encode_message(request, key_, buffer));
 }
 
 void ClientConnection::send_corruption_report(const Endpoint& seeder, NodeOutput& output) const {
   MessageBuffer buffer;
-  const CorruptionReport report{ticket_.connection_id, get_next_sequence(), seeder};
-  output.send_message(ticket_.endpoint, encode_message(report, key_, buffer));
+  const CorruptionReport report{offer_.connection_id, get_next_sequence(), seeder};
+  output.send_message(offer_.endpoint, encode_message(report, key_, buffer));
 }
 
 std::optional<Status> ClientConnection::decode_status(ByteView payload) const {
@@ -49,7 +49,7 @@ bool ClientConnection::accept_challenge(ByteView payload) {
 
 std::optional<Reset> ClientConnection::decode_reset(ByteView payload) const {
   const std::optional<Reset> reset = decode_message<Reset>(payload);
-  return reset && reset->connection_id == ticket_.connection_id ? reset : std::nullopt;
+  return reset && reset->connection_id == offer_.connection_id ? reset : std::nullopt;
 }
 
 std::optional<TimePoint> ClientConnection::find_request_time(std::uint32_t sequence) const {

@@ -7,7 +7,7 @@ namespace braidcast {
 // The client's end of one connection: keys, sequence numbers and address validation.
 class ClientConnection {
  public:
-  ClientConnection(const Ticket& ticket, const Credential& credential);
+  ClientConnection(const ConnectionOffer& offer, const Credential& credential);
 
   // Completes the connection fields of `request` and sends it under a new sequence number.
   void send_request(TimePoint now, Request& request, NodeOutput& output);
@@ -22,7 +22,7 @@ class ClientConnection {
   // Returns the Reset in `payload` if it is for this connection.
   [[nodiscard]] std::optional<Reset> decode_reset(ByteView payload) const;
 
-  [[nodiscard]] const Ticket& get_ticket() const { return ticket_; }
+  [[nodiscard]] const ConnectionOffer& get_offer() const { return offer_; }
   [[nodiscard]] bool is_open() const { return status_sequence_ > 0; }
 
   [[nodiscard]] std::uint32_t get_next_sequence() const { return request_sequence_ + 1; }
@@ -32,7 +32,7 @@ class ClientConnection {
  private:
   static constexpr std::uint32_t kRequestTimeCount = 32;
 
-  Ticket ticket_;
+  ConnectionOffer offer_;
   Claims claims_;
   MacKey key_;
   std::uint32_t request_sequence_ = 0;

@@ -18,9 +18,9 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
                             Paths& paths) {
   const SegmentNumber epoch = descriptor.epoch;
   if (epoch <= state_.newest_epoch) return true;
-  const bool is_first_record = rival_time_ == kNever;
-  rival_time_ = std::min(rival_time_, now);
-  // A rival that has only media which is published already may have lost its feed or its seeders.
+  const bool is_first_record = higher_epoch_time_ == kNever;
+  higher_epoch_time_ = std::min(higher_epoch_time_, now);
+  // A higher epoch that has only media which is published already may have lost its feed or its seeders.
   const bool is_outdated = newest_commit != nullptr && descriptor.timeline == newest_commit->descriptor.timeline &&
                            descriptor.position <= newest_commit->descriptor.position &&
                            descriptor.previous_epoch_last_segment < newest_commit->descriptor.segment;
@@ -34,14 +34,15 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
     if (is_admitted) path->set_lagging(is_behind);
   }
   if (!is_admitted) return false;
-  rival_time_ = kNever;
+  higher_epoch_time_ = kNever;
   remaining_senders_.reset();
   return true;
 }
 
 void EpochGate::classify_sender(TimePoint now, Path& path, Paths& paths) {
   const SegmentNumber epoch = path.get_status().clock.epoch;
-  if (epoch == state_.newest_epoch && now - rival_time_ > kEpochSpreadDuration) remaining_senders_.set(path.get_id());
+  if (epoch == state_.newest_epoch && now - higher_epoch_time_ > kEpochSpreadDuration)
+    remaining_senders_.set(path.get_id());
   if (is_other_side(epoch)) path.set_lagging(true);
   if (remaining_senders_.none()) return;
   // Their jobs wait for numbers that they will not get, so no further Status comes from them.
@@ -54,7 +55,7 @@ bool EpochGate::is_other_side(SegmentNumber epoch) const {
   return epoch > state_.newest_epoch ? remaining_senders_.any() : epoch != 0 && epoch < state_.newest_epoch;
 }
 
-bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival, bool is_outdated) const {
+bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& higher_record, bool is_outdated) const {
   int remaining_count = 0;
   int advanced_count = 0;
   bool is_old_side_heard = false;
@@ -63,13 +64,14 @@ bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& rival,
     if (epoch > state_.newest_epoch && remaining_senders_[path->get_id()]) return false;  // The split has healed.
     remaining_count += epoch == state_.newest_epoch && !path->is_suspected();
     // A replacement may be on the other side too, if its Welcome preceded the split.
-    advanced_count += epoch > state_.newest_epoch && path->get_creation_time() < rival_time_;
+    advanced_count += epoch > state_.newest_epoch && path->get_creation_time() < higher_epoch_time_;
     is_old_side_heard |= epoch == state_.newest_epoch && path->get_silence(now) < kMaxTurnInterval;
   }
   if (!is_old_side_heard && remaining_senders_.none()) return false;  // Its seeders have failed with their publisher.
-  // A commit that the rival does not know shows a split and not a failure, and a move would discard fetched packets.
-  if (advanced_count > 0 && state_.newest_segment > rival.previous_epoch_last_segment) --advanced_count;
-  return remaining_count > (now - rival_time_ < kDecisionDuration && !is_outdated ? advanced_count : 0);
+  // A commit that the higher epoch does not know shows a split and not a failure, and a move would discard fetched
+  // packets.
+  if (advanced_count > 0 && state_.newest_segment > higher_record.previous_epoch_last_segment) --advanced_count;
+  return remaining_count > (now - higher_epoch_time_ < kDecisionDuration && !is_outdated ? advanced_count : 0);
 }
 
 }  // namespace braidcast

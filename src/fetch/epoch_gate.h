@@ -21,11 +21,11 @@ class EpochGate {
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const;
 
  private:
-  [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& rival, bool is_outdated) const;
+  [[nodiscard]] bool should_keep_epoch(TimePoint now, const SegmentDescriptor& higher_record, bool is_outdated) const;
 
   const FetchState& state_;
-  TimePoint rival_time_ = kNever;       // When it first saw a higher epoch.
-  std::bitset<256> remaining_senders_;  // By PathId: those that have kept the admitted epoch since.
+  TimePoint higher_epoch_time_ = kNever;  // When it first saw a higher epoch.
+  std::bitset<256> remaining_senders_;    // By PathId: those that have kept the admitted epoch since.
 };
 
 }  // namespace braidcast

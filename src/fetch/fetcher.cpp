@@ -34,28 +34,28 @@ void Fetcher::add_sender(TimePoint now, const Endpoint& endpoint, DataRate desir
   find_path(endpoint)->get_grant().set_desired_rate(desired_rate);
 }
 
-void Fetcher::add_sender(TimePoint now, const Ticket& ticket, DataRate desired_rate) {
-  add_sender(now, ticket.endpoint, desired_rate);
-  open_connection(now, *find_path(ticket.endpoint), ticket);
+void Fetcher::add_sender(TimePoint now, const ConnectionOffer& offer, DataRate desired_rate) {
+  add_sender(now, offer.endpoint, desired_rate);
+  open_connection(now, *find_path(offer.endpoint), offer);
 }
 
-bool Fetcher::is_alias_of_sender(const Ticket& ticket) const {
-  return ticket.process_id != 0 && std::ranges::any_of(state_.paths, [&](const auto& path) {
-           return path->get_process_id() == ticket.process_id && path->get_endpoint() != ticket.endpoint;
+bool Fetcher::is_alias_of_sender(const ConnectionOffer& offer) const {
+  return offer.process_id != 0 && std::ranges::any_of(state_.paths, [&](const auto& path) {
+           return path->get_process_id() == offer.process_id && path->get_endpoint() != offer.endpoint;
          });
 }
 
-void Fetcher::open_connection(TimePoint now, Path& path, const Ticket& ticket) {
+void Fetcher::open_connection(TimePoint now, Path& path, const ConnectionOffer& offer) {
   // A seeder is exempt: the directory lists each peer once, and one that claims the origin's ID must not exclude it.
-  if (path.has_connection() || (credential_.claims.role == Claims::Role::kViewer && is_alias_of_sender(ticket))) return;
-  if (const RequestBudget* budget = former_senders_.find_alias_budget(ticket);
-      budget != nullptr && path.get_process_id() != ticket.process_id) {
+  if (path.has_connection() || (credential_.claims.role == Claims::Role::kViewer && is_alias_of_sender(offer))) return;
+  if (const RequestBudget* budget = former_senders_.find_alias_budget(offer);
+      budget != nullptr && path.get_process_id() != offer.process_id) {
     path.set_budget(*budget);
   }
   jobs_.release_jobs(path);
-  path.open_connection(now, ticket, credential_);
-  clock_.add_reading(ticket.hello_time + ticket.rtt, ticket.endpoint, ticket.clock, ticket.hello_time, 0ms,
-                     ticket.process_id);
+  path.open_connection(now, offer, credential_);
+  clock_.add_reading(offer.hello_time + offer.rtt, offer.endpoint, offer.clock, offer.hello_time, 0ms,
+                     offer.process_id);
   schedule_timeout(now);
 }
 
@@ -177,24 +177,24 @@ bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt)
 void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   const std::optional<Welcome> welcome = decode_message<Welcome>(datagram.payload);
   if (!welcome || !handshaker_.is_authentic(datagram.payload)) return;
-  std::optional<Ticket> ticket = handshaker_.accept_welcome(now, datagram, *welcome);
-  if (ticket && ticket->hello_time + kHelloTimeResolution >= resume_time_) {
+  std::optional<ConnectionOffer> offer = handshaker_.accept_welcome(now, datagram, *welcome);
+  if (offer && offer->hello_time + kHelloTimeResolution >= resume_time_) {
     Path* path = find_path(datagram.source);
-    if (path != nullptr) open_connection(now, *path, *ticket);
-    report_retransmitter_.resend_reports(now, *ticket, path, output_);
+    if (path != nullptr) open_connection(now, *path, *offer);
+    report_retransmitter_.resend_reports(now, *offer, path, output_);
     const SegmentNumber held_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment + 1 : 0;
-    if (is_behind(now, held_segment, ticket->rtt) || is_other_side(ticket->clock.epoch)) ticket->available_rate = {};
-    if (welcome->newest_commit && welcome->newest_commit->descriptor.epoch == ticket->clock.epoch &&
-        is_plausible_reading(ticket->clock)) {
-      welcome_epoch_ = ticket->clock.epoch;
-      welcome_clock_offset_ = ticket->clock.time.time_since_epoch() - ticket->hello_time.time_since_epoch();
+    if (is_behind(now, held_segment, offer->rtt) || is_other_side(offer->clock.epoch)) offer->available_rate = {};
+    if (welcome->newest_commit && welcome->newest_commit->descriptor.epoch == offer->clock.epoch &&
+        is_plausible_reading(offer->clock)) {
+      welcome_epoch_ = offer->clock.epoch;
+      welcome_clock_offset_ = offer->clock.time.time_since_epoch() - offer->hello_time.time_since_epoch();
     }
-    observer_.handle_welcome(now, *ticket, *welcome);
+    observer_.handle_welcome(now, *offer, *welcome);
   }
   // A Welcome that is too old for a connection still shows that its segment exists.
   if (welcome->newest_commit) receive_commit(now, *welcome->newest_commit);
-  if (ticket && welcome->available_rate == DataRate{} && find_path(datagram.source) == nullptr)
-    handle_empty_offer(now, *ticket);
+  if (offer && welcome->available_rate == DataRate{} && find_path(datagram.source) == nullptr)
+    handle_empty_offer(now, *offer);
 }
 
 void Fetcher::receive_commit(TimePoint now, const Commit& commit) {

@@ -25,7 +25,7 @@ class FetchObserver {
   virtual void handle_manifest(TimePoint /*now*/, const Manifest& /*manifest*/) {}
   // Called for a segment that a seeder names as its newest to a viewer. It may never be published.
   virtual void handle_edge(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) {}
-  virtual void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) {}
+  virtual void handle_welcome(TimePoint /*now*/, const ConnectionOffer& /*offer*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
 };
 
@@ -40,7 +40,7 @@ class Fetcher {
   // Performs the handshake, with retries, and keeps the connection alive. For a present sender, sets the rate.
   void add_sender(TimePoint now, const Endpoint& endpoint, DataRate desired_rate, bool is_origin = false);
   // Skips the handshake.
-  void add_sender(TimePoint now, const Ticket& ticket, DataRate desired_rate);
+  void add_sender(TimePoint now, const ConnectionOffer& offer, DataRate desired_rate);
   // Reassigns the sender's jobs. An exiting viewer passes its unsent counts as `exit_report`.
   void remove_sender(TimePoint now, const Endpoint& endpoint, const std::optional<ClientReport>& exit_report = {});
   [[nodiscard]] const Paths& get_paths() const { return state_.paths; }
@@ -49,14 +49,14 @@ class Fetcher {
     return braidcast::find_path(state_.paths, endpoint);
   }
   Path* find_path(const Endpoint& endpoint) { return braidcast::find_path(state_.paths, endpoint); }
-  // Whether the process of `ticket` is a sender at another address.
-  [[nodiscard]] bool is_alias_of_sender(const Ticket& ticket) const;
+  // Whether the process of `offer` is a sender at another address.
+  [[nodiscard]] bool is_alias_of_sender(const ConnectionOffer& offer) const;
   // Contacts a present sender now, instead of at its next keep-alive or retry.
   void poll_sender(TimePoint now, const Endpoint& endpoint);
   // The reply goes to FetchObserver::handle_welcome.
   void send_probe(TimePoint now, const Endpoint& endpoint, int member_count) const;
-  void send_reminder(const Endpoint& endpoint, const Reminder& reminder) const {
-    handshaker_.send_reminder(endpoint, reminder);
+  void send_epoch_report(const Endpoint& endpoint, const EpochReport& epoch_report) const {
+    handshaker_.send_epoch_report(endpoint, epoch_report);
   }
 
   // Fetches the parts and the commit of `segment`, which need not exist yet. Earlier deadlines are served first. For a
@@ -101,8 +101,8 @@ class Fetcher {
   virtual bool receive_edge(TimePoint /*now*/, const Status& /*status*/) { return true; }
   // Returns whether the client acts on the verified `descriptor`.
   virtual bool adopt_epoch(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) { return true; }
-  // Takes the ticket of a seeder that is no sender and offers no rate.
-  virtual void handle_empty_offer(TimePoint /*now*/, const Ticket& /*ticket*/) {}
+  // Takes the offer of a seeder that is no sender and offers no rate.
+  virtual void handle_empty_offer(TimePoint /*now*/, const ConnectionOffer& /*offer*/) {}
   // Whether a seeder of `epoch` will not get the segments that the client fetches.
   [[nodiscard]] virtual bool is_other_side(SegmentNumber /*epoch*/) const { return false; }
 
@@ -111,9 +111,9 @@ class Fetcher {
     path.send_message(now, state, handshaker_, output_);
     if (state.report.played_count + state.report.skipped_count > 0) report_retransmitter_.record_report(path);
   }
-  // Uses `ticket` for one Status, of which only the edge and the commit count.
-  void request_status(TimePoint now, const Ticket& ticket) {
-    former_senders_.request_status(now, {ticket, credential_});
+  // Uses `offer` for one Status, of which only the edge and the commit count.
+  void request_status(TimePoint now, const ConnectionOffer& offer) {
+    former_senders_.request_status(now, {offer, credential_});
     schedule_timeout(now);
   }
   // Whether a sender whose newest part is of `held_segment` is over a segment behind the others.
@@ -133,7 +133,7 @@ class Fetcher {
   void receive_former_status(TimePoint now, const Datagram& datagram);
   void receive_welcome(TimePoint now, const Datagram& datagram);
   void receive_commit(TimePoint now, const Commit& commit);
-  void open_connection(TimePoint now, Path& path, const Ticket& ticket);
+  void open_connection(TimePoint now, Path& path, const ConnectionOffer& offer);
 
   TimePoint next_timeout_ = kNever;
   FetchState state_;

@@ -39,12 +39,12 @@ void FormerSenders::add_sender(TimePoint now, const Path& path, ClientReport rep
 void FormerSenders::request_status(TimePoint now, ClientConnection connection) {
   Request request{.needs_status = true};
   connection.send_request(now, request, output_);
-  const Ticket& ticket = connection.get_ticket();
-  insert_sender({.endpoint = ticket.endpoint,
-                 .budget = get_budget(ticket.endpoint),
+  const ConnectionOffer& offer = connection.get_offer();
+  insert_sender({.endpoint = offer.endpoint,
+                 .budget = get_budget(offer.endpoint),
                  .connection = connection,
                  .removal_time = now,
-                 .close_time = now + ticket.rtt});
+                 .close_time = now + offer.rtt});
 }
 
 void FormerSenders::insert_sender(const Sender& sender) {
@@ -57,9 +57,9 @@ RequestBudget FormerSenders::get_budget(const Endpoint& endpoint) const {
   return sender == senders_.end() ? RequestBudget{} : sender->budget;
 }
 
-const RequestBudget* FormerSenders::find_alias_budget(const Ticket& ticket) const {
-  const auto sender = std::ranges::find(senders_, ticket.process_id, &Sender::process_id);
-  const bool is_alias = ticket.process_id != 0 && sender != senders_.end() && sender->endpoint != ticket.endpoint;
+const RequestBudget* FormerSenders::find_alias_budget(const ConnectionOffer& offer) const {
+  const auto sender = std::ranges::find(senders_, offer.process_id, &Sender::process_id);
+  const bool is_alias = offer.process_id != 0 && sender != senders_.end() && sender->endpoint != offer.endpoint;
   return is_alias ? &sender->budget : nullptr;
 }
 

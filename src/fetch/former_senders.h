@@ -15,8 +15,8 @@ class FormerSenders {
   void request_status(TimePoint now, ClientConnection connection);
   // What a removed sender was asked for still counts against its cap if it is added again.
   [[nodiscard]] RequestBudget get_budget(const Endpoint& endpoint) const;
-  // That of the process of `ticket`, if it was last a sender at another address. Otherwise null.
-  [[nodiscard]] const RequestBudget* find_alias_budget(const Ticket& ticket) const;
+  // That of the process of `offer`, if it was last a sender at another address. Otherwise null.
+  [[nodiscard]] const RequestBudget* find_alias_budget(const ConnectionOffer& offer) const;
   // Returns the Status in `datagram` if it is from a removed sender.
   [[nodiscard]] std::optional<Status> decode_status(const Datagram& datagram) const;
   // Returns when it must be called again.

@@ -40,10 +40,10 @@ void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }
 
-void Handshaker::send_reminder(const Endpoint& endpoint, Reminder reminder) const {
-  reminder.claims = claims_;
+void Handshaker::send_epoch_report(const Endpoint& endpoint, EpochReport epoch_report) const {
+  epoch_report.claims = claims_;
   MessageBuffer buffer;
-  output_.send_message(endpoint, encode_message(reminder, handshake_key_, buffer));
+  output_.send_message(endpoint, encode_message(epoch_report, handshake_key_, buffer));
 }
 
 std::optional<TimePoint> Handshaker::find_hello_time(TimePoint now, const Endpoint& endpoint,
@@ -55,25 +55,25 @@ std::optional<TimePoint> Handshaker::find_hello_time(TimePoint now, const Endpoi
   return hello_time;
 }
 
-std::optional<Ticket> Handshaker::accept_welcome(TimePoint now, const Datagram& datagram,
-                                                 const Welcome& welcome) const {
+std::optional<ConnectionOffer> Handshaker::accept_welcome(TimePoint now, const Datagram& datagram,
+                                                          const Welcome& welcome) const {
   const std::optional<TimePoint> hello_time = find_hello_time(now, datagram.source, welcome.nonce);
   if (!hello_time || !is_authentic(datagram.payload) || welcome.upload_cap <= DataRate{}) {
     return std::nullopt;
   }
   // The wait in the server's receive queue is no part of the round trip, and does not age the offer.
   const TimePoint start_time = std::min(*hello_time + welcome.hello_age, now);
-  return Ticket{.endpoint = datagram.source,
-                .nonce = welcome.nonce,
-                .connection_id = welcome.connection_id,
-                .hello_time = start_time,
-                .rtt = now - start_time,
-                .upload_cap = welcome.upload_cap,
-                .available_rate = std::min(welcome.available_rate, welcome.upload_cap),
-                .load = welcome.load,
-                .clock = welcome.clock,
-                .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0,
-                .process_id = welcome.process_id};
+  return ConnectionOffer{.endpoint = datagram.source,
+                         .nonce = welcome.nonce,
+                         .connection_id = welcome.connection_id,
+                         .hello_time = start_time,
+                         .rtt = now - start_time,
+                         .upload_cap = welcome.upload_cap,
+                         .available_rate = std::min(welcome.available_rate, welcome.upload_cap),
+                         .load = welcome.load,
+                         .clock = welcome.clock,
+                         .published_segment = welcome.newest_commit ? welcome.newest_commit->descriptor.segment : 0,
+                         .process_id = welcome.process_id};
 }
 
 }  // namespace braidcast

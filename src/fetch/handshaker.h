@@ -8,7 +8,7 @@ namespace braidcast {
 inline constexpr Duration kHelloTimeResolution = 64us;  // A Hello's time is rounded down to it.
 
 // The result of a handshake. Until it expires, it opens a connection whose first request can already carry jobs.
-struct Ticket {
+struct ConnectionOffer {
   Endpoint endpoint;
   std::uint64_t nonce = 0;
   ConnectionId connection_id = 0;
@@ -31,10 +31,10 @@ class Handshaker {
   Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output);
 
   void send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const;
-  // Sets the claims of `reminder`.
-  void send_reminder(const Endpoint& endpoint, Reminder reminder) const;
-  [[nodiscard]] std::optional<Ticket> accept_welcome(TimePoint now, const Datagram& datagram,
-                                                     const Welcome& welcome) const;
+  // Sets the claims of `epoch_report`.
+  void send_epoch_report(const Endpoint& endpoint, EpochReport epoch_report) const;
+  [[nodiscard]] std::optional<ConnectionOffer> accept_welcome(TimePoint now, const Datagram& datagram,
+                                                              const Welcome& welcome) const;
   // When the recent Hello with `nonce` was sent to `endpoint`, if there was one.
   [[nodiscard]] std::optional<TimePoint> find_hello_time(TimePoint now, const Endpoint& endpoint,
                                                          std::uint64_t nonce) const;

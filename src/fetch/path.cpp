@@ -84,18 +84,18 @@ PendingJob* Path::record_packet(TimePoint now, const PacketHeader& header) {
   return job;
 }
 
-void Path::open_connection(TimePoint now, const Ticket& ticket, const Credential& credential) {
-  connection_.emplace(ticket, credential);
-  if (std::exchange(process_id_, ticket.process_id) != ticket.process_id) estimates_.clear_delays();
-  estimates_.add_rtt(ticket.rtt);
-  upload_cap_ = ticket.upload_cap;
-  grant_.reset_rates(ticket.available_rate);
+void Path::open_connection(TimePoint now, const ConnectionOffer& offer, const Credential& credential) {
+  connection_.emplace(offer, credential);
+  if (std::exchange(process_id_, offer.process_id) != offer.process_id) estimates_.clear_delays();
+  estimates_.add_rtt(offer.rtt);
+  upload_cap_ = offer.upload_cap;
+  grant_.reset_rates(offer.available_rate);
   status_.holdings.reset();
-  status_.load = ticket.load;
+  status_.load = offer.load;
   jobs_.reset_ids();
   // A sender that welcomes and then resets every connection must not count as answering.
   if (!has_failed_opening_) liveness_.record_receipt(now);
-  request_copy_count_ = ticket.load.is_cpu_limited ? 1 : 2;
+  request_copy_count_ = offer.load.is_cpu_limited ? 1 : 2;
 }
 
 bool Path::receive_status(TimePoint now, ByteView payload) {

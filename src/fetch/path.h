@@ -132,7 +132,7 @@ class Path {
     }
   }
 
-  void open_connection(TimePoint now, const Ticket& ticket, const Credential& credential);
+  void open_connection(TimePoint now, const ConnectionOffer& offer, const Credential& credential);
   // Returns the packet's job, or null if none is waiting for it.
   PendingJob* record_packet(TimePoint now, const PacketHeader& header);
   // Returns whether `payload` is an authentic, new Status, which get_status() then returns.

@@ -24,7 +24,7 @@ constexpr Duration kMaxRouteSpread = 2ms;
 constexpr double kMaxJitterSpreadRatio = 1.5;
 constexpr Duration kMaxJitterSpread = 30ms;
 constexpr int kInverseBaseRttGain = 256;  // Per sample above the base, so that it follows a route change.
-constexpr Duration kReceiveRateMemory = 2s;
+constexpr Duration kReceiveRateWindow = 2s;
 constexpr std::uint32_t kMaxAcknowledgedCount = 32;  // What a Status covers.
 
 }  // namespace
@@ -128,7 +128,7 @@ std::optional<std::uint32_t> PathEstimates::predict_request_arrival_us(TimePoint
 void PathEstimates::add_packets(TimePoint now, int packet_count, int lost_count) {
   recent_loss_.add_packets(packet_count, lost_count);
   long_term_loss_.add_packets(packet_count, lost_count);
-  received_count_ = get_receive_rate(now) * kReceiveRateMemory / kMaxIpPacketSize + packet_count - lost_count;
+  received_count_ = get_receive_rate(now) * kReceiveRateWindow / kMaxIpPacketSize + packet_count - lost_count;
   received_count_time_ = now;
 }
 
@@ -148,8 +148,8 @@ void PathEstimates::restart_uplink_loss() {
 
 DataRate PathEstimates::get_receive_rate(TimePoint now) const {
   if (received_count_ == 0) return {};
-  const double decay = std::exp(-to_seconds(now - received_count_time_) / to_seconds(kReceiveRateMemory));
-  return kMaxIpPacketSize / kReceiveRateMemory * (received_count_ * decay);
+  const double decay = std::exp(-to_seconds(now - received_count_time_) / to_seconds(kReceiveRateWindow));
+  return kMaxIpPacketSize / kReceiveRateWindow * (received_count_ * decay);
 }
 
 }  // namespace braidcast

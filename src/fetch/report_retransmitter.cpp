@@ -8,7 +8,7 @@ constexpr int kMaxResendCount = 3;           // A closing request gets no answer
 
 bool uses_connection(const Path* path, const ClientConnection& connection) {
   return path != nullptr && path->has_connection() &&
-         path->get_connection().value().get_ticket().connection_id == connection.get_ticket().connection_id;
+         path->get_connection().value().get_offer().connection_id == connection.get_offer().connection_id;
 }
 
 }  // namespace
@@ -31,11 +31,12 @@ bool ReportRetransmitter::has_report(const Path& path) const {
                              [&](const PendingReport& report) { return uses_connection(&path, report.connection); });
 }
 
-void ReportRetransmitter::resend_reports(TimePoint now, const Ticket& ticket, const Path* path, NodeOutput& output) {
-  if (ticket.load.is_cpu_limited) return;
+void ReportRetransmitter::resend_reports(TimePoint now, const ConnectionOffer& offer, const Path* path,
+                                         NodeOutput& output) {
+  if (offer.load.is_cpu_limited) return;
   for (auto& [connection, resend_count] : reports_) {
-    const Ticket& old_ticket = connection.get_ticket();
-    if (old_ticket.endpoint != ticket.endpoint || old_ticket.process_id != ticket.process_id ||
+    const ConnectionOffer& old_offer = connection.get_offer();
+    if (old_offer.endpoint != offer.endpoint || old_offer.process_id != offer.process_id ||
         uses_connection(path, connection)) {
       continue;
     }

@@ -16,7 +16,7 @@ class ReportRetransmitter {
   // Whether the connection of `path` has unacknowledged counts.
   [[nodiscard]] bool has_report(const Path& path) const;
   // For a Welcome. `path` is the viewer's path to its seeder, or null.
-  void resend_reports(TimePoint now, const Ticket& ticket, const Path* path, NodeOutput& output);
+  void resend_reports(TimePoint now, const ConnectionOffer& offer, const Path* path, NodeOutput& output);
 
  private:
   struct PendingReport {

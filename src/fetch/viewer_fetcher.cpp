@@ -163,13 +163,13 @@ bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descript
 }
 
 // With under three seeders nothing is published, so only a Status shows the segments that the viewer must report.
-void ViewerFetcher::handle_empty_offer(TimePoint now, const Ticket& ticket) {
+void ViewerFetcher::handle_empty_offer(TimePoint now, const ConnectionOffer& offer) {
   const auto is_answering = [&](const auto& path) { return path->get_silence(now) < kEdgeRequestDelay; };
-  if (!is_publication_stalled(now) || ticket.load.is_cpu_limited || ticket.clock.epoch < state_.newest_epoch ||
+  if (!is_publication_stalled(now) || offer.load.is_cpu_limited || offer.clock.epoch < state_.newest_epoch ||
       now - edge_request_time_ < kEdgeRequestInterval || std::ranges::any_of(state_.paths, is_answering))
     return;
   edge_request_time_ = now;
-  request_status(now, ticket);
+  request_status(now, offer);
 }
 
 void ViewerFetcher::update_jobs(TimePoint now) {

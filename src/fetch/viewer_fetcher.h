@@ -60,7 +60,7 @@ class ViewerFetcher final : public Fetcher {
   void apply_status(TimePoint now, Path& path) override;
   bool receive_edge(TimePoint now, const Status& status) override;
   bool adopt_epoch(TimePoint now, const SegmentDescriptor& descriptor) override;
-  void handle_empty_offer(TimePoint now, const Ticket& ticket) override;
+  void handle_empty_offer(TimePoint now, const ConnectionOffer& offer) override;
   [[nodiscard]] bool is_other_side(SegmentNumber epoch) const override { return epoch_gate_.is_other_side(epoch); }
 
   FetchState& state_ = get_mutable_state();

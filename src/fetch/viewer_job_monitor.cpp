@@ -17,7 +17,7 @@ constexpr double kConclusiveProbability = 0.002;  // That random loss takes a wh
 constexpr int kMinLostBurstSize = 4;
 constexpr double kHeavyLoss = 0.15;
 // A full seeder's delay counts against it only once the other senders have had capacity to replace it for this long.
-constexpr Duration kShortageMemory = 1s;
+constexpr Duration kShortageWindow = 1s;
 // While no sender is heard, none would serve a job sooner than the one that has it.
 constexpr Duration kPoolStallTimeout = 1200ms;
 
@@ -83,7 +83,7 @@ void ViewerJobMonitor::record_late_job(TimePoint now, Path& path, const PendingJ
   if (!path.is_near_capacity() && std::popcount(job.packets) < 2 * kSuspicionPacketCount &&
       link_.get_loss() > kHeavyLoss)
     link_.add_burst(now, path, {.send_time = job.send_time, .requested = job.packets});
-  if (!path.is_near_capacity() || now - shortage_time_ >= kShortageMemory) JobMonitor::record_late_job(now, path, job);
+  if (!path.is_near_capacity() || now - shortage_time_ >= kShortageWindow) JobMonitor::record_late_job(now, path, job);
 }
 
 void ViewerJobMonitor::record_silent_job(TimePoint now, Path& path, const PendingJob& job) {

@@ -173,7 +173,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
       if (has_member) change.member = reader.read_member_record();
     }
   }
-  read_verdicts(reader, reply.verdicts);
+  read_corruption_flags(reader, reply.corruption_flags);
   reader.skip_mac();
 }
 
@@ -188,14 +188,14 @@ void read_fields(WireReader& reader, Notice& notice) {
   reader.skip_mac();
 }
 
-void read_fields(WireReader& reader, Reminder& reminder) {
-  require_type(reader, ControlType::kReminder);
-  reminder.claims = read_client_claims(reader);
-  reminder.recipient = reader.read_u64();
+void read_fields(WireReader& reader, EpochReport& epoch_report) {
+  require_type(reader, ControlType::kEpochReport);
+  epoch_report.claims = read_client_claims(reader);
+  epoch_report.recipient = reader.read_u64();
   bool has_commit = false;
   reader.read_flags(has_commit);
-  if (has_commit) reminder.commit = reader.read_commit();
-  reminder.ingest_record = read_optional_record(reader);
+  if (has_commit) epoch_report.commit = reader.read_commit();
+  epoch_report.ingest_record = read_optional_record(reader);
   reader.skip_mac();
 }
 
@@ -347,7 +347,7 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
       if (change.member) writer.write_member_record(*change.member);
     }
   }
-  write_verdicts(writer, reply.verdicts);
+  write_corruption_flags(writer, reply.corruption_flags);
   return writer.append_mac(key);
 }
 
@@ -363,13 +363,13 @@ ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& 
   return writer.append_mac(key);
 }
 
-ByteView encode_message(const Reminder& reminder, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kReminder, buffer);
-  write_client_claims(writer, reminder.claims);
-  writer.write_u64(reminder.recipient);
-  writer.write_u8(pack_flags(reminder.commit.has_value()));
-  if (reminder.commit) writer.write_commit(*reminder.commit);
-  write_optional_record(writer, reminder.ingest_record);
+ByteView encode_message(const EpochReport& epoch_report, const MacKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kEpochReport, buffer);
+  write_client_claims(writer, epoch_report.claims);
+  writer.write_u64(epoch_report.recipient);
+  writer.write_u8(pack_flags(epoch_report.commit.has_value()));
+  if (epoch_report.commit) writer.write_commit(*epoch_report.commit);
+  write_optional_record(writer, epoch_report.ingest_record);
   return writer.append_mac(key);
 }
 
@@ -427,7 +427,7 @@ template std::optional<Heartbeat> decode_control_message(ByteView);
 template std::optional<HeartbeatReply> decode_control_message(ByteView);
 template std::optional<HeartbeatRefusal> decode_control_message(ByteView);
 template std::optional<Notice> decode_control_message(ByteView);
-template std::optional<Reminder> decode_control_message(ByteView);
+template std::optional<EpochReport> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
 template std::optional<Inventory> decode_control_message(ByteView);
 template std::optional<UplinkProbe> decode_control_message(ByteView);

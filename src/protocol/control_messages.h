@@ -17,7 +17,7 @@ enum class ControlType : std::uint8_t {
   kUplinkProbe,
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
-  kReminder,
+  kEpochReport,
   kDeliveryCount,
 };
 
@@ -181,10 +181,10 @@ struct HeartbeatReply {
   std::optional<EpochRecord> epoch_record;  // These two only if the seeder lacks them.
   std::optional<Commit> newest_commit;
   std::optional<DirectoryUpdate> directory_update;
-  Duration directory_interval{};  // Above 0 if changes remain after `directory_update`: when to ask for them.
-  std::uint16_t fed_count = 0;    // The seeders that share the publisher's link.
-  bool needs_relays = false;      // Too few seeders reach it directly to begin an epoch.
-  Verdicts verdicts;              // Empty with `epoch_record`, whose room they take.
+  Duration directory_interval{};     // Above 0 if changes remain after `directory_update`: when to ask for them.
+  std::uint16_t fed_count = 0;       // The seeders that share the publisher's link.
+  bool needs_relays = false;         // Too few seeders reach it directly to begin an epoch.
+  CorruptionFlags corruption_flags;  // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
   bool is_uplink_limited = false;            // Its link carries no more feeds than `fed_count`.
   MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
@@ -207,14 +207,14 @@ struct Notice {
   bool operator==(const Notice&) const = default;
 };
 
-// From a viewer to a seeder whose epoch is below the viewer's. Authenticated with the handshake key. See EpochReminder.
-struct Reminder {
+// From a viewer to a seeder whose epoch is below the viewer's. Authenticated with the handshake key. See EpochReporter.
+struct EpochReport {
   Claims claims;
   ProcessId recipient = 0;                    // So that it cannot be replayed to another seeder.
   std::optional<Commit> commit;               // The viewer's newest.
   std::optional<IngestRecord> ingest_record;  // If the viewer's epoch is above that of `commit`.
 
-  bool operator==(const Reminder&) const = default;
+  bool operator==(const EpochReport&) const = default;
 };
 
 // Carries a Heartbeat or a HeartbeatReply through a peer, for a seeder that cannot reach the publisher.
@@ -286,7 +286,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
 ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
 ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Reminder& reminder, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const EpochReport& epoch_report, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
 ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);

@@ -61,7 +61,7 @@ ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
   writer.write_u64(welcome.process_id);
   if (welcome.media_rate) writer.write_rate(*welcome.media_rate);
-  write_verdicts(writer, welcome.verdicts);
+  write_corruption_flags(writer, welcome.corruption_flags);
   return writer.append_mac(key);
 }
 
@@ -87,7 +87,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
   welcome.process_id = reader.read_u64();
   if (has_media_rate) welcome.media_rate = reader.read_rate();
-  read_verdicts(reader, welcome.verdicts);
+  read_corruption_flags(reader, welcome.corruption_flags);
   reader.skip_mac();
 }
 

@@ -6,10 +6,10 @@
 
 #include <optional>
 
+#include "protocol/corruption_flags.h"
 #include "protocol/keys.h"
 #include "protocol/records.h"
 #include "protocol/segment_set.h"
-#include "protocol/verdicts.h"
 
 namespace braidcast {
 
@@ -92,7 +92,7 @@ struct Welcome {
   ClockReading clock;
   std::optional<Commit> newest_commit;
   std::vector<MemberRecord> members;  // Drawn at random, weighted by upload cap.
-  Verdicts verdicts;                  // In place of one member.
+  CorruptionFlags corruption_flags;   // In place of one member.
   // Not 0 if the server is full: the mean time until a viewer without senders may ask again, in steps of 250 ms.
   Duration retry_delay{};
   Duration hello_age{};  // How long the Hello waited at the server; whole milliseconds, up to kMaxHelloAge.
@@ -272,8 +272,8 @@ struct Status {
   // Status. The others omit `edge`.
   std::optional<IngestRecord> ingest_record;
   bool omits_edge = false;
-  Verdicts verdicts;             // Only viewers receive them.
-  bool has_new_members = false;  // The pool has just grown.
+  CorruptionFlags corruption_flags;  // Only viewers receive them.
+  bool has_new_members = false;      // The pool has just grown.
 };
 
 // Answers an authentic Request from a new address, with the connection key. The connection moves to that address when

@@ -70,7 +70,7 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   if (status.commit) writer.write_commit(*status.commit);
   if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);
   if (status.ingest_record) write_ingest_record(writer, *status.ingest_record, status.edge.segment);
-  write_verdicts(writer, status.verdicts);
+  write_corruption_flags(writer, status.corruption_flags);
   return writer.append_mac(key);
 }
 
@@ -103,7 +103,7 @@ void read_message(WireReader& reader, Status& status) {
   if (has_commit) status.commit = reader.read_commit();
   if (has_holdings) read_holdings(reader, status.holdings.emplace(), status.edge.segment);
   if (has_ingest_record) status.ingest_record = read_ingest_record(reader, status.edge.segment);
-  read_verdicts(reader, status.verdicts);
+  read_corruption_flags(reader, status.corruption_flags);
   reader.skip_mac();
 }
 

@@ -11,7 +11,7 @@ constexpr Duration kStandbyStartDelay = 2s;
 // A primary that has begun its epoch counts as idle until it has read input and the seeders have reported that.
 constexpr Duration kPrimaryInputDelay = 1s;
 // A waiting viewer has passed its newest commit to restarted seeders within this time.
-constexpr Duration kReminderDelay = 3s;
+constexpr Duration kEpochReportDelay = 3s;
 // Reports that a publisher is active outlast its death by less than this.
 constexpr Duration kStandbyConfirmationDelay = 1s;
 // Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
@@ -70,11 +70,11 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
   }
   save_confirmed_end(heartbeat);
   // The seeders that have only just learned of that epoch may be the first to report it.
-  is_rival_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
+  is_higher_epoch_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
   step_down_time_ = now;
-  is_rival_stopped_ = heartbeat.is_epoch_stopped;
+  is_higher_epoch_stopped_ = heartbeat.is_epoch_stopped;
   is_on_standby_ = true;
   return true;
 }
@@ -104,10 +104,11 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   } else if (input.can_continue_stream) {
     primary_wait_time_ = kDistantPast;  // The stream's deadlines apply.
   }
-  is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_reminder(now, input));
+  is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_epoch_report(now, input));
   // Without another publisher, a slow link is better than none, and it may have recovered.
   if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
-  if (is_rival_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) && retry_delay_ == 0s) {
+  if (is_higher_epoch_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) &&
+      retry_delay_ == 0s) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
   } else if (is_restarting || should_begin_epoch(now, input)) {
     begin_epoch(stream_time, get_newest_commit_segment());
@@ -121,9 +122,9 @@ void EpochController::restart_epoch() {
 }
 
 // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
-bool EpochController::awaits_reminder(TimePoint now, const InputState& input) const {
+bool EpochController::awaits_epoch_report(TimePoint now, const InputState& input) const {
   return highest_epoch_ == 0 && config_.saved_epoch != 0 && input.can_pause &&
-         now - contact_start_time_ < kReminderDelay;
+         now - contact_start_time_ < kEpochReportDelay;
 }
 
 // A standby begins no stream before the primary has had its chance, whatever the pool has served earlier. It does not
@@ -131,7 +132,8 @@ bool EpochController::awaits_reminder(TimePoint now, const InputState& input) co
 bool EpochController::awaits_primary(TimePoint now, const InputState& input) const {
   if (!config_.is_standby || has_seen_stream_ || input.can_continue_stream) return false;
   const bool is_primary_starting = registry_.count_standby_reports(kStartingPrimaryId) > 0;
-  return now - contact_start_time_ < kStandbyStartDelay + (is_primary_starting ? kReminderDelay + kLearningDelay : 0s);
+  return now - contact_start_time_ <
+         kStandbyStartDelay + (is_primary_starting ? kEpochReportDelay + kLearningDelay : 0s);
 }
 
 bool EpochController::has_awaited_primary(TimePoint now) const { return now - primary_wait_time_ < kPrimaryInputDelay; }
@@ -160,7 +162,7 @@ bool EpochController::should_begin_epoch(TimePoint now, const InputState& input)
   const bool is_other_stalled = is_reported(PublisherActivity::kStalled);
   if (is_other_stalled && now - step_down_time_ < retry_delay_) return false;
   if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
-  if (awaits_reminder(now, input) || awaits_primary(now, input)) return false;
+  if (awaits_epoch_report(now, input) || awaits_primary(now, input)) return false;
   // Without a known epoch there has been no other publisher.
   if (highest_epoch_ == 0) return true;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
@@ -223,7 +225,7 @@ bool EpochController::is_reported(PublisherActivity activity) const {
 }
 
 void EpochController::raise_epoch(SegmentNumber epoch) {
-  if (epoch > highest_epoch_) is_rival_stopped_ = false;
+  if (epoch > highest_epoch_) is_higher_epoch_stopped_ = false;
   highest_epoch_ = std::max(highest_epoch_, epoch);
   save_number(epoch);
 }

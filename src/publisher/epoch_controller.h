@@ -83,7 +83,7 @@ class EpochController {
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
-  // Whether it is a primary that has waited for the viewers' Reminders, and is about to begin its first epoch.
+  // Whether it is a primary that has waited for the viewers' EpochReports, and is about to begin its first epoch.
   [[nodiscard]] bool is_start_delayed() const { return is_start_delayed_; }
   // The start of a wait for the primary that has just ended, or kNever.
   [[nodiscard]] TimePoint get_wait_start_time(TimePoint now) const {
@@ -92,7 +92,7 @@ class EpochController {
 
  private:
   [[nodiscard]] bool has_awaited_primary(TimePoint now) const;
-  [[nodiscard]] bool awaits_reminder(TimePoint now, const InputState& input) const;
+  [[nodiscard]] bool awaits_epoch_report(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
@@ -124,8 +124,8 @@ class EpochController {
   TimePoint step_down_time_ = kDistantPast;
   Duration retry_delay_{};  // From then until it may replace a stalled publisher.
   TimePoint last_arrival_time_ = kDistantPast;
-  bool is_rival_stopped_ = false;  // The epoch that has just ended its own does not publish.
-  bool has_seen_stream_ = false;   // It or another publisher has been at work on a stream since its start.
+  bool is_higher_epoch_stopped_ = false;  // The epoch that has just ended its own does not publish.
+  bool has_seen_stream_ = false;          // It or another publisher has been at work on a stream since its start.
   bool is_restarting_ = false;
   bool is_start_delayed_ = false;
   bool is_on_standby_ = false;

@@ -10,7 +10,7 @@ constexpr Duration kEpochStartDelay = 1s;
 constexpr Duration kFeedTrialDuration = 5s;
 constexpr Duration kCatchUpDuration = 10s;  // New fed seeders have a backlog, which a small cap sends slowly.
 constexpr Duration kTakeoverDuration = 700ms;
-constexpr Duration kRecoveryMemory = 5min;  // Longer than the time between two probes that fail.
+constexpr Duration kRecoveryWindow = 5min;  // Longer than the time between two probes that fail.
 constexpr Duration kMaxProbeStallDuration = 5s;
 constexpr int kMinTimelyCount = 5;
 constexpr Duration kWarningInterval = 30s;
@@ -74,7 +74,7 @@ void ProgressMonitor::record_commit(TimePoint now, const Commit& commit) {
 
 // If no standby took over in its last stall, the next ones are most likely its own probes for more feeds.
 bool ProgressMonitor::should_yield(TimePoint now) const {
-  return is_stalled_ && (now - recovery_time_ > kRecoveryMemory || now - stall_time_ >= kMaxProbeStallDuration);
+  return is_stalled_ && (now - recovery_time_ > kRecoveryWindow || now - stall_time_ >= kMaxProbeStallDuration);
 }
 
 void ProgressMonitor::check_published_segments(TimePoint now, bool has_media) {

@@ -223,9 +223,9 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
   // Only a direct source is validated. A seeder can advertise any endpoint, and a relay can name any source.
   if (!is_relayed) {
     for (const ForwardedReport& report : heartbeat.corruption_reports)
-      verdict_table_.add_report(now, source, report, pipeline_.get_stream_rate());
+      corruption_flag_table_.add_report(now, source, report, pipeline_.get_stream_rate());
   }
-  if (!reply.epoch_record) reply.verdicts = verdict_table_.list_verdicts(now);
+  if (!reply.epoch_record) reply.corruption_flags = corruption_flag_table_.list_corruption_flags(now);
   const Commit* commit = pipeline_.get_window().get_newest_commit();
   if (commit != nullptr && heartbeat.newest_commit_segment < commit->descriptor.segment) reply.newest_commit = *commit;
   return reply;

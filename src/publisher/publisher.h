@@ -2,13 +2,13 @@
 
 #include "protocol/keys.h"
 #include "protocol/node.h"
+#include "publisher/corruption_flag_table.h"
 #include "publisher/epoch_controller.h"
 #include "publisher/exit_condition.h"
 #include "publisher/handover.h"
 #include "publisher/input_sequencer.h"
 #include "publisher/progress_monitor.h"
 #include "publisher/uplink_monitor.h"
-#include "publisher/verdict_table.h"
 #include "publisher/window_mirror.h"
 #include "serve/revocation_exchange.h"
 #include "serve/server.h"
@@ -133,7 +133,7 @@ class Publisher : public Node {
   RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.
   SeederRegistry registry_;
   UplinkMonitor uplink_;
-  VerdictTable verdict_table_{registry_.get_registrations(), output_};
+  CorruptionFlagTable corruption_flag_table_{registry_.get_registrations(), output_};
   // A standby then has time to publish the stalled segment.
   ProgressMonitor progress_{input_config_.max_segment_age / 4, registry_, output_};
   Handover handover_;

@@ -10,10 +10,11 @@ constexpr Duration kMinUpdateInterval = 20ms;
 // Of the 2 s in which three holders must be restored.
 constexpr Duration kMaxOriginBusyDuration = 1s;
 
-bool is_participant(std::span<const Invitation* const> invitations, const Endpoint& endpoint) {
-  return std::ranges::any_of(invitations, [&](const Invitation* invitation) {
-    return invitation->holder == endpoint ||
-           std::ranges::find(invitation->group, endpoint, &MemberRecord::endpoint) != invitation->group.end();
+bool is_participant(std::span<const ReplicationRequest* const> replication_requests, const Endpoint& endpoint) {
+  return std::ranges::any_of(replication_requests, [&](const ReplicationRequest* replication_request) {
+    return replication_request->holder == endpoint ||
+           std::ranges::find(replication_request->group, endpoint, &MemberRecord::endpoint) !=
+               replication_request->group.end();
   });
 }
 
@@ -26,7 +27,7 @@ bool is_announced(const Paths& paths, SegmentNumber segment) {
 void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   is_update_due_ = now < next_update_time_;
   if (is_update_due_) return;
-  const std::vector<const Invitation*> invitations = monitor_.find_invitations(now);
+  const std::vector<const ReplicationRequest*> replication_requests = monitor_.find_replication_requests(now);
   start_time_ = std::min(start_time_, now);
   has_awaited_origin_ |= scope.fed_count == 0 && now - start_time_ > kMaxOriginBusyDuration / 2;
   // The newest segments cannot be published before a longer backlog is.
@@ -34,7 +35,7 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
       has_fast_origin(scope.fed_count) && scope.first_pending_segment + kJoinSegmentCount + 1 >= scope.end_segment;
   const Endpoint own_endpoint = monitor_.get_own_endpoint().value_or(Endpoint{});
   std::vector<BackfillSegment> segments;
-  for (const SegmentNumber number : find_missing_segments(scope, invitations)) {
+  for (const SegmentNumber number : find_missing_segments(scope, replication_requests)) {
     const Download* download = fetcher_.find_segment(number);
     if (number >= scope.end_segment || (download != nullptr && !download->is_backfill)) continue;
     BackfillSegment& segment =
@@ -46,7 +47,8 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
     const bool is_pending = number >= scope.first_pending_segment;
     // One that is not pending and whose commit no sender has was most likely discarded.
     const bool is_needed = is_pending || is_announced(fetcher_.get_paths(), number);
-    assign_copy(is_pending ? find_quorum_deficit(invitations, number) : find_holder_deficit(now, invitations, segment),
+    assign_copy(is_pending ? find_quorum_deficit(replication_requests, number)
+                           : find_holder_deficit(now, replication_requests, segment),
                 own_endpoint, is_needed ? JobPriority::kFirstCopy : JobPriority::kFallbackCopy, segment);
     if (!serves_newest_first) continue;
     if (number + kJoinSegmentCount >= scope.end_segment) segment.origin_rank = 1;
@@ -62,8 +64,8 @@ void BackfillPlanner::update_plan(TimePoint now, const BackfillScope& scope) {
   fetcher_.set_backfill_segments(now, std::move(segments));
 }
 
-std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(const BackfillScope& scope,
-                                                                               Invitations invitations) {
+std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(
+    const BackfillScope& scope, ReplicationRequests replication_requests) {
   std::set<SegmentNumber, std::greater<>> segments;
   const SegmentSet settled_segments = store_.get_window().get_holdings().published;
   newest_missing_segment_ = 0;
@@ -84,8 +86,8 @@ std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(c
     }
   }
   // A holder that has missed a segment's commit does not announce it as published.
-  for (const Invitation* invitation : invitations) {
-    for (const SegmentNumber segment : invitation->segments.list_segments()) {
+  for (const ReplicationRequest* replication_request : replication_requests) {
+    for (const SegmentNumber segment : replication_request->segments.list_segments()) {
       if (!store_.has_stored_segment(segment)) segments.insert(segment);
     }
   }
@@ -104,31 +106,36 @@ bool BackfillPlanner::has_fast_origin(int fed_count) const {
   });
 }
 
-CopyDeficit BackfillPlanner::find_quorum_deficit(Invitations invitations, SegmentNumber segment) const {
-  const bool is_at_origin = invitations.empty() || std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
-                              return path->is_origin() && path->get_announced_parts(segment) != 0;
-                            });
-  return {kMaxMissingCopyCount, is_at_origin ? *members_.get_members() : invitations.front()->group, is_at_origin};
+CopyDeficit BackfillPlanner::find_quorum_deficit(ReplicationRequests replication_requests,
+                                                 SegmentNumber segment) const {
+  const bool is_at_origin =
+      replication_requests.empty() || std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
+        return path->is_origin() && path->get_announced_parts(segment) != 0;
+      });
+  return {kMaxMissingCopyCount, is_at_origin ? *members_.get_members() : replication_requests.front()->group,
+          is_at_origin};
 }
 
-CopyDeficit BackfillPlanner::find_holder_deficit(TimePoint now, Invitations invitations,
+CopyDeficit BackfillPlanner::find_holder_deficit(TimePoint now, ReplicationRequests replication_requests,
                                                  BackfillSegment& segment) const {
-  const auto invitation = std::ranges::find_if(
-      invitations, [&](const Invitation* each) { return each->segments.has_segment(segment.segment); });
-  if (invitation == invitations.end()) {
-    // Only the origin may have it, which sends no invitations.
+  const auto replication_request = std::ranges::find_if(replication_requests, [&](const ReplicationRequest* each) {
+    return each->segments.has_segment(segment.segment);
+  });
+  if (replication_request == replication_requests.end()) {
+    // Only the origin may have it, which sends no replication requests.
     if (!monitor_.is_missing_from_peers(now, segment.segment)) return {};
     return {kMinHolderCount, *members_.get_members(), true};
   }
-  std::vector<MemberRecord> candidates = (*invitation)->group;
+  std::vector<MemberRecord> candidates = (*replication_request)->group;
   int holder_count = 0;
   for (const auto& path : fetcher_.get_paths()) {
     // The announcements of other peers may be those of a seeder that has failed.
-    if (!is_participant(invitations, path->get_endpoint()) || !path->announces_segment(segment.segment)) continue;
+    if (!is_participant(replication_requests, path->get_endpoint()) || !path->announces_segment(segment.segment))
+      continue;
     ++holder_count;
     std::erase_if(candidates, [&](const MemberRecord& member) { return member.endpoint == path->get_endpoint(); });
   }
-  const int copy_count = static_cast<int>((*invitation)->group.size() - candidates.size());
+  const int copy_count = static_cast<int>((*replication_request)->group.size() - candidates.size());
   segment.holder_count = std::clamp(holder_count - copy_count, 1, kMinHolderCount - 1);
   return {kMinHolderCount - std::max(holder_count, 1), std::move(candidates)};
 }

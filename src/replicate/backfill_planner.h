@@ -43,14 +43,16 @@ class BackfillPlanner {
   [[nodiscard]] SegmentNumber get_newest_missing_segment() const { return newest_missing_segment_; }
 
  private:
-  using Invitations = std::span<const Invitation* const>;
+  using ReplicationRequests = std::span<const ReplicationRequest* const>;
 
   // Descending.
-  std::set<SegmentNumber, std::greater<>> find_missing_segments(const BackfillScope& scope, Invitations invitations);
+  std::set<SegmentNumber, std::greater<>> find_missing_segments(const BackfillScope& scope,
+                                                                ReplicationRequests replication_requests);
   // The copies that a published segment lacks for three holders. Also sets its `holder_count`.
-  [[nodiscard]] CopyDeficit find_holder_deficit(TimePoint now, Invitations invitations, BackfillSegment& segment) const;
+  [[nodiscard]] CopyDeficit find_holder_deficit(TimePoint now, ReplicationRequests replication_requests,
+                                                BackfillSegment& segment) const;
   // The copies that a pending segment may lack for its quorum.
-  [[nodiscard]] CopyDeficit find_quorum_deficit(Invitations invitations, SegmentNumber segment) const;
+  [[nodiscard]] CopyDeficit find_quorum_deficit(ReplicationRequests replication_requests, SegmentNumber segment) const;
   // Whether the origin can send all fed seeders the newest segments first, and still restore the whole window in time.
   [[nodiscard]] bool has_fast_origin(int fed_count) const;
 

@@ -9,7 +9,7 @@ namespace {
 constexpr int kPeerHolderCount = kMinHolderCount - 1;
 // A restarted seeder waits half of the interval on average, out of the 2 s in which it must have fetched the window.
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kInvitationInterval = 33ms;
+constexpr Duration kReplicationRequestInterval = 33ms;
 // In a larger pool, nearly all seeders would have to fail before a segment is under-replicated.
 constexpr std::size_t kMaxSmallPoolSize = 16;
 constexpr Duration kLargePoolProbeInterval = 300ms;
@@ -26,7 +26,7 @@ constexpr std::size_t kMaxRejoinPoolSize = 6;
 constexpr std::size_t kRejoinCandidateCount = 4;
 constexpr double kListedRecordShare = 0.75;  // Of the records for a peer that has no publisher.
 constexpr std::size_t kMaxContactCount = 32;
-constexpr Duration kInvitationLifetime = 500ms;
+constexpr Duration kReplicationRequestLifetime = 500ms;
 // An echo may be this much older than the last exchange.
 constexpr Duration kMaxRtt = 1s;
 // The Hello that may follow a challenge counts toward the amplification limit.
@@ -65,12 +65,13 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   const MemberRecord* known_record = members_.find_record(inventory.sender);
   if (known_record == nullptr) return InventoryResult::kNone;
   const MemberRecord record = *known_record;
-  const bool is_invitation = !inventory.under_replicated_segments.is_empty();
+  const bool is_replication_request = !inventory.under_replicated_segments.is_empty();
   const bool is_new = validator_.record_cookie(inventory);
   if (!validator_.accept_inventory(now, inventory, get_silence_timeout(record) + kMaxRtt)) {
     const bool is_answered =
         inventory.kind == Inventory::Kind::kProbe && send_challenge(now, inventory, record, size, is_new);
-    return is_answered && is_invitation ? InventoryResult::kUnverifiedInvitation : InventoryResult::kNone;
+    return is_answered && is_replication_request ? InventoryResult::kUnverifiedReplicationRequest
+                                                 : InventoryResult::kNone;
   }
 
   own_endpoint_ = inventory.recipient;
@@ -90,24 +91,26 @@ InventoryResult HolderMonitor::receive_inventory(TimePoint now, const Inventory&
   contact->timer.record_answer();
   if (inventory.kind != Inventory::Kind::kProbe) contact->timer.set_rtt(now - inventory.echo.value().issue_time);
   update_next_timeout();
-  contact->invitation = {inventory.sender, inventory.under_replicated_segments};
+  contact->replication_request = {inventory.sender, inventory.under_replicated_segments};
   for (const MemberRecord& member : std::span(inventory.members).first(inventory.group_size)) {
-    if (members_.find_record(member.endpoint) != nullptr) contact->invitation.group.push_back(member);
+    if (members_.find_record(member.endpoint) != nullptr) contact->replication_request.group.push_back(member);
   }
   if (inventory.kind != Inventory::Kind::kReply) {
     contact->exchange_time = now;
     send_inventory(make_inventory(now, record, Inventory::Kind::kReply));
   }
-  return is_invitation ? InventoryResult::kInvitation : InventoryResult::kNone;
+  return is_replication_request ? InventoryResult::kReplicationRequest : InventoryResult::kNone;
 }
 
 void HolderMonitor::process_timeouts(TimePoint now) {
   std::erase_if(contacts_, [&](const Contact& contact) { return !is_responsive(now, contact); });
   const bool has_new_group = assess_holders(now);
-  next_update_time_ = now + (under_replicated_segments_.is_empty() ? get_probe_interval() : kInvitationInterval);
+  next_update_time_ =
+      now + (under_replicated_segments_.is_empty() ? get_probe_interval() : kReplicationRequestInterval);
   for (Contact& contact : contacts_) {
     const bool is_in_group = std::ranges::find(group_, contact.record) != group_.end();
-    const bool is_due = now - contact.exchange_time >= get_probe_interval(contact.record) - kInvitationInterval / 2;
+    const bool is_due =
+        now - contact.exchange_time >= get_probe_interval(contact.record) - kReplicationRequestInterval / 2;
     const bool is_needed = contact.is_monitored || !under_replicated_segments_.is_empty();
     const bool is_retry = contact.is_monitored && now >= contact.timer.get_retry_time();
     if ((is_needed && is_due) || is_retry || (is_in_group && has_new_group)) {
@@ -128,20 +131,20 @@ void HolderMonitor::update_next_timeout() {
   }
 }
 
-std::vector<const Invitation*> HolderMonitor::find_invitations(TimePoint now) const {
-  std::vector<const Invitation*> invitations;
+std::vector<const ReplicationRequest*> HolderMonitor::find_replication_requests(TimePoint now) const {
+  std::vector<const ReplicationRequest*> replication_requests;
   for (const Contact& contact : contacts_) {
     const auto is_stored = [&](SegmentNumber segment) { return store_.has_stored_segment(segment); };
-    if (now - contact.report_time < kInvitationLifetime &&
-        !std::ranges::all_of(contact.invitation.segments.list_segments(), is_stored)) {
-      invitations.push_back(&contact.invitation);
+    if (now - contact.report_time < kReplicationRequestLifetime &&
+        !std::ranges::all_of(contact.replication_request.segments.list_segments(), is_stored)) {
+      replication_requests.push_back(&contact.replication_request);
     }
   }
   // Two holders of about the same segments name different groups, and all seeders must follow the same one.
-  std::ranges::sort(invitations, std::greater{}, [](const Invitation* each) {
+  std::ranges::sort(replication_requests, std::greater{}, [](const ReplicationRequest* each) {
     return std::pair(std::bit_width(static_cast<unsigned>(each->segments.count_segments())), each->holder);
   });
-  return invitations;
+  return replication_requests;
 }
 
 bool HolderMonitor::is_missing_from_peers(TimePoint now, SegmentNumber segment) const {
@@ -189,7 +192,7 @@ bool HolderMonitor::assess_holders(TimePoint now) {
   const bool is_truncated = !std::ranges::all_of(under_replicated_segments, [&](SegmentNumber segment) {
     return under_replicated_segments_.append_segment(segment);
   });
-  if (!std::exchange(is_invitation_truncated_, is_truncated) && is_truncated) {
+  if (!std::exchange(is_replication_request_truncated_, is_truncated) && is_truncated) {
     output_.emit_event(
         LogEvent{LogEvent::Level::kWarning,
                  "the window has too many epochs for one inventory; its oldest segments may lack holders"});

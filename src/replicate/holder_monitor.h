@@ -1,7 +1,7 @@
-// Finds out whether this seeder's segments have three live holders, and invites other seeders to fetch them if not.
+// Finds out whether this seeder's segments have three live holders, and asks other seeders to fetch them if not.
 //
 // It exchanges Inventories with two peers that hold what it holds, which needs no publisher. When they fail or
-// lose segments, it tries all members and former members, and invites a group of those that answer to fetch the
+// lose segments, it tries all members and former members, and asks a group of those that answer to fetch the
 // under-replicated segments. The group's members then agree on who fetches what, and know whom to fetch the rest from.
 #pragma once
 
@@ -16,7 +16,7 @@
 namespace braidcast {
 
 // A peer's request to fetch segments that have under three live holders.
-struct Invitation {
+struct ReplicationRequest {
   Endpoint holder;
   SegmentSet segments;
   std::vector<MemberRecord> group;  // The seeders that are to fetch them.
@@ -24,8 +24,8 @@ struct Invitation {
 
 enum class InventoryResult : std::uint8_t {
   kNone,
-  kUnverifiedInvitation,  // The sender has been challenged, and may be sent one Hello.
-  kInvitation,
+  kUnverifiedReplicationRequest,  // The sender has been challenged, and may be sent one Hello.
+  kReplicationRequest,
 };
 
 class HolderMonitor {
@@ -48,8 +48,8 @@ class HolderMonitor {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
-  // The current invitations to segments that this seeder lacks, those with the most segments first.
-  [[nodiscard]] std::vector<const Invitation*> find_invitations(TimePoint now) const;
+  // The current replication requests to segments that this seeder lacks, those with the most segments first.
+  [[nodiscard]] std::vector<const ReplicationRequest*> find_replication_requests(TimePoint now) const;
   [[nodiscard]] bool has_contacts() const { return !contacts_.empty(); }
   // Whether some peers answer, and none of them holds `segment`.
   [[nodiscard]] bool is_missing_from_peers(TimePoint now, SegmentNumber segment) const;
@@ -59,11 +59,11 @@ class HolderMonitor {
   struct Contact {
     MemberRecord record;
     SegmentSet segments;
-    TimePoint report_time = kDistantPast;    // Of `segments` and `invitation`.
+    TimePoint report_time = kDistantPast;    // Of `segments` and `replication_request`.
     TimePoint exchange_time = kDistantPast;  // Of the last probe in either direction.
     ProbeTimer timer;
     Cookie cookie;
-    Invitation invitation;
+    ReplicationRequest replication_request;
     bool needs_records = false;
     bool is_monitored = false;  // It counts as one of the three holders of a segment.
   };
@@ -94,7 +94,7 @@ class HolderMonitor {
   Random random_;
   std::optional<Endpoint> own_endpoint_;
   bool is_registered_ = false;
-  bool is_invitation_truncated_ = false;
+  bool is_replication_request_truncated_ = false;
   std::vector<Contact> contacts_;  // Oldest first.
   SegmentSet under_replicated_segments_;
   std::vector<MemberRecord> group_;

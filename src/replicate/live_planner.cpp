@@ -15,13 +15,15 @@ constexpr Duration kStallTimeout = 2s;
 
 }  // namespace
 
-SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches) {
+SegmentNumber LivePlanner::update_plan(TimePoint now, const HeartbeatReply* active_publisher_reply,
+                                       bool starts_fetches) {
   // The live range ends with a segment that has no part yet, so that requests for it are waiting when it begins.
   SegmentNumber first_live = std::max(position_.epoch, position_.get_newest_commit_segment() + 1);
   SegmentNumber last_live = position_.next_segment;
-  if (owner_reply != nullptr) {
+  if (active_publisher_reply != nullptr) {
     // Older ones that await their quorum are left to the backfill, so that a whole pool does not fetch them at once.
-    const SegmentNumber open_segment = std::max(owner_reply->first_pending_segment + 1, owner_reply->next_segment) - 1;
+    const SegmentNumber open_segment =
+        std::max(active_publisher_reply->first_pending_segment + 1, active_publisher_reply->next_segment) - 1;
     first_live = std::max(first_live, open_segment);
     last_live = std::max(last_live, open_segment);
   }

@@ -15,8 +15,8 @@ class LivePlanner {
   LivePlanner(const StreamPosition& position, const ReplicaStore& store, Fetcher& fetcher)
       : position_(position), store_(store), fetcher_(fetcher) {}
 
-  // `owner_reply` is the active publisher's latest reply, or null. Returns the first live segment.
-  SegmentNumber update_plan(TimePoint now, const HeartbeatReply* owner_reply, bool starts_fetches);
+  // `active_publisher_reply` is the active publisher's latest reply, or null. Returns the first live segment.
+  SegmentNumber update_plan(TimePoint now, const HeartbeatReply* active_publisher_reply, bool starts_fetches);
   // Those below `end_segment`. Also withdraws the jobs that wait at its senders.
   void cancel_fetches(TimePoint now, SegmentNumber end_segment = UINT64_MAX);
   void record_progress(TimePoint now, SegmentNumber segment);

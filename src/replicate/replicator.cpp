@@ -13,8 +13,8 @@ constexpr Duration kStarvationTimeout = 1500ms;
 // it could give them. It gets only spare capacity, provided that the fed seeders are the largest quorum and one spare.
 constexpr double kMinUsefulCapRatio = 1.5;
 constexpr int kMinSufficientFedCount = 6;
-// Two holders and one group. It bounds the connections that false invitations can cause.
-constexpr std::size_t kMaxInvitedPeerCount = 12;
+// Two holders and one group. It bounds the connections that false replication requests can cause.
+constexpr std::size_t kMaxReplicationPeerCount = 12;
 
 }  // namespace
 
@@ -30,25 +30,28 @@ void Replicator::handle_new_epoch(TimePoint now) {
 
 void Replicator::update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate,
                               bool has_spare_cpu) {
-  const HeartbeatReply* owner_reply = publishers.owner_reply;
+  const HeartbeatReply* active_publisher_reply = publishers.active_publisher_reply;
   // A peer may answer before the origin does, and its capacity is for the segments that the origin lacks.
   const bool awaits_origin = selector_.is_connecting_to_origin(now) && publishers.is_origin_responsive;
   // Live fetches would take each segment from a sole holder once for every seeder.
   const bool has_origin = publishers.is_origin_responsive && !awaits_origin;
   const bool is_spare_only =
-      !publishers.is_origin_responsive && owner_reply != nullptr &&
-      owner_reply->fed_count >= (owner_reply->is_uplink_limited ? kMinHolderCount : kMinSufficientFedCount) &&
+      !publishers.is_origin_responsive && active_publisher_reply != nullptr &&
+      active_publisher_reply->fed_count >=
+          (active_publisher_reply->is_uplink_limited ? kMinHolderCount : kMinSufficientFedCount) &&
       upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
-  const bool is_invited = !monitor_.find_invitations(now).empty();
-  const bool fetches_live = has_origin || (!is_spare_only && !is_invited);
+  const bool is_replication_peer = !monitor_.find_replication_requests(now).empty();
+  const bool fetches_live = has_origin || (!is_spare_only && !is_replication_peer);
   // The origin lacks the segments that its predecessor left unpublished.
-  if (is_spare_only || is_invited) live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
-  BackfillScope scope{live_planner_.update_plan(now, owner_reply, fetches_live),
+  if (is_spare_only || is_replication_peer)
+    live_planner_.cancel_fetches(now, has_origin ? position_.epoch : UINT64_MAX);
+  BackfillScope scope{live_planner_.update_plan(now, active_publisher_reply, fetches_live),
                       position_.get_newest_published_segment()};
   scope.has_spare_cpu = has_spare_cpu;
-  if (owner_reply != nullptr) {
-    scope.first_pending_segment = std::max(owner_reply->first_pending_segment, scope.newest_published_segment + 1);
-    scope.fed_count = owner_reply->fed_count;
+  if (active_publisher_reply != nullptr) {
+    scope.first_pending_segment =
+        std::max(active_publisher_reply->first_pending_segment, scope.newest_published_segment + 1);
+    scope.fed_count = active_publisher_reply->fed_count;
   }
   if (!fetches_live) scope.end_segment = UINT64_MAX;
   if (is_spare_only) {
@@ -72,23 +75,23 @@ void Replicator::update_sources(TimePoint now, const PublisherView& publishers, 
   const SegmentNumber newest_segment = position_.get_newest_published_segment();
   const Path* origin =
       publishers.origin && publishers.is_origin_responsive ? fetcher_.find_path(*publishers.origin) : nullptr;
-  std::vector<Endpoint> invited_peers = find_invited_peers(now, origin);
-  const bool has_invitations = !invited_peers.empty();
-  if (publishers.former_owner) invited_peers.push_back(*publishers.former_owner);
+  std::vector<Endpoint> replication_peers = find_replication_peers(now, origin);
+  const bool has_replication_requests = !replication_peers.empty();
+  if (publishers.former_publisher) replication_peers.push_back(*publishers.former_publisher);
   selector_.update_sources(
       now, {.origin = publishers.origin,
             .needs_peers = lacks_previous_epoch || !publishers.is_origin_responsive,
             .newest_published_segment = is_starved && store_.is_settled(newest_segment) ? 0 : newest_segment,
             .is_starved = is_starved,
             .own_endpoint = own_endpoint,
-            .invited_peers = std::move(invited_peers),
-            .has_invitations = has_invitations});
+            .replication_peers = std::move(replication_peers),
+            .has_replication_requests = has_replication_requests});
 }
 
-std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now, const Path* origin) const {
+std::vector<Endpoint> Replicator::find_replication_peers(TimePoint now, const Path* origin) const {
   std::vector<Endpoint> peers;
   const auto add_peer = [&](const Endpoint& endpoint) {
-    if (peers.size() < kMaxInvitedPeerCount && endpoint != monitor_.get_own_endpoint() &&
+    if (peers.size() < kMaxReplicationPeerCount && endpoint != monitor_.get_own_endpoint() &&
         std::ranges::find(peers, endpoint) == peers.end()) {
       peers.push_back(endpoint);
     }
@@ -96,15 +99,15 @@ std::vector<Endpoint> Replicator::find_invited_peers(TimePoint now, const Path* 
   const auto needs_no_peer = [&](SegmentNumber segment) {
     return store_.has_stored_segment(segment) || origin->holds_part(segment, 0);
   };
-  for (const Invitation* invitation : monitor_.find_invitations(now)) {
+  for (const ReplicationRequest* replication_request : monitor_.find_replication_requests(now)) {
     // A peer that would get no job still spends its cap on the connection's reservation and Statuses.
     const bool is_at_origin =
-        origin != nullptr && std::ranges::all_of(invitation->segments.list_segments(), needs_no_peer);
+        origin != nullptr && std::ranges::all_of(replication_request->segments.list_segments(), needs_no_peer);
     const auto is_needed = [&](const MemberRecord* member) {
       return !is_at_origin || member == nullptr || !is_origin_preferred(*origin, member->upload_cap);
     };
-    if (is_needed(members_.find_record(invitation->holder))) add_peer(invitation->holder);
-    for (const MemberRecord& member : invitation->group) {
+    if (is_needed(members_.find_record(replication_request->holder))) add_peer(replication_request->holder);
+    for (const MemberRecord& member : replication_request->group) {
       if (is_needed(&member)) add_peer(member.endpoint);
     }
   }

@@ -10,8 +10,8 @@ namespace braidcast {
 struct PublisherView {
   std::optional<Endpoint> origin;  // The active publisher, while it feeds this seeder or did so before an outage.
   bool is_origin_responsive = false;
-  const HeartbeatReply* owner_reply = nullptr;  // The active publisher's latest reply, if it is responsive.
-  std::optional<Endpoint> former_owner;         // A publisher that is not active and has the window.
+  const HeartbeatReply* active_publisher_reply = nullptr;  // The active publisher's latest reply, if it is responsive.
+  std::optional<Endpoint> former_publisher;                // A publisher that is not active and has the window.
 };
 
 // Decides which senders a seeder needs, and divides the missing segments between its live and backfill planners.
@@ -42,7 +42,7 @@ class Replicator {
 
  private:
   // `origin` is the path to the responsive origin, or null.
-  [[nodiscard]] std::vector<Endpoint> find_invited_peers(TimePoint now, const Path* origin) const;
+  [[nodiscard]] std::vector<Endpoint> find_replication_peers(TimePoint now, const Path* origin) const;
 
   const StreamPosition& position_;
   const ReplicaStore& store_;

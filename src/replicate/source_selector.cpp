@@ -51,8 +51,8 @@ bool has_corrupted_packets(TimePoint now, const Path& path) {
                                                 now - path.get_reputation().get_corruption_time() < kExclusionDuration);
 }
 
-bool is_invited(const SourceDemand& demand, const Endpoint& endpoint) {
-  return std::ranges::find(demand.invited_peers, endpoint) != demand.invited_peers.end();
+bool is_replication_peer(const SourceDemand& demand, const Endpoint& endpoint) {
+  return std::ranges::find(demand.replication_peers, endpoint) != demand.replication_peers.end();
 }
 
 }  // namespace
@@ -62,15 +62,15 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
     remove_origin(now);
     origin_ = demand.origin;
     if (origin_) {
-      if (peers_.contains(*origin_)) remove_peer(now, *origin_, {});  // A former owner has taken over again.
+      if (peers_.contains(*origin_)) remove_peer(now, *origin_, {});  // A former publisher has taken over again.
       fetcher_.add_sender(now, *origin_, kOriginRate, true);
       // It may have the only copy, and a corrupt packet costs one repair.
       fetcher_.find_path(*origin_)->get_reputation().mark_last_resort();
     }
   }
   const bool needs_peers = demand.needs_peers || (origin_ && has_corrupted_packets(now, *fetcher_.find_path(*origin_)));
-  if (needs_peers || demand.has_invitations) peer_release_time_ = now + kPeerReleaseDelay;
-  for (const Endpoint& endpoint : demand.invited_peers) {
+  if (needs_peers || demand.has_replication_requests) peer_release_time_ = now + kPeerReleaseDelay;
+  for (const Endpoint& endpoint : demand.replication_peers) {
     if (endpoint == origin_) continue;
     if (!peers_.contains(endpoint)) add_peer(now, endpoint);
     fetcher_.find_path(endpoint)->get_reputation().mark_last_resort();
@@ -81,7 +81,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
 
   std::vector<std::pair<Endpoint, Duration>> removals;
   for (const auto& path : fetcher_.get_paths()) {
-    if (path->get_endpoint() == origin_ || is_invited(demand, path->get_endpoint())) continue;
+    if (path->get_endpoint() == origin_ || is_replication_peer(demand, path->get_endpoint())) continue;
     if (const auto exclusion = assess_peer(now, *path, demand)) removals.emplace_back(path->get_endpoint(), *exclusion);
   }
   for (const auto& [endpoint, exclusion] : removals) remove_peer(now, endpoint, exclusion);
@@ -149,7 +149,8 @@ void SourceSelector::update_reservations(TimePoint now, const SourceDemand& dema
   const Duration duration = now - std::exchange(measurement_time_, now);
   std::optional<Endpoint> overloaded_peer;
   for (auto& [endpoint, peer] : peers_) {
-    if (is_overloaded(*fetcher_.find_path(endpoint)) && !is_invited(demand, endpoint)) overloaded_peer = endpoint;
+    if (is_overloaded(*fetcher_.find_path(endpoint)) && !is_replication_peer(demand, endpoint))
+      overloaded_peer = endpoint;
     const DataRate rate = kMaxIpPacketSize * std::exchange(peer.packet_count, 0) / duration;
     peer.receive_rate = std::max(rate, peer.receive_rate + (rate - peer.receive_rate) * kRateGain);
     // Catching up is not urgent enough for more than the live stream's rate.
@@ -171,10 +172,10 @@ void SourceSelector::rotate_peer(TimePoint now, const SourceDemand& demand) {
   if (peers_.size() == kPeerCount && draw_candidate(demand) == nullptr) return;
   // Among unused peers, the oldest goes.
   const auto worst = std::ranges::min_element(peers_, {}, [&](const auto& entry) {
-    return std::tuple(is_invited(demand, entry.first), demand.is_starved ? DataRate{} : entry.second.receive_rate,
-                      entry.second.start_time);
+    return std::tuple(is_replication_peer(demand, entry.first),
+                      demand.is_starved ? DataRate{} : entry.second.receive_rate, entry.second.start_time);
   });
-  if (!is_invited(demand, worst->first)) remove_peer(now, Endpoint{worst->first}, kExclusionDuration);
+  if (!is_replication_peer(demand, worst->first)) remove_peer(now, Endpoint{worst->first}, kExclusionDuration);
 }
 
 void SourceSelector::remove_peer(TimePoint now, const Endpoint& endpoint, Duration exclusion_duration) {

@@ -16,8 +16,8 @@ struct SourceDemand {
   bool is_starved = false;                     // No part has arrived for some time.
   Endpoint own_endpoint;
   std::vector<Endpoint>
-      invited_peers;             // The holders of under-replicated segments, and the seeders that fetch those too.
-  bool has_invitations = false;  // Otherwise `invited_peers` is at most an inactive publisher.
+      replication_peers;  // The holders of under-replicated segments, and the seeders that fetch those too.
+  bool has_replication_requests = false;  // Otherwise `replication_peers` is at most an inactive publisher.
 };
 
 // Chooses the senders of a seeder's fetcher: the origin while it feeds this seeder, and otherwise a few random members.

@@ -6,7 +6,7 @@ namespace braidcast {
 namespace {
 
 // Bounds the signature checks that a viewer can cause.
-constexpr Duration kMinReminderInterval = 10ms;
+constexpr Duration kMinEpochReportInterval = 10ms;
 
 }  // namespace
 
@@ -30,17 +30,17 @@ void StreamPosition::observe_commit(const Commit& commit) {
   if (commit.descriptor.segment > get_newest_commit_segment()) newest_commit = commit;
 }
 
-bool StreamPosition::needs_reminder(TimePoint now, const Reminder& reminder) const {
+bool StreamPosition::needs_epoch_report(TimePoint now, const EpochReport& epoch_report) const {
   const auto is_higher = [&](const auto& record) { return record && record->descriptor.epoch > epoch; };
-  return now >= next_reminder_time && (is_higher(reminder.commit) || is_higher(reminder.ingest_record));
+  return now >= next_epoch_report_time && (is_higher(epoch_report.commit) || is_higher(epoch_report.ingest_record));
 }
 
-bool StreamPosition::accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier) {
-  next_reminder_time = now + kMinReminderInterval;
+bool StreamPosition::accept_epoch_report(TimePoint now, const EpochReport& epoch_report, const Verifier& verifier) {
+  next_epoch_report_time = now + kMinEpochReportInterval;
   const auto is_forged = [&](const auto& record) { return record && !verify_record(*record, verifier); };
-  if (is_forged(reminder.commit) || is_forged(reminder.ingest_record)) return false;
-  if (reminder.commit) observe_commit(*reminder.commit);
-  if (reminder.ingest_record) observe_ingest_record(*reminder.ingest_record);
+  if (is_forged(epoch_report.commit) || is_forged(epoch_report.ingest_record)) return false;
+  if (epoch_report.commit) observe_commit(*epoch_report.commit);
+  if (epoch_report.ingest_record) observe_ingest_record(*epoch_report.ingest_record);
   return true;
 }
 

@@ -12,17 +12,18 @@ struct StreamPosition {
   std::optional<EpochRecord> epoch_record;  // May be that of a lower epoch.
   std::optional<Commit> newest_commit;
   std::optional<IngestRecord> ingest_record;  // That of the highest segment.
-  TimePoint next_reminder_time = kDistantPast;
+  TimePoint next_epoch_report_time = kDistantPast;
 
   // Each takes verified input.
   void observe_epoch_record(const EpochRecord& record);
   void observe_ingest_record(const IngestRecord& record);
   void observe_commit(const Commit& commit);
 
-  // Whether `reminder` would raise the epoch now, if its MAC and its signatures are valid.
-  [[nodiscard]] bool needs_reminder(TimePoint now, const Reminder& reminder) const;
-  // Takes an authenticated reminder that it needs, and verifies its records. Returns whether it has raised the epoch.
-  bool accept_reminder(TimePoint now, const Reminder& reminder, const Verifier& verifier);
+  // Whether `epoch_report` would raise the epoch now, if its MAC and its signatures are valid.
+  [[nodiscard]] bool needs_epoch_report(TimePoint now, const EpochReport& epoch_report) const;
+  // Takes an authenticated epoch report that it needs, and verifies its records. Returns whether it has raised the
+  // epoch.
+  bool accept_epoch_report(TimePoint now, const EpochReport& epoch_report, const Verifier& verifier);
 
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber get_newest_published_segment() const;

@@ -7,8 +7,8 @@
 namespace braidcast {
 namespace {
 
-// The owner counts as gone when a heartbeat is unanswered for this many retry timeouts, of which the last three also
-// try relays. On a distant path, the first repetition has kActivityTimeout instead.
+// The active publisher counts as gone when a heartbeat is unanswered for this many retry timeouts, of which the last
+// three also try relays. On a distant path, the first repetition has kActivityTimeout instead.
 constexpr int kActivityRetryCount = 6;
 constexpr Duration kActivityTimeout = 500ms;
 // A new directory takes 16 heartbeats and 128 signature checks for each seeder of a large pool. The successor's backlog
@@ -96,7 +96,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
     if (reply.directory_update) members_.apply_update(now, *reply.directory_update);
     members_.expire_provisional_members(now);
   }
-  if (is_owner(*route)) {
+  if (is_active_publisher(*route)) {
     stopped_epoch_ = 0;
     // A relay could alter the reading.
     if (route->publisher) {
@@ -154,10 +154,11 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
   if (relay.seeder_record && relay.seeder_record->endpoint != member_endpoint_) {
     members_.add_provisional_member(now, *relay.seeder_record);
   }
-  const Route* owner = find_relay_target(now);
-  if (owner == nullptr || !owner->publisher || relay.message.empty() || relay_budget_time_ > now) return;
-  const bool is_reply = source == owner->reply_source;
-  if (!is_reply && is_forwarding_suspended(now, owner->session)) return;
+  const Route* active_publisher = find_relay_target(now);
+  if (active_publisher == nullptr || !active_publisher->publisher || relay.message.empty() || relay_budget_time_ > now)
+    return;
+  const bool is_reply = source == active_publisher->reply_source;
+  if (!is_reply && is_forwarding_suspended(now, active_publisher->session)) return;
   forwarding_time_ = is_reply ? kNever : std::min(forwarding_time_, now);
   const DataSize size = DataSize{std::ssize(relay.message)} + source.get_header_size();
   relay_budget_time_ =
@@ -167,13 +168,13 @@ void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const
     output_.send_message(relay.seeder, relay.message);
   } else {
     MessageBuffer buffer;
-    output_.send_message(*owner->publisher,
+    output_.send_message(*active_publisher->publisher,
                          encode_message(Relay{source, std::nullopt, relay.message}, control_key_, buffer));
   }
 }
 
 bool PublisherClient::process_timeouts(TimePoint now) {
-  bool has_probed_owner = false;
+  bool has_probed_active_publisher = false;
   if (now >= activity_expiry_time_) {
     activity_expiry_time_ = kNever;
     failover_time_ = now;
@@ -182,12 +183,12 @@ bool PublisherClient::process_timeouts(TimePoint now) {
   for (Route& route : routes_) {
     if (is_redundant(now, route)) route.session.suspend_session();
     if (now < route.session.get_next_send_time() || !is_in_use(now, route)) continue;
-    has_probed_owner |= route.publisher && is_owner(route) && !route.session.is_responsive(now);
+    has_probed_active_publisher |= route.publisher && is_active_publisher(route) && !route.session.is_responsive(now);
     send_heartbeat(now, route);
     report_silence(now, route);
   }
   update_next_timeout(now);
-  return has_probed_owner;
+  return has_probed_active_publisher;
 }
 
 void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) {
@@ -196,7 +197,7 @@ void PublisherClient::acknowledge_segment(TimePoint now, SegmentNumber segment) 
   if (segment <= position_.get_newest_commit_segment()) return;
   for (Route& route : routes_) {
     // In a large pool, the quorum forms among the fed seeders, and the others report at their next heartbeat.
-    if (!is_owner(route) || !is_in_use(now, route) || route.session.is_slow()) continue;
+    if (!is_active_publisher(route) || !is_in_use(now, route) || route.session.is_slow()) continue;
     // Two copies, because a lost acknowledgement can delay the commit for every viewer.
     send_heartbeat(now, route);
     send_heartbeat(now, route);
@@ -208,7 +209,8 @@ void PublisherClient::handle_new_epoch(TimePoint now) {
   state_.acknowledgements = {};
   deferred_acknowledgements_.clear();
   contact_time_ = failover_time_ = now;
-  // The new owner counts as active until it has had time to answer, so that its predecessor does not take over again.
+  // The new active publisher counts as active until it has had time to answer, so that its predecessor does not take
+  // over again.
   state_.activity = std::max(state_.activity, PublisherActivity::kIdle);
   activity_expiry_time_ = now + (is_pool_large() ? kSlowHeartbeatInterval : kFastHeartbeatInterval) + kActivityTimeout;
   report_state(now);
@@ -243,19 +245,21 @@ void PublisherClient::report_leaving(TimePoint now) {
 }
 
 std::optional<Endpoint> PublisherClient::get_origin(TimePoint now) const {
-  // The owner may have several addresses.
-  if (const Route* owner = find_responsive_owner(now); owner != nullptr && owner->publisher) {
-    return owner->session.get_reply().is_fed ? owner->publisher : std::nullopt;
+  // The active publisher may have several addresses.
+  if (const Route* active_publisher = find_responsive_active_publisher(now);
+      active_publisher != nullptr && active_publisher->publisher) {
+    return active_publisher->session.get_reply().is_fed ? active_publisher->publisher : std::nullopt;
   }
   for (const Route& route : routes_) {
-    if (is_owner(route) && route.session.get_reply().is_fed && route.session.get_silence(now) < kRetentionDuration) {
+    if (is_active_publisher(route) && route.session.get_reply().is_fed &&
+        route.session.get_silence(now) < kRetentionDuration) {
       return route.publisher;
     }
   }
   return std::nullopt;
 }
 
-std::optional<Endpoint> PublisherClient::find_former_owner(TimePoint now) const {
+std::optional<Endpoint> PublisherClient::find_former_publisher(TimePoint now) const {
   for (const Route& route : routes_) {
     const HeartbeatReply& reply = route.session.get_reply();
     if (route.publisher && reply.clock.epoch == 0 && reply.next_segment != 0 && reply.is_fed &&
@@ -267,13 +271,13 @@ std::optional<Endpoint> PublisherClient::find_former_owner(TimePoint now) const 
 }
 
 bool PublisherClient::is_origin_responsive(TimePoint now) const {
-  const Route* owner = find_responsive_owner(now);
-  return owner != nullptr && owner->publisher && owner->session.get_reply().is_fed;
+  const Route* active_publisher = find_responsive_active_publisher(now);
+  return active_publisher != nullptr && active_publisher->publisher && active_publisher->session.get_reply().is_fed;
 }
 
-const HeartbeatReply* PublisherClient::get_owner_reply(TimePoint now) const {
-  const Route* owner = find_responsive_owner(now);
-  return owner == nullptr ? nullptr : &owner->session.get_reply();
+const HeartbeatReply* PublisherClient::get_active_publisher_reply(TimePoint now) const {
+  const Route* active_publisher = find_responsive_active_publisher(now);
+  return active_publisher == nullptr ? nullptr : &active_publisher->session.get_reply();
 }
 
 void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
@@ -294,7 +298,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   const SegmentNumber number = std::max(position_.epoch, heartbeat.newest_commit_segment);
   if (std::exchange(progress_number_, number) != number) progress_time_ = now;
   if (route.session.get_silence(now) > kMinOutageDuration) route.outage_time = now;
-  if (!is_owner(route)) {
+  if (!is_active_publisher(route)) {
     if (dated_segment_ != 0 && dated_segment_ == heartbeat.newest_commit_segment)
       heartbeat.newest_commit_age = now - dated_ingest_time_;
     // A successor must know whether viewers have heard of a failed publisher's open segment. Its voters suffice.
@@ -320,7 +324,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
 
 // Segments are published in order, so the newest of a long backlog must not displace the oldest from the mask.
 void PublisherClient::update_acknowledgements(TimePoint now) {
-  const HeartbeatReply* reply = get_owner_reply(now);
+  const HeartbeatReply* reply = get_active_publisher_reply(now);
   std::erase_if(deferred_acknowledgements_, [&](SegmentNumber segment) {
     if (reply != nullptr &&
         segment >= std::max(reply->first_pending_segment, position_.epoch) + Acknowledgements::kSegmentCount)
@@ -330,10 +334,13 @@ void PublisherClient::update_acknowledgements(TimePoint now) {
   });
 }
 
-// It counts from a heartbeat and not from the last reply, so that a stall of the pool is no silence of the owner.
+// It counts from a heartbeat and not from the last reply, so that a stall of the pool is no silence of the active
+// publisher.
 void PublisherClient::start_activity_timeout(TimePoint now, const Route& route) {
   if (state_.activity == PublisherActivity::kNone || activity_expiry_time_ != kNever) return;
-  if (const Route* owner = find_responsive_owner(now); owner != nullptr && owner != &route) return;
+  if (const Route* active_publisher = find_responsive_active_publisher(now);
+      active_publisher != nullptr && active_publisher != &route)
+    return;
   const Duration retry_timeout = route.session.get_retry_timeout();
   activity_expiry_time_ = now + std::min(kActivityRetryCount * retry_timeout, retry_timeout + kActivityTimeout);
 }
@@ -351,8 +358,8 @@ void PublisherClient::date_newest_commit(TimePoint now) {
 const HeartbeatReply* PublisherClient::find_standby_reply(TimePoint now, const Route& route) const {
   for (const Route& other : routes_) {
     const StandbyId id = other.session.get_reply().standby_id;
-    const bool is_recipient =
-        id == kStartingPrimaryId ? &other != &route && !is_owner(route) : is_owner(other) != is_owner(route);
+    const bool is_recipient = id == kStartingPrimaryId ? &other != &route && !is_active_publisher(route)
+                                                       : is_active_publisher(other) != is_active_publisher(route);
     if (id != 0 && is_recipient && other.session.is_responsive(now)) return &other.session.get_reply();
   }
   return nullptr;
@@ -390,7 +397,7 @@ void PublisherClient::update_activity(TimePoint now, PublisherActivity activity)
 
 void PublisherClient::report_to_standbys(TimePoint now) {
   for (Route& route : routes_) {
-    if (route.publisher && !is_owner(route) && is_in_use(now, route)) send_heartbeat(now, route);
+    if (route.publisher && !is_active_publisher(route) && is_in_use(now, route)) send_heartbeat(now, route);
   }
 }
 
@@ -414,15 +421,15 @@ void PublisherClient::update_next_timeout(TimePoint now) {
   }
 }
 
-bool PublisherClient::is_owner(const Route& route) const {
+bool PublisherClient::is_active_publisher(const Route& route) const {
   return position_.epoch != 0 && route.session.get_reply().clock.epoch == position_.epoch;
 }
 
 // When the publisher stalls, a whole pool turns to its peers: first to those that have not noticed it, and afterwards
 // to those that were answered first. Their copies would multiply the publisher's backlog.
-bool PublisherClient::is_forwarding_suspended(TimePoint now, const HeartbeatSession& owner_session) const {
-  return owner_session.is_slow() &&
-         (now - forwarding_time_ > owner_session.get_retry_timeout() || now - contact_time_ < kSlowHeartbeatInterval);
+bool PublisherClient::is_forwarding_suspended(TimePoint now, const HeartbeatSession& active_publisher_session) const {
+  return active_publisher_session.is_slow() && (now - forwarding_time_ > active_publisher_session.get_retry_timeout() ||
+                                                now - contact_time_ < kSlowHeartbeatInterval);
 }
 
 bool PublisherClient::is_voter_elsewhere(TimePoint now, const Route& route) const {
@@ -446,23 +453,26 @@ bool PublisherClient::is_redundant(TimePoint now, const Route& route) const {
 
 bool PublisherClient::is_in_use(TimePoint now, const Route& route) const {
   if (route.publisher) return !is_redundant(now, route);
-  // After a restart or a takeover, no seeder has an owner for a moment, and a large pool must not relay all at once.
+  // After a restart or a takeover, no seeder has an active publisher for a moment, and a large pool must not relay all
+  // at once.
   const auto is_silent = [&](const Route& each) {
     return each.publisher && !each.session.is_responsive(now) && !is_redundant(now, each);
   };
   if (is_pool_large() && std::ranges::none_of(routes_, is_silent)) return false;
-  const Route* owner = find_responsive_owner(now);
-  return position_.epoch != 0 && (owner == nullptr || owner == &route) && !members_.get_members()->empty();
+  const Route* active_publisher = find_responsive_active_publisher(now);
+  return position_.epoch != 0 && (active_publisher == nullptr || active_publisher == &route) &&
+         !members_.get_members()->empty();
 }
 
-const PublisherClient::Route* PublisherClient::find_responsive_owner(TimePoint now) const {
-  const auto owner = std::ranges::find_if(
-      routes_, [&](const Route& route) { return is_owner(route) && route.session.is_responsive(now); });
-  return owner == routes_.end() ? nullptr : &*owner;
+const PublisherClient::Route* PublisherClient::find_responsive_active_publisher(TimePoint now) const {
+  const auto active_publisher = std::ranges::find_if(
+      routes_, [&](const Route& route) { return is_active_publisher(route) && route.session.is_responsive(now); });
+  return active_publisher == routes_.end() ? nullptr : &*active_publisher;
 }
 
 const PublisherClient::Route* PublisherClient::find_relay_target(TimePoint now) const {
-  if (const Route* owner = find_responsive_owner(now)) return owner->publisher ? owner : nullptr;
+  if (const Route* active_publisher = find_responsive_active_publisher(now))
+    return active_publisher->publisher ? active_publisher : nullptr;
   // All relays choose the same successor, and prefer one with input.
   const auto get_rank = [](const Route& route) {
     return std::pair(route.session.get_reply().standby_id != 0, route.process_id);
@@ -477,7 +487,7 @@ const PublisherClient::Route* PublisherClient::find_relay_target(TimePoint now) 
 
 const PublisherClient::Route* PublisherClient::find_directory_source(TimePoint now) const {
   if (members_.get_members()->size() >= kDirectoryBucketCount && now - failover_time_ < kDirectoryDelay) return nullptr;
-  if (const Route* owner = find_responsive_owner(now)) return owner;
+  if (const Route* active_publisher = find_responsive_active_publisher(now)) return active_publisher;
   // A lost reply or two must not replace the whole table with that of a standby.
   if (state_.activity != PublisherActivity::kNone) return nullptr;
   const auto route = std::ranges::find_if(routes_, [&](const Route& each) { return each.session.is_responsive(now); });

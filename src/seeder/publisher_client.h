@@ -19,7 +19,8 @@ struct PublisherClientConfig {
 };
 
 // A seeder's side of the control protocol. It sends heartbeats to every configured publisher, and through random peers
-// while the owner, which is the publisher of the highest epoch, does not answer. It relays for other seeders too.
+// while the active publisher, which is the publisher of the highest epoch, does not answer. It relays for other seeders
+// too.
 class PublisherClient {
  public:
   // The references must outlive the client.
@@ -35,14 +36,14 @@ class PublisherClient {
   // Returns a publisher that has just been reported as silent. Only a Hello shows whether its version is the cause.
   std::optional<Endpoint> take_silent_publisher();
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
-  // Returns whether it repeated a heartbeat to an owner that is silent.
+  // Returns whether it repeated a heartbeat to an active publisher that is silent.
   bool process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return next_timeout_; }
 
-  // Tells the owner of a verified copy. Only segments of the highest epoch are acknowledged.
+  // Tells the active publisher of a verified copy. Only segments of the highest epoch are acknowledged.
   void acknowledge_segment(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
-  // For an epoch that a Reminder has raised, before handle_new_epoch.
+  // For an epoch that an EpochReport has raised, before handle_new_epoch.
   void mark_epoch_stopped() { stopped_epoch_ = position_.epoch; }
   // Asks the standbys for the record of a higher epoch, which a peer has named without a signature.
   void request_epoch_record(TimePoint now);
@@ -57,13 +58,13 @@ class PublisherClient {
   void report_draining(TimePoint now);
   void report_leaving(TimePoint now);
 
-  // The owner's address, while it feeds this seeder or did so before an outage.
+  // The active publisher's address, while it feeds this seeder or did so before an outage.
   [[nodiscard]] std::optional<Endpoint> get_origin(TimePoint now) const;
   // A publisher that is not active, holds published segments, and would feed this seeder.
-  [[nodiscard]] std::optional<Endpoint> find_former_owner(TimePoint now) const;
+  [[nodiscard]] std::optional<Endpoint> find_former_publisher(TimePoint now) const;
   [[nodiscard]] bool is_origin_responsive(TimePoint now) const;
-  // The owner's latest reply, if it is responsive by either route.
-  [[nodiscard]] const HeartbeatReply* get_owner_reply(TimePoint now) const;
+  // The active publisher's latest reply, if it is responsive by either route.
+  [[nodiscard]] const HeartbeatReply* get_active_publisher_reply(TimePoint now) const;
   // When the newest heartbeat that a publisher accepted was sent.
   [[nodiscard]] TimePoint get_registration_time() const { return registration_time_; }
   [[nodiscard]] const Endpoint& get_member_endpoint() const { return member_endpoint_; }
@@ -94,8 +95,8 @@ class PublisherClient {
   void report_to_standbys(TimePoint now);
   void report_silence(TimePoint now, Route& route);
   void update_next_timeout(TimePoint now);
-  [[nodiscard]] bool is_owner(const Route& route) const;
-  [[nodiscard]] bool is_forwarding_suspended(TimePoint now, const HeartbeatSession& owner_session) const;
+  [[nodiscard]] bool is_active_publisher(const Route& route) const;
+  [[nodiscard]] bool is_forwarding_suspended(TimePoint now, const HeartbeatSession& active_publisher_session) const;
   // Whether another publisher has assigned the fast interval. It relies on this seeder's reports about `route`.
   [[nodiscard]] bool is_voter_elsewhere(TimePoint now, const Route& route) const;
   [[nodiscard]] bool is_pool_large() const;
@@ -103,7 +104,7 @@ class PublisherClient {
   [[nodiscard]] bool is_redundant(TimePoint now, const Route& route) const;
   [[nodiscard]] bool is_in_use(TimePoint now, const Route& route) const;
   // Prefers a direct route.
-  [[nodiscard]] const Route* find_responsive_owner(TimePoint now) const;
+  [[nodiscard]] const Route* find_responsive_active_publisher(TimePoint now) const;
   // The direct route on which it forwards its peers' heartbeats, or null.
   [[nodiscard]] const Route* find_relay_target(TimePoint now) const;
   [[nodiscard]] const Route* find_directory_source(TimePoint now) const;
@@ -116,7 +117,7 @@ class PublisherClient {
   std::vector<Route> routes_;  // The route through peers is last.
   Heartbeat state_;            // The fields that are the same on all routes.
   StreamClockBound clock_;
-  SegmentNumber stopped_epoch_ = 0;    // From a Reminder, until its publisher answers.
+  SegmentNumber stopped_epoch_ = 0;    // From an EpochReport, until its publisher answers.
   SegmentNumber progress_number_ = 0;  // The epoch or the newest commit, and since when.
   TimePoint progress_time_{};
   SegmentNumber dated_segment_ = 0;  // The newest commit for which it had the clock.
@@ -129,9 +130,11 @@ class PublisherClient {
   TimePoint epoch_request_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;
-  TimePoint forwarding_time_ = kNever;      // Of the first heartbeat that it relayed since it last heard the owner.
-  TimePoint contact_time_ = kDistantPast;   // When the owner last changed, or answered directly after a silence.
-  TimePoint failover_time_ = kDistantPast;  // When the owner last changed or timed out.
+  TimePoint forwarding_time_ =
+      kNever;  // Of the first heartbeat that it relayed since it last heard the active publisher.
+  TimePoint contact_time_ =
+      kDistantPast;  // When the active publisher last changed, or answered directly after a silence.
+  TimePoint failover_time_ = kDistantPast;  // When the active publisher last changed or timed out.
   TimePoint next_timeout_ = kDistantPast;
 };
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/verdicts.h"
+#include "protocol/corruption_flags.h"
 
 namespace braidcast {
 

@@ -19,7 +19,7 @@ constexpr Duration kRegistrationTimeout = 3s;
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
 // A takeover has completed by then, so that viewers cannot keep the sides of a split network from publishing.
-constexpr Duration kMinRemindedEpochAge = 2s;
+constexpr Duration kMinReportedEpochAge = 2s;
 
 }  // namespace
 
@@ -176,8 +176,8 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
       publisher_client_.process_timeouts(now);
       fetcher_.send_probe(now, datagram.source, 0);
     }
-    if (const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now)) {
-      store_.retain_pending_segments(now, owner_reply->first_pending_segment);
+    if (const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now)) {
+      store_.retain_pending_segments(now, active_publisher_reply->first_pending_segment);
     }
     if (reply->is_registered) monitor_.set_own_endpoint(publisher_client_.get_member_endpoint());
     has_changes_ = are_sources_due_ = true;
@@ -197,9 +197,9 @@ void Seeder::receive_control_message(TimePoint now, const Datagram& datagram) {
     delivery_counter_.answer_query(now, datagram, *query, publisher_client_.get_origin(now) == datagram.source);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
-  } else if (const auto reminder = decode_control_message<Reminder>(datagram.payload)) {
-    if (position_.needs_reminder(now, *reminder) && server_.verify_reminder(now, datagram, *reminder) &&
-        position_.accept_reminder(now, *reminder, verifier_)) {
+  } else if (const auto epoch_report = decode_control_message<EpochReport>(datagram.payload)) {
+    if (position_.needs_epoch_report(now, *epoch_report) && server_.verify_epoch_report(now, datagram, *epoch_report) &&
+        position_.accept_epoch_report(now, *epoch_report, verifier_)) {
       publisher_client_.mark_epoch_stopped();
       has_changes_ = true;
     }
@@ -215,12 +215,12 @@ void Seeder::receive_inventory(TimePoint now, const Inventory& inventory, std::s
   const auto members = members_.get_members();
   const InventoryResult result = monitor_.receive_inventory(now, inventory, size);
   // The Welcome follows the answer to the challenge, and opens the connection a round trip sooner.
-  if (result == InventoryResult::kUnverifiedInvitation) fetcher_.send_probe(now, inventory.sender, 0);
-  const bool is_invitation = result == InventoryResult::kInvitation;
-  if (is_invitation || members != members_.get_members()) has_changes_ = are_sources_due_ = true;
+  if (result == InventoryResult::kUnverifiedReplicationRequest) fetcher_.send_probe(now, inventory.sender, 0);
+  const bool is_replication_request = result == InventoryResult::kReplicationRequest;
+  if (is_replication_request || members != members_.get_members()) has_changes_ = are_sources_due_ = true;
   // The holder is reachable again, whatever the connection's retries have shown.
   const Path* path = fetcher_.find_path(inventory.sender);
-  if (is_invitation && path != nullptr && path->get_silence(now) > kPauseThreshold / 4)
+  if (is_replication_request && path != nullptr && path->get_silence(now) > kPauseThreshold / 4)
     fetcher_.poll_sender(now, inventory.sender);
 }
 
@@ -247,17 +247,18 @@ void Seeder::advance_time(TimePoint now) {
 void Seeder::apply_changes(TimePoint now) {
   if (!std::exchange(has_changes_, false)) return;
   if (const SegmentNumber epoch = std::exchange(applied_epoch_, position_.epoch); epoch != position_.epoch) {
-    if (epoch != 0) position_.next_reminder_time = now + kMinRemindedEpochAge;
+    if (epoch != 0) position_.next_epoch_report_time = now + kMinReportedEpochAge;
     replicator_.handle_new_epoch(now);
     publisher_client_.handle_new_epoch(now);
   }
   for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
   completed_segments_.clear();
   const PublisherView publishers{publisher_client_.get_origin(now), publisher_client_.is_origin_responsive(now),
-                                 publisher_client_.get_owner_reply(now), publisher_client_.find_former_owner(now)};
+                                 publisher_client_.get_active_publisher_reply(now),
+                                 publisher_client_.find_former_publisher(now)};
   if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, publishers, get_own_endpoint());
   replicator_.update_plans(now, publishers, prober_.get_rate(), server_.has_spare_cpu());
-  update_currency(now);
+  update_admission_state(now);
   update_content(now);
 }
 
@@ -266,7 +267,7 @@ void Seeder::update_denials(TimePoint now) {
   viewer_counter_.count_viewers(now, content_->read_clock(now));
 }
 
-void Seeder::update_currency(TimePoint now) {
+void Seeder::update_admission_state(TimePoint now) {
   if (!revocations_.is_current()) revocations_.advance_catch_up(now, *members_.get_members(), publishers_);
   const SegmentNumber newest_segment = position_.get_newest_commit_segment();
   // A second of contact with peers has shown whatever they hold.
@@ -283,10 +284,12 @@ void Seeder::update_currency(TimePoint now) {
   const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
   const bool is_registered = now - publisher_client_.get_registration_time() < kStaleTimeout;
   const bool has_peer = monitor_.has_contacts() || is_registered;
-  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
-  if (owner_reply != nullptr) had_owner_input_ = owner_reply->activity != PublisherActivity::kIdle;
+  const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
+  if (active_publisher_reply != nullptr)
+    had_active_publisher_input_ = active_publisher_reply->activity != PublisherActivity::kIdle;
   // In a pause of the input, a standby takes over only when the input returns.
-  if (owner_reply != nullptr || (!is_stream_running && has_peer) || (is_registered && !had_owner_input_))
+  if (active_publisher_reply != nullptr || (!is_stream_running && has_peer) ||
+      (is_registered && !had_active_publisher_input_))
     contact_time_ = now;
   // What it holds stays available when the only publisher fails.
   const bool is_exhausted = is_cut_off(now) && is_stream_running && store_.get_stored_count() == 0;
@@ -299,11 +302,12 @@ void Seeder::update_content(TimePoint now) {
   const bool is_draining = drain_end_time_ != kNever;
   const std::optional<Duration> offset = get_clock_offset(now, position_.epoch);
   const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
-  const HeartbeatReply* owner_reply = publisher_client_.get_owner_reply(now);
+  const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
   const RevocationLog& log = revocations_.get_log();
   denials_ = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()};
-  const Verdicts verdicts = owner_reply != nullptr ? owner_reply->verdicts : Verdicts{};
-  if (now < clock_expiry_time_ && content_->verdicts == verdicts && content_->denials == denials_ &&
+  const CorruptionFlags corruption_flags =
+      active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
+  if (now < clock_expiry_time_ && content_->corruption_flags == corruption_flags && content_->denials == denials_ &&
       content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
       content_->members == members_.get_members() && content_->is_accepting == is_accepting_ &&
       content_->is_draining == is_draining && content_->uplink_fraction == prober_.get_rate_fraction() &&
@@ -321,7 +325,7 @@ void Seeder::update_content(TimePoint now) {
                                                                  .is_draining = is_draining,
                                                                  .uplink_fraction = prober_.get_rate_fraction(),
                                                                  .may_drop_packets = prober_.has_recent_loss(now),
-                                                                 .verdicts = verdicts,
+                                                                 .corruption_flags = corruption_flags,
                                                                  .denials = denials_,
                                                                  .has_open_stream = has_open_stream});
   server_.set_content(now, content_);

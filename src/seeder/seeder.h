@@ -89,7 +89,7 @@ class Seeder : public Node, private FetchObserver {
   // Acts on what the last input changed.
   void apply_changes(TimePoint now);
   void update_denials(TimePoint now);
-  void update_currency(TimePoint now);
+  void update_admission_state(TimePoint now);
   [[nodiscard]] bool is_cut_off(TimePoint now) const;
   void update_content(TimePoint now);
   [[nodiscard]] Endpoint get_own_endpoint() const;
@@ -125,7 +125,7 @@ class Seeder : public Node, private FetchObserver {
   TimePoint resume_time_{};                     // When the process started, or last continued after a pause.
   TimePoint current_time_ = kDistantPast;       // When it last held the newest published segments.
   TimePoint contact_time_ = kDistantPast;       // When it would last have learned of a new segment.
-  bool had_owner_input_ = false;                // By its latest reply.
+  bool had_active_publisher_input_ = false;     // By its latest reply.
   TimePoint drain_end_time_ = kNever;
   SegmentNumber applied_epoch_ = 0;
   std::vector<SegmentNumber> completed_segments_;  // Not yet acknowledged.

@@ -11,7 +11,7 @@ constexpr int kMinReportCount = 3;
 // Reports are weighted by connection time, so a client gains nothing by reconnecting.
 constexpr int kMaxViewerCountPerReport = 3;
 // A server that viewers avoid gets no further reports. It is as long as a viewer avoids a seeder on its own evidence.
-constexpr Duration kVerdictDuration = 600s;
+constexpr Duration kCorruptionFlagDuration = 600s;
 
 }  // namespace
 
@@ -24,7 +24,7 @@ void CorruptionMonitor::add_report(TimePoint now, Duration connection_age, int v
   ++report_count_;
   reported_duration_ += std::min(connection_age, kWindow);
   if (report_count_ >= kMinReportCount && reported_duration_ * kMaxViewerCountPerReport >= kWindow * viewer_count) {
-    verdict_end_time_ = now + kVerdictDuration;
+    corruption_flag_end_time_ = now + kCorruptionFlagDuration;
   }
 }
 

@@ -18,7 +18,7 @@ constexpr Duration kBacklogAnnouncementInterval = 200ms;
 constexpr Duration kMaxStatusSilence = 1s;
 // A later call finds the pacer's bucket full. While that recurs, the thread limits the rate, and not the cap.
 constexpr Duration kMaxCallDelay = 8ms;
-constexpr Duration kLateCallMemory = 50ms;
+constexpr Duration kLateCallWindow = 50ms;
 // Per call. Under a CPU backlog, their ratio bounds the work that carries no media.
 constexpr int kMaxBurstCount = 64;
 constexpr int kMaxBackloggedStatusCount = 16;
@@ -277,7 +277,7 @@ void SendScheduler::send_bursts(TimePoint now) {
     const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count, load_.is_cpu_limited);
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) {
-      cpu_backlog_time_ = now - late_call_time_ < kLateCallMemory ? std::min(backlog_time, now) : kNever;
+      cpu_backlog_time_ = now - late_call_time_ < kLateCallWindow ? std::min(backlog_time, now) : kNever;
       return;
     }
     const DataSize size = send_burst(now, connection, plan);
@@ -394,7 +394,7 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
     status.holdings = holdings_;
   } else {
     prove_edge(now, connection, status);
-    status.verdicts = content_->verdicts;
+    status.corruption_flags = content_->corruption_flags;
   }
   connection.needs_status = false;
   connection.status_time = now;

@@ -51,8 +51,9 @@ class Server {
   void receive_datagram(TimePoint now, const Datagram& datagram);
   // Returns what the owner should tell the publisher, if `datagram` is a viewer's authentic CorruptionReport.
   std::optional<ForwardedReport> accept_corruption_report(TimePoint now, const Datagram& datagram);
-  // Whether `datagram`, which holds `reminder`, is for this process and from a client that it would serve.
-  [[nodiscard]] bool verify_reminder(TimePoint now, const Datagram& datagram, const Reminder& reminder) const;
+  // Whether `datagram`, which holds `epoch_report`, is for this process and from a client that it would serve.
+  [[nodiscard]] bool verify_epoch_report(TimePoint now, const Datagram& datagram,
+                                         const EpochReport& epoch_report) const;
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return scheduler_.get_next_timeout(); }
   // Until this time, a driver may delay datagrams and timeouts by a few milliseconds, to handle them in batches.

@@ -25,7 +25,7 @@ constexpr Duration kMinQueuedHelloAge = 30ms;
 constexpr Duration kFullHelloAge = 100ms;
 // Handshakes end, so they must not make the seeder look full, which would slow its viewers down.
 constexpr float kMaxHandshakeUtilization = 0.84F;
-constexpr Duration kOpeningMemory = 500ms;
+constexpr Duration kOpeningWindow = 500ms;
 // The delay of established viewers' bursts up to which Hellos precede them.
 constexpr Duration kMaxHandshakeBacklog = 200ms;
 constexpr double kMaxAdmissionError = 1.05;  // Of the capacity.
@@ -111,7 +111,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
     ++statistics_.refused_retry_count;
   // A survey's sample is in list order, so removing its last member would hide the same seeder every time.
   const bool has_media_rate = hello->is_survey && hello->member_count > 2;
-  const int omitted_count = !has_media_rate ? 0 : content.verdicts.empty() ? 1 : 2;
+  const int omitted_count = !has_media_rate ? 0 : content.corruption_flags.empty() ? 1 : 2;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
@@ -137,10 +137,10 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
   if (has_media_rate) {
     welcome.media_rate = content.window.get_media_rate();
-    welcome.verdicts = content.verdicts;
-  } else if (!content.verdicts.empty() && welcome.members.size() > 1) {
+    welcome.corruption_flags = content.corruption_flags;
+  } else if (!content.corruption_flags.empty() && welcome.members.size() > 1) {
     welcome.members.pop_back();
-    welcome.verdicts = content.verdicts;
+    welcome.corruption_flags = content.corruption_flags;
   }
   if (const Commit* commit = content.window.get_newest_commit()) welcome.newest_commit = *commit;
   const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
@@ -149,9 +149,9 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   }
 }
 
-bool Server::verify_reminder(TimePoint now, const Datagram& datagram, const Reminder& reminder) const {
-  return reminder.recipient == process_id_ && !scheduler_.get_content().denials.find_reason(reminder.claims) &&
-         std::holds_alternative<MacKey>(authenticator_.verify_hello(now, datagram, {.claims = reminder.claims}));
+bool Server::verify_epoch_report(TimePoint now, const Datagram& datagram, const EpochReport& epoch_report) const {
+  return epoch_report.recipient == process_id_ && !scheduler_.get_content().denials.find_reason(epoch_report.claims) &&
+         std::holds_alternative<MacKey>(authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}));
 }
 
 void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age) {
@@ -159,7 +159,7 @@ void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age)
   if (hello.is_playing && cpu_.is_settled()) return;
   cpu_.add_setup_work(kWelcomeCost);
   // While Welcomes lead to connections, they are more urgent than the bursts of viewers that are not behind.
-  if (hello_age > kMinQueuedHelloAge && now - opening_time_ < kOpeningMemory &&
+  if (hello_age > kMinQueuedHelloAge && now - opening_time_ < kOpeningWindow &&
       (!cpu_.is_settled() || scheduler_.get_viewer_delay() < kMaxHandshakeBacklog)) {
     scheduler_.shorten_next_batch();
   }

@@ -15,7 +15,7 @@ struct ServerContent {
   bool is_draining = false;
   double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
   bool may_drop_packets = true;  // False while all probes over the link arrive.
-  Verdicts verdicts;
+  CorruptionFlags corruption_flags;
   Denials denials;
   bool has_open_stream = false;  // As in a Welcome.
 

@@ -23,7 +23,7 @@ constexpr int kBudgetAnswerCount = 128;
 // Above the round trip between most seeders. A later answer still counts while its train is remembered.
 constexpr Duration kAnswerTimeout = 150ms;
 constexpr std::size_t kRememberedTrainCount = 4;
-constexpr Duration kLossMemory = 10s;  // A link that drops 3% of its packets loses two trains in this time.
+constexpr Duration kLossWindow = 10s;  // A link that drops 3% of its packets loses two trains in this time.
 // An overloaded link drops nearly every train, unless a pause first makes room in its queue: here for a packet and a
 // probe at 0.5 Mbit/s. One lost train is more likely random loss, and if pauses do not help, the peers have failed.
 constexpr Duration kMediaPause = 30ms;
@@ -49,7 +49,7 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
   pauses_media_ = was_lost ? lost_count_ >= kMinPausedLossCount && lost_count_ <= kMaxPausedLossCount
                            : pauses_media_ && !estimator_.is_confirmed();
   if (trains_.size() == kRememberedTrainCount) {
-    if (!trains_.front().is_complete()) loss_expiry_time_ = now + kLossMemory;
+    if (!trains_.front().is_complete()) loss_expiry_time_ = now + kLossWindow;
     trains_.erase(trains_.begin());
   }
   Train& train =

@@ -23,7 +23,7 @@ constexpr double kMaxSevereGrantRatio = 0.7;
 constexpr Duration kMinSevereDeficitDuration = 3s;
 // If failed seeders return sooner, `recovery` covers segments that a viewer that has yielded would resume too late for.
 constexpr Duration kSeederReturnTimeout = 5s;
-constexpr Duration kLagMemory = 3s;
+constexpr Duration kLagWindow = 3s;
 
 // Whether it has used up half of the time from its segment's end to its deadline.
 bool is_download_late(TimePoint now, const Download& download, Duration segment_duration) {
@@ -41,9 +41,9 @@ bool is_mostly_fetched(const Download& download) {
 
 }  // namespace
 
-void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
-  if (survey_time_ == kNever) survey_rtt_ = ticket.rtt;
-  welcome_source_ = ticket.endpoint;
+void AdmissionController::add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
+  if (survey_time_ == kNever) survey_rtt_ = offer.rtt;
+  welcome_source_ = offer.endpoint;
   const bool is_refusal = welcome.retry_delay > 0ms;
   refusal_margin_ += is_refusal ? 1 : -1;
   if (is_refusal || (welcome.load.utilization > kMinFullUtilization && !welcome.load.is_draining)) {
@@ -51,8 +51,8 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
     if (is_waiting()) report_cause(now);
   } else if (welcome.available_rate == DataRate{}) {
     restarting_seeder_time_ = now;
-  } else if (const Candidate* candidate = senders_.get_pool().find_candidate(ticket.endpoint);
-             candidate != nullptr && now >= candidate->avoided_until && ticket.available_rate >= kTokenRate) {
+  } else if (const Candidate* candidate = senders_.get_pool().find_candidate(offer.endpoint);
+             candidate != nullptr && now >= candidate->avoided_until && offer.available_rate >= kTokenRate) {
     deficit_time_ = kNever;
   }
   if (is_refusal) {
@@ -60,7 +60,7 @@ void AdmissionController::add_welcome(TimePoint now, const Ticket& ticket, const
     probes_.record_refusal(now);
     retry_delay_ = welcome.retry_delay;
     if (is_waiting()) schedule_retry(now);
-  } else if (ticket.available_rate >= kTokenRate && ticket.hello_time > waiting_start_time_) {
+  } else if (offer.available_rate >= kTokenRate && offer.hello_time > waiting_start_time_) {
     retry_time_ = kNever;
   }
 }
@@ -84,7 +84,7 @@ void AdmissionController::detect_shedding(TimePoint now) {
 }
 
 void AdmissionController::discard_offers() {
-  for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.ticket.available_rate = {};
+  for (Candidate& candidate : senders_.get_pool().get_candidates()) candidate.offer.available_rate = {};
 }
 
 bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun) {
@@ -179,19 +179,19 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
   }
   if (has_cpu_backlog(state)) return false;
   // The viewer for which this one was shed has had a lasting deficit.
-  return now - shedding_time_ < kLagMemory ||
+  return now - shedding_time_ < kLagWindow ||
          (now - deficit_time_ >= min_duration && now - failure_time_ >= kSeederReturnTimeout &&
-          now - lag_time_ < kLagMemory);
+          now - lag_time_ < kLagWindow);
 }
 
 // Only a connection tells a seeder the session's age, so a viewer that has lost its senders needs no offer.
 void AdmissionController::add_full_senders(TimePoint now) {
   const FetchState& state = senders_.get_state();
   for (Candidate& candidate : senders_.get_pool().get_candidates()) {
-    Ticket& ticket = candidate.ticket;
+    ConnectionOffer& offer = candidate.offer;
     if (state.paths.size() >= kMinSenderCount) return;
-    if (ticket.available_rate >= kTokenRate || ticket.load.utilization <= kMinFullUtilization ||
-        ticket.load.is_draining || ticket.load.is_cpu_limited || !has_fresh_offer(now, candidate) ||
+    if (offer.available_rate >= kTokenRate || offer.load.utilization <= kMinFullUtilization || offer.load.is_draining ||
+        offer.load.is_cpu_limited || !has_fresh_offer(now, candidate) ||
         !senders_.can_add_sender(now, candidate, Shortage::kRate))
       continue;
     senders_.add_sender(now, candidate, compute_demand(state) / kMinSenderCount);
@@ -257,7 +257,7 @@ bool AdmissionController::is_pool_overloaded() const {
 DataRate AdmissionController::compute_available_rate(TimePoint now) const {
   DataRate total_rate;
   for (const Candidate& candidate : senders_.get_pool().get_candidates()) {
-    if (candidate.ticket.is_valid(now)) total_rate += candidate.ticket.available_rate;
+    if (candidate.offer.is_valid(now)) total_rate += candidate.offer.available_rate;
   }
   return total_rate;
 }

@@ -12,7 +12,7 @@ class AdmissionController {
                       NodeOutput& output)
       : senders_(senders), fetcher_(fetcher), probes_(probes), random_(random), output_(output) {}
 
-  void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
+  void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);
   // Must precede the removal of senders without a grant.
   void detect_shedding(TimePoint now);
   // Returns whether the viewer may take senders now.

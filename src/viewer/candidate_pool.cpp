@@ -16,7 +16,7 @@ constexpr std::size_t kSmallCandidateCount = 24;
 constexpr int kRefreshMemberCount = 2;
 // The share of samples that replace an idle candidate in a full pool, so that new seeders become known.
 constexpr double kReplacementProbability = 0.1;
-// Routine probes reach each of this many within the lifetime of a ticket and the idle timeout of a session.
+// Routine probes reach each of this many within the lifetime of an offer and the idle timeout of a session.
 constexpr int kSpareSessionCount = 6;
 // In a larger pool more viewers retry a seeder for each one that it had. With this lifetime per candidate, their trials
 // take about 3% of its former traffic.
@@ -74,13 +74,13 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
   }
 }
 
-void CandidatePool::add_welcome(const Ticket& ticket, const Welcome& welcome) {
-  if (Candidate* candidate = find_candidate(ticket.endpoint)) {
-    candidate->ticket = ticket;
-    candidate->answer_time = ticket.hello_time;
+void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& welcome) {
+  if (Candidate* candidate = find_candidate(offer.endpoint)) {
+    candidate->offer = offer;
+    candidate->answer_time = offer.hello_time;
     candidate->unanswered_probe_count = 0;
     // Only a new trial can show that the seeder has been repaired.
-    if (ticket.hello_time >= std::max(candidate->history_expiry_time, candidate->avoided_until)) {
+    if (offer.hello_time >= std::max(candidate->history_expiry_time, candidate->avoided_until)) {
       candidate->excess_loss.reset();
       candidate->avoided_until = kDistantPast;
     }
@@ -112,7 +112,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   // A viewer whose only live candidates are its senders learns of others from them. Otherwise a routine probe goes to
   // another seeder, which may know an epoch that the senders are cut off from.
   const auto is_live_alternative = [&](const Candidate& candidate) {
-    return candidate.ticket.is_valid(now) && fetcher.find_path(candidate.get_endpoint()) == nullptr;
+    return candidate.offer.is_valid(now) && fetcher.find_path(candidate.get_endpoint()) == nullptr;
   };
   const bool can_skip_senders = candidates_.size() >= kSmallCandidateCount ||
                                 (count == 1 && std::ranges::any_of(candidates_, is_live_alternative));
@@ -120,7 +120,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   const bool has_few_bootstrap_seeders =
       2 * std::ranges::count_if(candidates_, &Candidate::is_bootstrap) < std::ssize(candidates_);
   const auto is_spare = [&](const Candidate& candidate) {
-    return is_live_alternative(candidate) && candidate.ticket.available_rate > DataRate{} &&
+    return is_live_alternative(candidate) && candidate.offer.available_rate > DataRate{} &&
            candidate.is_eligible(now, shortage) && !(candidate.is_bootstrap && has_few_bootstrap_seeders);
   };
   const bool probes_only_spares = has_sessions_ && count == 1 && shortage == Shortage::kNone &&
@@ -132,7 +132,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
   const bool has_few_live_seeders =
       fetcher.get_state().pool_delay == 0ms && std::ranges::count_if(candidates_, is_responsive) < kMinHolderCount;
   const auto is_refusing = [&](const Candidate& each) {
-    return is_responsive(each) && each.ticket.available_rate == DataRate{} && !each.ticket.load.is_cpu_limited &&
+    return is_responsive(each) && each.offer.available_rate == DataRate{} && !each.offer.load.is_cpu_limited &&
            fetcher.find_path(each.get_endpoint()) == nullptr;
   };
   // A viewer that waits for capacity sends single probes, which must still find the seeders that return.
@@ -160,7 +160,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
     }
     candidate->is_verified = true;
     candidate->probe_time = now;
-    if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->ticket = {};
+    if (++candidate->unanswered_probe_count > kRetryProbeCount) candidate->offer = {};
     // One sample of members at a time is enough, and a full seeder has no capacity for more.
     fetcher.send_probe(now, candidate->get_endpoint(),
                        fetcher.is_playing() ? std::exchange(member_count, 0) : member_count);

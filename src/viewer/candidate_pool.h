@@ -11,20 +11,20 @@ struct Candidate {
   MemberRecord record;
   bool is_bootstrap = false;  // Named by the user, so it needs no signature and is never forgotten.
   bool is_verified = false;
-  bool has_verdict = false;
+  bool has_corruption_flag = false;
   int unanswered_probe_count = 0;
   float tie_break = 1;                           // This viewer's own fixed factor on the score.
   std::optional<float> excess_loss;              // Over the home link's, as measured when it was last a sender.
   int short_use_count = 0;                       // Successive uses as a sender that ended early.
   TimePoint history_expiry_time = kDistantPast;  // Of `excess_loss` and a past `avoided_until`.
   TimePoint probe_time = kDistantPast;
-  TimePoint answer_time = kDistantPast;    // Of the latest answered Hello. It outlasts the ticket.
+  TimePoint answer_time = kDistantPast;    // Of the latest answered Hello. It outlasts the offer.
   TimePoint avoided_until = kDistantPast;  // For loss, corruption or a false clock. Until then it is a last resort.
   TimePoint retrial_time = kDistantPast;   // From then on, too few senders are reason enough to use it.
-  Ticket ticket;
+  ConnectionOffer offer;
 
   // As corrupting, by other viewers.
-  [[nodiscard]] bool is_reported() const { return has_verdict || ticket.load.is_corrupting; }
+  [[nodiscard]] bool is_reported() const { return has_corruption_flag || offer.load.is_corrupting; }
   [[nodiscard]] const Endpoint& get_endpoint() const { return record.endpoint; }
   [[nodiscard]] bool is_eligible(TimePoint now, Shortage shortage) const {
     return shortage == Shortage::kRate || now >= (shortage == Shortage::kSenderCount ? retrial_time : avoided_until);
@@ -41,7 +41,7 @@ class CandidatePool {
 
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
-  void add_welcome(const Ticket& ticket, const Welcome& welcome);
+  void add_welcome(const ConnectionOffer& offer, const Welcome& welcome);
   // Keeps the `excess_loss` of a sender that the viewer leaves, until that seeder is worth another trial.
   void record_retirement(const Path& path, double excess_loss);
   // Probes up to `count` candidates that are not senders: those probed longest ago first.

@@ -13,9 +13,9 @@ constexpr double kMaxLossDifference = 0.02;
 constexpr Duration kMeasurementDuration = 3s;
 
 // Seeders that share a core each report a fraction of its utilization, so their differences count relatively.
-double compute_min_difference(const Ticket& ticket, double utilization) {
-  const DataRate unused_cap = ticket.upload_cap * ticket.load.capacity_fraction * (1 - ticket.load.utilization);
-  const bool is_cpu_bound = ticket.available_rate < unused_cap / 2;
+double compute_min_difference(const ConnectionOffer& offer, double utilization) {
+  const DataRate unused_cap = offer.upload_cap * offer.load.capacity_fraction * (1 - offer.load.utilization);
+  const bool is_cpu_bound = offer.available_rate < unused_cap / 2;
   return is_cpu_bound ? std::clamp(utilization / 5, 0.04, kMinUtilizationDifference) : kMinUtilizationDifference;
 }
 
@@ -33,19 +33,19 @@ const Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Ca
   const auto get_utilization = [](const auto& path) { return path->get_status().load.utilization; };
   const Path* path = std::ranges::max_element(paths, {}, get_utilization)->get();
 
-  const Ticket& ticket = candidate.ticket;
+  const ConnectionOffer& offer = candidate.offer;
   const DataRate rate = path->get_grant().get_committed_rate();
   // On a small seeder, the move itself changes the utilization.
   const double difference =
-      get_utilization(path) - rate / path->get_upload_cap() - (ticket.load.utilization + rate / ticket.upload_cap);
+      get_utilization(path) - rate / path->get_upload_cap() - (offer.load.utilization + rate / offer.upload_cap);
   // A change of sender costs a margin that lossy and narrow links lack, so other viewers make the small corrections.
   const bool is_narrow = compute_link_headroom(senders.get_state()) < kMinLinkHeadroom;
   const double min_difference =
-      compute_min_difference(ticket, get_utilization(path)) * (is_narrow ? 3 : 1) + 2 * path->get_loss();
+      compute_min_difference(offer, get_utilization(path)) * (is_narrow ? 3 : 1) + 2 * path->get_loss();
   // Viewers have left a lossy seeder for a reason.
-  if (ticket.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
-  if (difference < min_difference || !ticket.is_valid(now) || ticket.available_rate < rate ||
-      ticket.clock.epoch < senders.get_state().newest_epoch || candidate.avoided_until != kDistantPast) {
+  if (offer.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
+  if (difference < min_difference || !offer.is_valid(now) || offer.available_rate < rate ||
+      offer.clock.epoch < senders.get_state().newest_epoch || candidate.avoided_until != kDistantPast) {
     return nullptr;
   }
   // Balance is not worth a worse path. The same tie-break applies to both.

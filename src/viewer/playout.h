@@ -24,7 +24,7 @@ class Playout {
   void add_welcome(TimePoint now, const Welcome& welcome);
   // The viewer has to wait for the pool's capacity.
   void record_wait() { missed_end_.record_wait(); }
-  void add_ticket(const Ticket& ticket) { reporter_.add_welcome_clock(ticket.hello_time, ticket.clock); }
+  void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);
   // Takes that of a manifest.

@@ -12,7 +12,7 @@ constexpr int kMaxJoinProbeCount = 12;
 // A pool that is short of CPU time could not carry its viewers after a failure that called for more.
 constexpr int kBusyPoolProbeCount = 6;
 constexpr DataSize kProbeSize = kMaxIpPacketSize;
-constexpr Duration kOverloadMemory = 10s;
+constexpr Duration kOverloadWindow = 10s;
 
 // Returns how many of `count` probes `bucket` holds, and removes those.
 int take_tokens(TimePoint now, TokenBucket& bucket, int count, int max_count, Duration refill_interval) {
@@ -37,7 +37,7 @@ int ProbeBudget::take_probes(TimePoint now, int count, Duration search_duration)
     take_tokens(now, joining_bucket_, taken_count, kMaxJoinProbeCount, 1s);
     return taken_count;
   }
-  if (now - overload_time_ > kOverloadMemory) return count;
+  if (now - overload_time_ > kOverloadWindow) return count;
   const int max_playing_count =
       senders_.get_state().pool_delay > 0ms ? std::min(candidate_count, kBusyPoolProbeCount) : candidate_count;
   return senders_.get_fetcher().is_playing() ? take_tokens(now, playing_bucket_, count, max_playing_count, 500ms)

@@ -13,7 +13,7 @@ constexpr Duration kStallSearchDuration = 200ms;
 constexpr int kSweepProbeCount = 12;
 constexpr Duration kSweepDuration = 1s;
 // A starvation this soon after the last one continues it, and does not restart the backoff.
-constexpr Duration kStarvationMemory = 1s;
+constexpr Duration kStarvationWindow = 1s;
 // An epoch's first commit follows its start within about two segments.
 constexpr Duration kEpochSearchDuration = 3s;
 constexpr Duration kEpochSearchInterval = 400ms;
@@ -54,7 +54,7 @@ void ProbeScheduler::send_probes(TimePoint now, bool is_urgent, bool needs_grant
   urgency_start_time_ = is_urgent ? std::min(urgency_start_time_, now) : kNever;
   const Shortage shortage = senders_.get_shortage(now);
   // A lasting lack of a fourth sender must not slow the search once the stream is at stake.
-  if (is_urgent && shortage == Shortage::kRate && now - std::exchange(starvation_time_, now) > kStarvationMemory) {
+  if (is_urgent && shortage == Shortage::kRate && now - std::exchange(starvation_time_, now) > kStarvationWindow) {
     urgency_start_time_ = now;
   }
   if (is_urgent && needs_grants && std::ranges::any_of(state.paths, &Path::is_suspected)) urgency_start_time_ = now;

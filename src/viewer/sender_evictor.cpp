@@ -47,15 +47,15 @@ bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanki
 }  // namespace
 
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
-  apply_verdicts(now);
+  apply_corruption_flags(now);
   const SegmentNumber previous_epoch = std::exchange(epoch_, senders_.get_state().newest_epoch);
   if (previous_epoch != epoch_) {
     epoch_time_ = now;
     // An epoch that a sender reported long ago is that of a split network, and will not reach the others.
-    is_epoch_new_ = now - std::exchange(rival_time_, kNever) < kEpochSpreadTimeout && previous_epoch != 0;
+    is_epoch_new_ = now - std::exchange(higher_epoch_time_, kNever) < kEpochSpreadTimeout && previous_epoch != 0;
   }
   for (const auto& path : senders_.get_state().paths) {
-    if (path->get_status().clock.epoch > epoch_) rival_time_ = std::min(rival_time_, now);
+    if (path->get_status().clock.epoch > epoch_) higher_epoch_time_ = std::min(higher_epoch_time_, now);
   }
   absl::InlinedVector<Path*, 12> paths;
   for (const auto& path : senders_.get_state().paths) paths.push_back(&senders_.get_path(*path));
@@ -69,7 +69,7 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
     if (has_false_clock || path->get_reputation().is_corrupt() || has_recent_corruption(now, *path))
       senders_.avoid_seeder(now, *path, kDishonestyBlockDuration);
     if (path->get_reputation().is_corrupt())
-      verdicts_.report_corruption(now, *path, senders_.list_active_paths(), output_);
+      corruption_flags_.report_corruption(now, *path, senders_.list_active_paths(), output_);
     path->get_reputation().set_distrusted(
         check_excess_loss(now, senders_.get_state(), ranking, *path) || is_reported(now, *path) ||
         clock.is_contradicted(path->get_endpoint(), path->get_status().clock.epoch) ||
@@ -96,15 +96,16 @@ void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   evict_lossy_sender(now, has_cpu_backlog(senders_.get_state()) ? nullptr : lossy_path, ranking);
 }
 
-void SenderEvictor::apply_verdicts(TimePoint now) {
+void SenderEvictor::apply_corruption_flags(TimePoint now) {
   for (const auto& path : senders_.get_state().paths)
-    verdicts_.add_verdicts(now, path->get_endpoint(), path->get_status().verdicts, path->get_process_id());
+    corruption_flags_.add_corruption_flags(now, path->get_endpoint(), path->get_status().corruption_flags,
+                                           path->get_process_id());
   for (Candidate& candidate : senders_.get_pool().get_candidates())
-    candidate.has_verdict = verdicts_.has_verdict(now, candidate.get_endpoint());
+    candidate.has_corruption_flag = corruption_flags_.has_corruption_flag(now, candidate.get_endpoint());
 }
 
 bool SenderEvictor::is_reported(TimePoint now, const Path& path) const {
-  return path.get_status().load.is_corrupting || verdicts_.has_verdict(now, path.get_endpoint());
+  return path.get_status().load.is_corrupting || corruption_flags_.has_corruption_flag(now, path.get_endpoint());
 }
 
 // At a takeover a sender counts as lagging until its next Status, which a poll brings within a round trip.

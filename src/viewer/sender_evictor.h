@@ -1,7 +1,7 @@
 #pragma once
 
+#include "viewer/corruption_flag_exchange.h"
 #include "viewer/sender_set.h"
-#include "viewer/verdict_exchange.h"
 
 namespace braidcast {
 
@@ -12,7 +12,7 @@ class SenderEvictor {
       : senders_(senders), random_(random), output_(output) {}
 
   void add_welcome(TimePoint now, const Endpoint& source, const Welcome& welcome) {
-    verdicts_.add_verdicts(now, source, welcome.verdicts, welcome.process_id);
+    corruption_flags_.add_corruption_flags(now, source, welcome.corruption_flags, welcome.process_id);
   }
   void evict_senders(TimePoint now, const SenderRanking& ranking);
   // Whether a lossy sender is about to be replaced.
@@ -23,7 +23,7 @@ class SenderEvictor {
  private:
   [[nodiscard]] bool is_known_to_lag(TimePoint now, const Path& path) const;
   [[nodiscard]] bool has_retired(const Path& path) const;
-  void apply_verdicts(TimePoint now);
+  void apply_corruption_flags(TimePoint now);
   [[nodiscard]] bool is_reported(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_dispensable_sender(TimePoint now, const Path& path) const;
   [[nodiscard]] bool is_replaceable_corrupting_sender(TimePoint now, const Path& path,
@@ -35,10 +35,10 @@ class SenderEvictor {
   SenderSet& senders_;
   Random& random_;
   NodeOutput& output_;
-  VerdictExchange verdicts_;
+  CorruptionFlagExchange corruption_flags_;
   SegmentNumber epoch_ = 0;
-  TimePoint epoch_time_ = kDistantPast;  // When `epoch_` changed.
-  TimePoint rival_time_ = kNever;        // When a sender first reported a higher epoch.
+  TimePoint epoch_time_ = kDistantPast;   // When `epoch_` changed.
+  TimePoint higher_epoch_time_ = kNever;  // When a sender first reported a higher epoch.
   bool is_epoch_new_ = false;
   TimePoint eviction_time_ = kNever;
 };

@@ -41,13 +41,13 @@ double SenderRanking::compute_score(const Properties& properties) const {
 }
 
 double SenderRanking::compute_score(const Candidate& candidate) const {
-  const Ticket& ticket = candidate.ticket;
+  const ConnectionOffer& offer = candidate.offer;
   // A report rests on other viewers' word, so the seeder ranks last but stays eligible.
   return compute_score(
-      {.excess_loss = candidate.is_reported() ? 1 : candidate.excess_loss.value_or(ticket.load.excess_loss),
-       .rtt = ticket.rtt,
-       .granted_rate = ticket.available_rate,
-       .utilization = ticket.load.utilization + std::min(share_rate_, ticket.available_rate) / ticket.upload_cap,
+      {.excess_loss = candidate.is_reported() ? 1 : candidate.excess_loss.value_or(offer.load.excess_loss),
+       .rtt = offer.rtt,
+       .granted_rate = offer.available_rate,
+       .utilization = offer.load.utilization + std::min(share_rate_, offer.available_rate) / offer.upload_cap,
        .tie_break = candidate.tie_break});
 }
 
@@ -59,10 +59,10 @@ double SenderRanking::compute_score(const Path& path, const Candidate* candidate
     excess_loss = std::clamp<double>(path.get_status().load.excess_loss, excess_loss - noise, excess_loss + noise);
   }
   // A candidate's round trip is that of a small Welcome, so a sender's must not include its bursts' queueing.
-  const bool has_ticket = candidate != nullptr && candidate->ticket.rtt > 0ms;
+  const bool has_offer = candidate != nullptr && candidate->offer.rtt > 0ms;
   return compute_score(
       {.excess_loss = excess_loss,
-       .rtt = has_ticket ? std::min(path.get_rtt(), candidate->ticket.rtt) : path.get_rtt(),
+       .rtt = has_offer ? std::min(path.get_rtt(), candidate->offer.rtt) : path.get_rtt(),
        .granted_rate = path.get_grant().is_partial() ? path.get_grant().get_committed_rate() : share_rate_,
        .utilization = path.get_status().load.utilization,
        .tie_break = candidate != nullptr ? candidate->tie_break : 1});

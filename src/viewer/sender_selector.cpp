@@ -32,11 +32,11 @@ std::size_t compute_min_sender_count(const FetchState& state) {
   return state.link.is_policed() ? kMaxSenderCount : kMinSenderCount;
 }
 
-// A ticket from before a longer route would outrank the senders, and the bursts of its path would miss their periods.
+// An offer from before a longer route would outrank the senders, and the bursts of its path would miss their periods.
 void update_outdated_rtts(CandidatePool& pool, const FetchState& state) {
   for (Candidate& candidate : pool.get_candidates()) {
-    if (candidate.ticket.hello_time < state.link.get_route_change_time())
-      candidate.ticket.rtt = std::max(candidate.ticket.rtt, state.shortest_rtt);
+    if (candidate.offer.hello_time < state.link.get_route_change_time())
+      candidate.offer.rtt = std::max(candidate.offer.rtt, state.shortest_rtt);
   }
 }
 
@@ -54,16 +54,16 @@ SenderSelector::SenderSelector(CandidatePool pool, ViewerFetcher& fetcher, NodeO
       slow_sender_replacer_(senders_, random_),
       share_rate_(compute_demand(state_) / kMinSenderCount) {}
 
-void SenderSelector::add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
-  senders_.get_pool().add_welcome(ticket, welcome);
+void SenderSelector::add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
+  senders_.get_pool().add_welcome(offer, welcome);
   senders_.get_contact().record_contact(now);
-  evictor_.add_welcome(now, ticket.endpoint, welcome);
-  admission_.add_welcome(now, ticket, welcome);
+  evictor_.add_welcome(now, offer.endpoint, welcome);
+  admission_.add_welcome(now, offer, welcome);
   // In a split network, the senders may all be on the side of the old epoch.
-  if (state_.newest_epoch != 0 && ticket.clock.epoch > state_.newest_epoch)
-    probes_.start_epoch_search(now, ticket.clock.epoch);
-  has_new_ticket_ = true;
-  ticket_source_ = ticket.endpoint;
+  if (state_.newest_epoch != 0 && offer.clock.epoch > state_.newest_epoch)
+    probes_.start_epoch_search(now, offer.clock.epoch);
+  has_new_offer_ = true;
+  offer_source_ = offer.endpoint;
   next_timeout_ = now;
 }
 
@@ -96,7 +96,7 @@ void SenderSelector::update_senders(TimePoint now, bool is_playing, bool has_pla
   if (lacks_headroom) replace_smallest_sender(now, ranking);
   if (is_playing && !lacks_headroom) improve_senders(now, ranking, has_enough_senders);
   if (is_playing && has_enough_senders && !lacks_headroom) balance_load(now, ranking);
-  has_new_ticket_ = false;
+  has_new_offer_ = false;
   // In a stall of the pool, each sender in turn would be asked for the shares of those that were suspected before it.
   const auto is_late = [&](const auto& path) {
     return path->is_suspected() && !senders_.get_contact().is_silent(*path);
@@ -131,7 +131,7 @@ void SenderSelector::add_emergency_sender(TimePoint now, const SenderRanking& ra
       !senders_.is_starved(now))
     return;
   Candidate* candidate = senders_.find_best_candidate(now, ranking);
-  if (candidate != nullptr && candidate->ticket.hello_time > failure_time)
+  if (candidate != nullptr && candidate->offer.hello_time > failure_time)
     senders_.add_sender(now, *candidate, share_rate_);
 }
 
@@ -158,11 +158,11 @@ bool SenderSelector::add_senders(TimePoint now, const SenderRanking& ranking) {
 void SenderSelector::replace_smallest_sender(TimePoint now, const SenderRanking& ranking) {
   const PathList paths = senders_.list_active_paths();
   const bool is_settled = state_.paths.size() == paths.size() && std::ranges::all_of(paths, &Path::is_open);
-  if (!has_new_ticket_ || paths.size() < kMaxSenderCount || !is_settled) return;
+  if (!has_new_offer_ || paths.size() < kMaxSenderCount || !is_settled) return;
   const Path& smallest_path = *std::ranges::min(paths, {}, [](const Path* path) { return compute_headroom(*path); });
   Candidate* candidate = senders_.find_best_candidate(now, ranking);
   if (candidate == nullptr || !has_fresh_offer(now, *candidate) ||
-      candidate->ticket.available_rate < compute_headroom(smallest_path) * kMinOfferRatio) {
+      candidate->offer.available_rate < compute_headroom(smallest_path) * kMinOfferRatio) {
     return;
   }
   senders_.retire_sender(smallest_path, ranking);
@@ -174,11 +174,11 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
   const bool is_short =
       !has_enough_senders && senders_.list_active_paths().size() >= kMaxSenderCount &&
       std::ranges::any_of(state_.paths, [](const auto& path) { return path->get_grant().is_partial(); });
-  if (!has_new_ticket_ || (now < change_time_ && !is_short)) return;
+  if (!has_new_offer_ || (now < change_time_ && !is_short)) return;
   if (has_hysteresis && !is_short && !random_.draw_bernoulli(kReplacementProbability)) {
     // Otherwise a new seeder would wait for seconds for its first viewers. It ceases to be idle before many have moved.
     const Candidate* candidate = senders_.find_best_candidate(now, ranking);
-    if (candidate == nullptr || candidate->ticket.load.utilization > kIdleUtilization) return;
+    if (candidate == nullptr || candidate->offer.load.utilization > kIdleUtilization) return;
   }
   if (has_hysteresis &&
       !std::ranges::all_of(state_.paths, [](const auto& path) { return path->is_open() && !path->is_retiring(); })) {
@@ -197,7 +197,7 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
     // A candidate's load must be fresh, or every viewer would move to a seeder that has long filled up.
     const bool is_better =
         candidate != nullptr &&
-        (!has_hysteresis || now - candidate->ticket.hello_time < 2 * ProbeScheduler::kProbeInterval) &&
+        (!has_hysteresis || now - candidate->offer.hello_time < 2 * ProbeScheduler::kProbeInterval) &&
         ranking.compute_score(*candidate) * (has_hysteresis ? kReplacementScoreRatio : 1) <
             compute_score(*worst_path, ranking);
     if (!is_surplus && !is_better) return;
@@ -209,7 +209,7 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
 }
 
 void SenderSelector::balance_load(TimePoint now, const SenderRanking& ranking) {
-  Candidate* candidate = has_new_ticket_ ? senders_.get_pool().find_candidate(ticket_source_) : nullptr;
+  Candidate* candidate = has_new_offer_ ? senders_.get_pool().find_candidate(offer_source_) : nullptr;
   if (candidate == nullptr || !state_.policy.hysteresis || !state_.policy.grants) return;
   if (const Path* path = choose_sender_to_relieve(now, senders_, *candidate, ranking, random_)) {
     senders_.retire_sender(*path, ranking);

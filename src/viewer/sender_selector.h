@@ -13,7 +13,7 @@ class SenderSelector {
   SenderSelector(const SenderSelector&) = delete;
   SenderSelector& operator=(const SenderSelector&) = delete;
 
-  void add_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome);
+  void add_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome);
   // `is_playing` is whether the viewer has played a segment. Until then it yields to others when the pool is full.
   // `has_playout_begun` is whether a segment that it misses counts as skipped.
   void update_senders(TimePoint now, bool is_playing, bool has_playout_begun);
@@ -46,8 +46,8 @@ class SenderSelector {
   DataRate share_rate_;
   TimePoint next_timeout_ = kDistantPast;
   TimePoint change_time_ = kDistantPast;  // Before this, no healthy sender is replaced.
-  Endpoint ticket_source_;
-  bool has_new_ticket_ = false;
+  Endpoint offer_source_;
+  bool has_new_offer_ = false;
 };
 
 }  // namespace braidcast

@@ -16,7 +16,7 @@ constexpr Duration kRetrialDelay = 15s;
 constexpr Duration kOfferLifetime = 500ms;
 // A sender delivers packets for every segment, so one without a corrupt packet for this long has recovered.
 constexpr Duration kCorruptionRecency = 1500ms;
-constexpr Duration kCorruptionMemory = 3s;  // A replacement that corrupts packets too shows it within this time.
+constexpr Duration kCorruptionWindow = 3s;  // A replacement that corrupts packets too shows it within this time.
 
 }  // namespace
 
@@ -31,7 +31,7 @@ bool is_doubtful(TimePoint now, const Path& path) {
 }
 
 bool has_fresh_offer(TimePoint now, const Candidate& candidate) {
-  return now - candidate.ticket.hello_time <= candidate.ticket.rtt + kOfferLifetime;
+  return now - candidate.offer.hello_time <= candidate.offer.rtt + kOfferLifetime;
 }
 
 SenderSet::SenderSet(CandidatePool pool, ViewerFetcher& fetcher, NodeOutput& output)
@@ -102,14 +102,14 @@ Shortage SenderSet::get_shortage(TimePoint now) const {
 }
 
 bool SenderSet::can_add_sender(TimePoint now, const Candidate& candidate, Shortage shortage) const {
-  return candidate.ticket.is_valid(now) && candidate.ticket.clock.epoch >= get_state().newest_epoch &&
+  return candidate.offer.is_valid(now) && candidate.offer.clock.epoch >= get_state().newest_epoch &&
          candidate.is_eligible(now, shortage) && fetcher_.find_path(candidate.get_endpoint()) == nullptr &&
-         !fetcher_.is_alias_of_sender(candidate.ticket);
+         !fetcher_.is_alias_of_sender(candidate.offer);
 }
 
 Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ranking) {
   const Shortage shortage = get_shortage(now);
-  // Seeders often fail together, so a ticket from before a sender fell silent may be that of a dead one.
+  // Seeders often fail together, so an offer from before a sender fell silent may be that of a dead one.
   const TimePoint failure_time = find_failure_time(now);
   const bool is_pool_full = lacks_grants() || lacks_headroom();
   // They are also cut off together, and only a segment that a lagging sender lacked shows that a candidate is not.
@@ -121,11 +121,11 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
   Candidate* best_candidate = nullptr;
   std::tuple<bool, bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {
-    if (candidate.ticket.available_rate < kTokenRate || !can_add_sender(now, candidate, shortage)) continue;
-    const bool is_stale = (shortage == Shortage::kRate && candidate.ticket.hello_time < failure_time) ||
+    if (candidate.offer.available_rate < kTokenRate || !can_add_sender(now, candidate, shortage)) continue;
+    const bool is_stale = (shortage == Shortage::kRate && candidate.offer.hello_time < failure_time) ||
                           (is_pool_full && !has_fresh_offer(now, candidate));
-    const std::tuple score{candidate.ticket.published_segment < lacked_segment_, is_stale,
-                           now < candidate.avoided_until, ranking.compute_score(candidate)};
+    const std::tuple score{candidate.offer.published_segment < lacked_segment_, is_stale, now < candidate.avoided_until,
+                           ranking.compute_score(candidate)};
     if (best_candidate == nullptr || score < best_score) {
       best_candidate = &candidate;
       best_score = score;
@@ -135,15 +135,15 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
 }
 
 bool SenderSet::is_corruption_widespread(TimePoint now) const {
-  return now - corruption_times_.back() < kCorruptionMemory;
+  return now - corruption_times_.back() < kCorruptionWindow;
 }
 
 void SenderSet::add_sender(TimePoint now, Candidate& candidate, DataRate share_rate) {
-  fetcher_.add_sender(now, candidate.ticket, get_state().policy.grants ? share_rate : kTokenRate);
+  fetcher_.add_sender(now, candidate.offer, get_state().policy.grants ? share_rate : kTokenRate);
   Path& path = *fetcher_.find_path(candidate.get_endpoint());
   if (now < candidate.avoided_until || is_corruption_widespread(now)) path.get_reputation().mark_last_resort();
-  // A ticket opens one connection only.
-  candidate.ticket.hello_time = kDistantPast;
+  // An offer opens one connection only.
+  candidate.offer.hello_time = kDistantPast;
   output_.emit_event(SenderEvent{candidate.get_endpoint(), true});
 }
 
@@ -164,7 +164,7 @@ void SenderSet::remove_sender(TimePoint now, const Path& path) {
   const Endpoint endpoint = path.get_endpoint();
   if (!path.is_retiring()) output_.emit_event(SenderEvent{endpoint, false});
   // It may have answered a probe before it became a sender, or a Hello of its path since.
-  if (Candidate* candidate = pool_.find_candidate(endpoint)) candidate->ticket.hello_time = kDistantPast;
+  if (Candidate* candidate = pool_.find_candidate(endpoint)) candidate->offer.hello_time = kDistantPast;
   const bool is_corrupt = path.get_reputation().is_corrupt() || has_recent_corruption(now, path);
   fetcher_.remove_sender(now, endpoint);
   if (!is_corrupt) return;

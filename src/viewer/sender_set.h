@@ -13,7 +13,7 @@ namespace braidcast {
 // Whether the rate that the candidate offered is still likely to be available in a full pool.
 [[nodiscard]] bool has_fresh_offer(TimePoint now, const Candidate& candidate);
 
-// The viewer's senders and candidates. It keeps the fetcher, the candidates' tickets and the events consistent, and
+// The viewer's senders and candidates. It keeps the fetcher, the candidates' offers and the events consistent, and
 // leaves the decisions to its users.
 class SenderSet {
  public:

@@ -8,14 +8,14 @@ namespace {
 // The interval doubles with each trial, because on a narrow home link all of them are in vain.
 constexpr Duration kMinTrialInterval = 500ms;
 constexpr Duration kMaxTrialInterval = 32s;
-constexpr Duration kLimitMemory = 10s;  // A limit this soon after the last one continues the backoff.
+constexpr Duration kLimitWindow = 10s;  // A limit this soon after the last one continues the backoff.
 constexpr Duration kAvoidanceDuration = 30s;
 
 }  // namespace
 
 bool SlowSenderReplacer::replace_senders(TimePoint now, const SenderRanking& ranking, DataRate share_rate) {
   const FetchState& state = senders_.get_state();
-  if (state.link.is_slow() && now - std::exchange(limit_time_, now) > kLimitMemory) {
+  if (state.link.is_slow() && now - std::exchange(limit_time_, now) > kLimitWindow) {
     trial_interval_ = kMinTrialInterval;
     next_trial_time_ = now;
   }
@@ -40,7 +40,7 @@ bool SlowSenderReplacer::replace_sender(TimePoint now, const Path* path, const S
                                         DataRate share_rate) {
   Candidate* candidate = senders_.find_best_candidate(now, ranking);
   const bool has_candidate = candidate != nullptr && now >= candidate->avoided_until && !candidate->is_reported() &&
-                             candidate->ticket.available_rate >= share_rate;
+                             candidate->offer.available_rate >= share_rate;
   const bool is_surplus = path != nullptr && path->get_bottleneck_detector().has_bottleneck() &&
                           senders_.list_active_paths().size() > kMinSenderCount && !senders_.is_starved(now, path);
   if (!has_candidate && !is_surplus) return false;

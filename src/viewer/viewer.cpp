@@ -44,7 +44,7 @@ void Viewer::receive_datagram(TimePoint now, const Datagram& datagram) {
 void Viewer::process_timeouts(TimePoint now) {
   if (is_finished_) return;
   last_call_time_ = now;
-  epoch_reminder_.send_recorded_commit(now);
+  epoch_reporter_.send_recorded_commit(now);
   if (now >= selector_.get_next_timeout()) {
     selector_.update_senders(now, fetcher_.is_playing(), playout_.has_begun());
     if (selector_.is_waiting()) playout_.record_wait();
@@ -125,15 +125,15 @@ void Viewer::handle_manifest(TimePoint now, const Manifest& manifest) {
 
 void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
   playout_.add_edge(now, descriptor);
-  epoch_reminder_.remind_senders(now);
+  epoch_reporter_.report_epoch_to_senders(now);
 }
 
-void Viewer::handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) {
+void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
   has_stream_started_ |= welcome.has_open_stream;
   playout_.add_welcome(now, welcome);
-  playout_.add_ticket(ticket);
-  selector_.add_welcome(now, ticket, welcome);
-  epoch_reminder_.add_welcome(now, ticket.endpoint, welcome);
+  playout_.add_offer(offer);
+  selector_.add_welcome(now, offer, welcome);
+  epoch_reporter_.add_welcome(now, offer.endpoint, welcome);
 }
 
 void Viewer::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {

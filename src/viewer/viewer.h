@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "viewer/epoch_reminder.h"
+#include "viewer/epoch_reporter.h"
 #include "viewer/playout.h"
 #include "viewer/refusal_monitor.h"
 #include "viewer/sender_selector.h"
@@ -70,7 +70,7 @@ class Viewer : public Node, private FetchObserver {
   void verify_clock(TimePoint now);
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
   // The last commit that an earlier process has recorded. It is passed to seeders that know no epoch.
-  void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reminder_.set_recorded_commit(commit); }
+  void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reporter_.set_recorded_commit(commit); }
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.
   void probe_seeder(TimePoint now, const Endpoint& seeder) {
     if (!is_finished_) fetcher_.send_probe(now, seeder, kMaxWelcomeMemberCount);
@@ -86,7 +86,7 @@ class Viewer : public Node, private FetchObserver {
   void handle_commit(TimePoint now, const Commit& commit) override;
   void handle_manifest(TimePoint now, const Manifest& manifest) override;
   void handle_edge(TimePoint now, const SegmentDescriptor& descriptor) override;
-  void handle_welcome(TimePoint now, const Ticket& ticket, const Welcome& welcome) override;
+  void handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) override;
   void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);
@@ -99,7 +99,7 @@ class Viewer : public Node, private FetchObserver {
   ViewerFetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;
-  EpochReminder epoch_reminder_{fetcher_};
+  EpochReporter epoch_reporter_{fetcher_};
   Commit newest_commit_;
   bool has_stream_started_ = false;
   std::vector<Endpoint> bootstrap_seeders_;

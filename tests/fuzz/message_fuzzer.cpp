@@ -49,7 +49,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_message<CorruptionReport>(payload), payload);
   check_encoding(decode_control_message<Heartbeat>(payload), payload);
   check_encoding(decode_control_message<HeartbeatReply>(payload), payload);
-  check_encoding(decode_control_message<Reminder>(payload), payload);
+  check_encoding(decode_control_message<EpochReport>(payload), payload);
   check_encoding(decode_control_message<HeartbeatRefusal>(payload), payload);
   check_encoding(decode_control_message<Notice>(payload), payload);
   check_encoding(decode_control_message<Relay>(payload), payload);

@@ -131,7 +131,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         static_cast<Continuity>(kind == InputKind::kNetwork ? input.ConsumeIntegralInRange(0, 3) : 0);
     segmenter.append_packets(now, result.packets, continuity);
     if (result.packets.empty()) return;
-    const bool is_repeated = duplicate_filter.read_datagram(now, result.packets, 0) != DuplicateFilter::Verdict::kNew;
+    const bool is_repeated =
+        duplicate_filter.read_datagram(now, result.packets, 0) != DuplicateFilter::Classification::kNew;
     loss_detector.add_run({now, result.packets, continuity, true, result.discarded_size > 0, is_repeated});
     loss_detector.take_runs(now);
   };

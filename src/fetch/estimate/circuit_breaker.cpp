@@ -7,7 +7,7 @@ namespace braidcast {
 namespace {
 
 constexpr Duration kMinDelay = 60ms;
-constexpr Duration kFailureMemory = 5s;
+constexpr Duration kFailureWindow = 5s;
 constexpr double kDecrease = 0.75;
 constexpr double kMinRateFactor = 0.4;  // Of the stream's rate.
 constexpr double kGrowth = 1.1;         // Per complete segment, and per idle second.
@@ -20,7 +20,7 @@ void CircuitBreaker::add_segment(TimePoint now, bool is_complete, Duration delay
   if (is_complete) {
     raise_rate();
     if (rate_ > stream_rate * 2) remove_limit();
-  } else if (delay > kMinDelay && now - std::exchange(failure_time_, now) < kFailureMemory) {
+  } else if (delay > kMinDelay && now - std::exchange(failure_time_, now) < kFailureWindow) {
     rate_ = std::max(std::min(rate_, stream_rate) * kDecrease, stream_rate * kMinRateFactor);
   }
 }

@@ -33,8 +33,9 @@ constexpr double kMaxEmptyQueueDelayMs = 1;
 constexpr double kMinProvisionalPacketCount = 100;
 // A queue that stands this long counts even if the loss gives no evidence, as under CoDel.
 constexpr int kPersistentIntervalCount = 12;
-constexpr Duration kOwnQueueMemory = 1500ms;  // The mean delay outlasts the viewer's oversized bursts by this much.
-// Backing off removes the evidence, so the verdict is held, and twice as long each time that it proves right again.
+constexpr Duration kOwnQueueWindow = 1500ms;  // The mean delay outlasts the viewer's oversized bursts by this much.
+// Backing off removes the evidence, so the corruption flag is held, and twice as long each time that it proves right
+// again.
 constexpr int kMinHoldIntervalCount = 8;
 constexpr int kMaxHoldIntervalCount = 64;
 
@@ -107,7 +108,7 @@ void CongestionDetector::finish_interval(TimePoint now, bool is_overflowing) {
        (is_contended_ && interval_loss_ > kMaxRandomLoss));
   const bool is_long = is_full || has_standing_queue();
   const bool is_shared = is_below_capacity_ && mean_delay_ms_ > kMinStandingDelayMs && has_unexplained_loss();
-  const bool is_standing = now - own_queue_time_ > kOwnQueueMemory && (is_long || is_shared);
+  const bool is_standing = now - own_queue_time_ > kOwnQueueWindow && (is_long || is_shared);
   standing_interval_count_ = std::clamp(standing_interval_count_ + (is_standing ? 1 : -1), 0, kPersistentIntervalCount);
   if (is_standing) {
     quiet_interval_count_ = 0;
@@ -144,12 +145,12 @@ void CongestionDetector::discard_evidence(TimePoint end_time) {
 
 void CongestionDetector::discard_delay(TimePoint change_time) {
   mean_delay_ms_ = std::min(mean_delay_ms_, to_milliseconds(common_delay_));
-  if (verdict_time_ < change_time || has_standing_queue()) return;
+  if (corruption_flag_time_ < change_time || has_standing_queue()) return;
   is_contended_ = false;
   standing_interval_count_ = hold_interval_count_ = 0;
 }
 
-void CongestionDetector::clear_verdict() {
+void CongestionDetector::clear_corruption_flag() {
   is_contended_ = false;
   recent_loss_.clear_packets();
 }
@@ -157,7 +158,7 @@ void CongestionDetector::clear_verdict() {
 void CongestionDetector::mark_contended() {
   quiet_interval_count_ = 0;
   if (std::exchange(is_contended_, true)) return;
-  verdict_time_ = last_burst_time_;
+  corruption_flag_time_ = last_burst_time_;
   hold_interval_count_ = std::clamp(2 * hold_interval_count_, kMinHoldIntervalCount, kMaxHoldIntervalCount);
 }
 

@@ -44,7 +44,7 @@ constexpr double kSplittingCapFactor = 6;
 constexpr Duration kSplitBurstDuration = 6ms;  // Of its cap: the longest burst that PacedOutput sends.
 constexpr double kHeavyLossErrorCount = 4.5;   // In standard errors of independent loss.
 constexpr double kMaxOverflowRunLoss = 0.6;
-constexpr Duration kRecoveryMemory = 5s;  // Segments that are due this soon after a limit has ended began under it.
+constexpr Duration kRecoveryWindow = 5s;  // Segments that are due this soon after a limit has ended began under it.
 
 }  // namespace
 
@@ -150,7 +150,7 @@ bool LinkModel::is_limited() const {
 
 void LinkModel::clear_limits(TimePoint now) {
   recovery_time_ = now;
-  detector_.clear_verdict();
+  detector_.clear_corruption_flag();
   overflow_limiter_.remove_limit();
   breaker_.remove_limit();
   capacity_ = {};
@@ -202,7 +202,7 @@ void LinkModel::finish_interval(TimePoint now) {
 }
 
 void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) {
-  if (!is_complete && (now - recovery_time_ < kRecoveryMemory || now - activity_time_ >= 2 * kIdleDuration)) return;
+  if (!is_complete && (now - recovery_time_ < kRecoveryWindow || now - activity_time_ >= 2 * kIdleDuration)) return;
   breaker_.add_segment(now, is_complete, std::max(detector_.get_queue_delay(), lateness / 4), stream_rate_);
 }
 

@@ -61,7 +61,7 @@ class LinkModel {
   [[nodiscard]] bool may_have_shallow_queue() const { return has_shallow_queue() || burst_sizer_.has_lost_tails(); }
 
  private:
-  static constexpr double kLinkLossMemory = 1000;
+  static constexpr double kLinkLossWindow = 1000;
 
   [[nodiscard]] double get_random_loss() const {
     return std::min({get_loss(), detector_.get_random_loss(), kMaxRandomLoss});
@@ -83,7 +83,7 @@ class LinkModel {
 
   FetchPolicy::RateControl algorithm_;
   Random random_;
-  LossEstimator link_loss_{kLinkLossMemory};
+  LossEstimator link_loss_{kLinkLossWindow};
   LossEstimator run_loss_{200};
   BurstSizer burst_sizer_;
   CongestionDetector detector_;

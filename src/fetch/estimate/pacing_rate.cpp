@@ -20,7 +20,7 @@ constexpr double kFastGrowth = 1.25;
 // Of the demand. A higher rate may have passed only a policer's full bucket, but a new viewer needs a surplus.
 constexpr double kMaxRestartFactor = 1.5;
 constexpr Duration kHoldDuration = 2s;     // After an overload, the rate does not rise for this long.
-constexpr Duration kOverloadMemory = 30s;  // And it rises slowly for this long.
+constexpr Duration kOverloadWindow = 30s;  // And it rises slowly for this long.
 
 }  // namespace
 
@@ -37,7 +37,7 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   window_.received_count += std::popcount(sample.received);
   window_.min_queue_delay = std::min(window_.min_queue_delay, sample.queue_delay.value_or(Duration::max()));
   window_.max_queue_delay = std::max(window_.max_queue_delay, sample.queue_delay.value_or(0ms));
-  const bool is_far_from_limit = !sample.is_train && now - overload_time_ > kOverloadMemory &&
+  const bool is_far_from_limit = !sample.is_train && now - overload_time_ > kOverloadWindow &&
                                  window_.max_queue_delay < lasting_delay_ + kOverloadDelay / 2;
   const Duration send_duration = sample.send_time - window_.first_send_time;
   if (kMaxIpPacketSize * window_.packet_count <
@@ -57,7 +57,7 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   // Runs multiply the variance of a loss ratio, as in a two-state Markov chain.
   const double run_loss = std::min(run_loss_.get_loss(0, 5), kMaxRunLoss);
   const double error = std::sqrt(random_loss / window.packet_count * (1 + run_loss) / (1 - run_loss));
-  const bool is_lossy = loss > random_loss + (now - overload_time_ > kOverloadMemory ? 5 : 3) * error + kOverloadLoss;
+  const bool is_lossy = loss > random_loss + (now - overload_time_ > kOverloadWindow ? 5 : 3) * error + kOverloadLoss;
   const DataRate carried_rate = kMaxIpPacketSize * window.received_count / duration / (1 - std::min(loss, random_loss));
   // A job that ends late counts for the next window. The rate keeps its maximum, so it would accumulate those errors.
   const DataRate previous_rate =
@@ -67,10 +67,10 @@ void PacingRate::add_burst(TimePoint now, const BurstSample& sample, DataRate de
   const bool was_overloaded = std::exchange(is_overloaded_, is_lossy || own_delay_ > kOverloadDelay);
   if (is_overloaded_) {
     // One window may be a single sender's, or unlucky.
-    if (!was_overloaded && now - overload_time_ > kOverloadMemory) return;
+    if (!was_overloaded && now - overload_time_ > kOverloadWindow) return;
     // At the stream's own rate, the cause is not the backlog's.
     if (kMaxIpPacketSize * window.packet_count / send_duration < demand * 1.2 && !sample.is_train) return;
-    if (now - overload_time_ > kOverloadMemory) {
+    if (now - overload_time_ > kOverloadWindow) {
       first_overload_time_ = now;
       previous_rate_ = rate_;
     }
@@ -96,7 +96,7 @@ void PacingRate::discard_overload(TimePoint change_time) {
 
 DataRate PacingRate::get_rate(TimePoint now, DataRate demand, DataRate expected_rate) const {
   return std::max(
-      {rate_, demand * kMinRateFactor, now - overload_time_ > kOverloadMemory ? expected_rate : DataRate{}});
+      {rate_, demand * kMinRateFactor, now - overload_time_ > kOverloadWindow ? expected_rate : DataRate{}});
 }
 
 }  // namespace braidcast

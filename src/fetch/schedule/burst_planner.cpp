@@ -68,7 +68,7 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
   const DataRate rate = state_.link.get_pacing_rate();
   // Queueing and jitter disturb the smoothed round trip by more than a shallow queue absorbs.
   const Duration rtt = path.get_estimates().get_base_rtt();
-  for (LinkCalendar& lane : lanes_) lane.remove_past_periods(now);
+  for (BurstSchedule& lane : lanes_) lane.remove_past_periods(now);
   const Duration duration = kMaxIpPacketSize * burst.packet_count / rate;
   TimePoint arrival_time = std::max(now + get_timing_margin(), burst.release_time) + rtt;
   int lane = 0;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fetch/job_table.h"
-#include "fetch/schedule/link_calendar.h"
+#include "fetch/schedule/burst_schedule.h"
 
 namespace braidcast {
 
@@ -51,7 +51,7 @@ class BurstPlanner {
   // A burst occupies all lanes, and a train one: it has every kLaneCount-th packet slot. A sender's delay then bunches
   // only that share of the packets.
   static constexpr int kLaneCount = 3;
-  std::array<LinkCalendar, kLaneCount> lanes_;
+  std::array<BurstSchedule, kLaneCount> lanes_;
   TimePoint slot_time_{};                  // Of a recent packet slot of the first lane.
   TimePoint drain_time_ = kDistantPast;    // Of the queue that urgent bursts have caused.
   TimePoint request_time_ = kDistantPast;  // Of the last burst.

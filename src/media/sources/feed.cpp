@@ -160,16 +160,17 @@ std::optional<std::string> Feed::identify_unsupported_format() const {
 }
 
 void Feed::append_datagram(TimePoint arrival_time, ByteView datagram, Continuity continuity) {
-  using Verdict = DuplicateFilter::Verdict;
-  const Verdict verdict = duplicate_filter_.read_datagram(arrival_time, datagram, framer_.get_packet_offset());
-  if (verdict == Verdict::kDuplicate) datagram = {};
+  using Classification = DuplicateFilter::Classification;
+  const Classification classification =
+      duplicate_filter_.read_datagram(arrival_time, datagram, framer_.get_packet_offset());
+  if (classification == Classification::kDuplicate) datagram = {};
   if (has_packets() && !framer_.keeps_alignment(datagram)) continuity = std::max(continuity, Continuity::kAfterLoss);
   append_data(datagram, {.ingest_time = arrival_time,
                          .continuity = continuity,
                          .is_unverified = true,
                          .starts_within_packet = has_packets() && framer_.get_packet_offset() > 0 &&
                                                  std::max(continuity, continuity_) == Continuity::kContinuous,
-                         .is_repeated = verdict == Verdict::kRepeated});
+                         .is_repeated = classification == Classification::kRepeated});
 }
 
 void Feed::append_data(ByteView data, PacketRun run) {

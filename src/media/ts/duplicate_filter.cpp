@@ -16,19 +16,20 @@ constexpr int kMinAdvanceCount = 2;  // A muxer that sends each packet twice rea
 
 }  // namespace
 
-DuplicateFilter::Verdict DuplicateFilter::read_datagram(TimePoint now, ByteView datagram, std::size_t packet_offset) {
+DuplicateFilter::Classification DuplicateFilter::read_datagram(TimePoint now, ByteView datagram,
+                                                               std::size_t packet_offset) {
   for (; !expiry_times_.empty() && expiry_times_.front().first <= now; expiry_times_.pop_front()) {
     end_offsets_.erase(expiry_times_.front().second);
   }
   const std::size_t digest = hash_bytes(datagram);
   const auto [entry, is_new] = end_offsets_.try_emplace(digest);
-  if (offset_ < entry->second || (!is_new && repeats_counter(datagram, digest))) return Verdict::kDuplicate;
+  if (offset_ < entry->second || (!is_new && repeats_counter(datagram, digest))) return Classification::kDuplicate;
   if (is_new) expiry_times_.emplace_back(now + kDigestLifetime, digest);
   const ByteView packets = datagram.subspan(std::min(packet_offset, datagram.size()));
   record_counters(packets, digest);
   entry->second = offset_ + compute_min_period(packets);
   offset_ += std::ssize(datagram);
-  return is_new ? Verdict::kNew : Verdict::kRepeated;
+  return is_new ? Classification::kNew : Classification::kRepeated;
 }
 
 bool DuplicateFilter::repeats_counter(ByteView datagram, std::size_t digest) const {

@@ -11,10 +11,10 @@ namespace braidcast {
 // packets, filler data and still pictures repeat too.
 class DuplicateFilter {
  public:
-  enum class Verdict : std::uint8_t { kNew, kRepeated, kDuplicate };
+  enum class Classification : std::uint8_t { kNew, kRepeated, kDuplicate };
 
   // The first whole packet of `datagram` is expected at `packet_offset`.
-  Verdict read_datagram(TimePoint now, ByteView datagram, std::size_t packet_offset);
+  Classification read_datagram(TimePoint now, ByteView datagram, std::size_t packet_offset);
 
  private:
   struct PidState {

@@ -15,10 +15,10 @@ constexpr Duration kStepPollDuration = 20ms;
 
 }  // namespace
 
-std::int64_t TaskScheduler::TicketQueue::claim_ticket() {
-  std::int64_t ticket = next_ticket;
-  while (ticket < end_ticket) {
-    if (next_ticket.compare_exchange_weak(ticket, ticket + 1)) return ticket;
+std::int64_t TaskScheduler::TaskQueue::claim_task() {
+  std::int64_t task_number = next_task_number;
+  while (task_number < end_task_number) {
+    if (next_task_number.compare_exchange_weak(task_number, task_number + 1)) return task_number;
   }
   return -1;
 }
@@ -45,9 +45,9 @@ void TaskScheduler::run_thread() {
 
 // Server tasks come first, because the steps are the window's critical path.
 bool TaskScheduler::try_run_task() {
-  if (const std::int64_t ticket = server_queue_.claim_ticket(); ticket >= 0) {
+  if (const std::int64_t task_number = server_queue_.claim_task(); task_number >= 0) {
     wake_one_thread();
-    tasks_.run_server_task(static_cast<int>(ticket % tasks_.server_task_count));
+    tasks_.run_server_task(static_cast<int>(task_number % tasks_.server_task_count));
     if (--server_queue_.unfinished_count > 0) return true;
     if (tasks_.advance_step()) {
       release_step();
@@ -56,10 +56,10 @@ bool TaskScheduler::try_run_task() {
     }
     return true;
   }
-  const std::int64_t ticket = viewer_queue_.claim_ticket();
-  if (ticket < 0) return false;
+  const std::int64_t task_number = viewer_queue_.claim_task();
+  if (task_number < 0) return false;
   wake_one_thread();
-  tasks_.run_viewer_task(static_cast<int>(ticket % tasks_.viewer_task_count));
+  tasks_.run_viewer_task(static_cast<int>(task_number % tasks_.viewer_task_count));
   finish_window_part();
   return true;
 }
@@ -67,12 +67,12 @@ bool TaskScheduler::try_run_task() {
 void TaskScheduler::release_window() {
   viewer_queue_.unfinished_count = tasks_.viewer_task_count + 1;
   release_step();
-  viewer_queue_.end_ticket += tasks_.viewer_task_count;
+  viewer_queue_.end_task_number += tasks_.viewer_task_count;
 }
 
 void TaskScheduler::release_step() {
   server_queue_.unfinished_count = tasks_.server_task_count;
-  server_queue_.end_ticket += tasks_.server_task_count;
+  server_queue_.end_task_number += tasks_.server_task_count;
 }
 
 void TaskScheduler::finish_window_part() {

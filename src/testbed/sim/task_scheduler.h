@@ -30,15 +30,15 @@ class TaskScheduler {
   void run_windows(int thread_count);
 
  private:
-  // Tasks have consecutive tickets over all sets.
-  struct alignas(64) TicketQueue {
-    std::atomic<std::int64_t> next_ticket = 0;
-    std::atomic<std::int64_t> end_ticket = 0;
+  // Tasks have consecutive numbers over all sets.
+  struct alignas(64) TaskQueue {
+    std::atomic<std::int64_t> next_task_number = 0;
+    std::atomic<std::int64_t> end_task_number = 0;
     std::atomic<int> unfinished_count = 0;
 
-    // Returns -1 if no ticket is left.
-    std::int64_t claim_ticket();
-    [[nodiscard]] bool has_ticket() const { return next_ticket < end_ticket; }
+    // Returns -1 if no task is left.
+    std::int64_t claim_task();
+    [[nodiscard]] bool has_unclaimed_task() const { return next_task_number < end_task_number; }
   };
 
   void run_thread();
@@ -49,10 +49,12 @@ class TaskScheduler {
   void stop_threads(std::exception_ptr exception);
   void wait_for_task();
   void wake_one_thread();
-  [[nodiscard]] bool has_task() const { return server_queue_.has_ticket() || viewer_queue_.has_ticket(); }
+  [[nodiscard]] bool has_task() const {
+    return server_queue_.has_unclaimed_task() || viewer_queue_.has_unclaimed_task();
+  }
 
-  TicketQueue server_queue_;
-  TicketQueue viewer_queue_;  // Its `unfinished_count` includes 1 for the window's steps.
+  TaskQueue server_queue_;
+  TaskQueue viewer_queue_;  // Its `unfinished_count` includes 1 for the window's steps.
   WindowTasks tasks_;
   std::atomic<bool> is_stopped_ = false;
   std::atomic<int> sleeping_count_ = 0;

@@ -6,7 +6,8 @@
 namespace braidcast {
 namespace {
 
-// Expected failure: on a live feed, the publisher does not wait for the viewers to remind the restarted seeders.
+// Expected failure: on a live feed, the publisher does not wait for the viewers to report their epoch to the restarted
+// seeders.
 TEST(KnownIssueRestartTest, ImmediateRestartOfAllServersRepeatsALaterLiveCopy) {
   const SuccessionResult result = simulate_succession(
       {.publishers = {{.kill_time = 6500ms}, {.start_time = 7s, .lag = 6s, .has_saved_epoch = true}},

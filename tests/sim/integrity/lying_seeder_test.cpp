@@ -234,39 +234,39 @@ TEST(SenderTrialTest, EndsAfterAboutOneBurstIfTheLinkCarriesOnlySmallBursts) {
   EXPECT_LT(packet_count / trial_count, 25);
 }
 
-Verdicts accuse_seeders(NodeIndex first_node, NodeIndex end_node) {
-  Verdicts verdicts;
+CorruptionFlags accuse_seeders(NodeIndex first_node, NodeIndex end_node) {
+  CorruptionFlags corruption_flags;
   for (NodeIndex node = first_node; node < end_node; ++node)
-    verdicts.push_back(compute_seeder_tag(make_simulated_endpoint(node)));
-  return verdicts;
+    corruption_flags.push_back(compute_seeder_tag(make_simulated_endpoint(node)));
+  return corruption_flags;
 }
 
-TEST(FalseVerdictTest, OneSeedersVerdictsMoveNoViewer) {
-  const auto count_sender_changes = [](const Verdicts& verdicts) {
+TEST(FalseCorruptionFlagTest, OneSeedersCorruptionFlagsMoveNoViewer) {
+  const auto count_sender_changes = [](const CorruptionFlags& corruption_flags) {
     Observations observations;
     const SimulationResult result = simulate_scenario(
         R"(duration_s = 30
            seeders = [{name = "liar", count = 1, upload_cap_mbps = 60}, {name = "honest", count = 11, upload_cap_mbps = 60}]
            viewers = [{name = "home", count = 30, join_s = [0, 5], rtt_ms = [20, 200]}])",
-        {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.false_verdicts = verdicts}, &observations)});
+        {.wrap_node = wrap_group<LyingSeeder>("liar", Lie{.false_corruption_flags = corruption_flags}, &observations)});
     return std::ranges::count_if(
         result.events, [](const NodeEvent& event) { return std::holds_alternative<SenderEvent>(event.event); });
   };
   EXPECT_EQ(count_sender_changes(accuse_seeders(2, 6)), count_sender_changes(accuse_seeders(100, 104)));
 }
 
-// All seeders state verdicts on more of them than a publisher would, and one that is not accused fails.
-TEST(FalseVerdictTest, TakesNoCapacityFromAPoolThatNeedsIt) {
+// All seeders state corruption flags on more of them than a publisher would, and one that is not accused fails.
+TEST(FalseCorruptionFlagTest, TakesNoCapacityFromAPoolThatNeedsIt) {
   Observations observations;
-  const Report report =
-      simulate_scenario(
-          R"(duration_s = 40
+  const Report report = simulate_scenario(
+                            R"(duration_s = 40
          seeders = [{name = "edge", count = 8, upload_cap_mbps = 40}, {name = "failing", count = 1, upload_cap_mbps = 40}]
          viewers = [{name = "early", count = 40, join_s = [0, 5], loss_percent = [0, 3], rtt_ms = [20, 200]},
                     {name = "late", count = 15, join_s = [20, 25], loss_percent = [0, 3], rtt_ms = [20, 200]}]
          faults = [{at_s = 30.4, target = "failing", action = "kill"}])",
-          {.wrap_node = wrap_group<LyingSeeder>("edge", Lie{.false_verdicts = accuse_seeders(1, 5)}, &observations)})
-          .report;
+                            {.wrap_node = wrap_group<LyingSeeder>(
+                                 "edge", Lie{.false_corruption_flags = accuse_seeders(1, 5)}, &observations)})
+                            .report;
   EXPECT_TRUE(check_report(report));
   EXPECT_EQ(report.total.skipped_segments, 0);
   EXPECT_GT(report.total.viewer_segments, 1700);

@@ -133,11 +133,11 @@ TEST(SplitTest, KnownIssueViewerThatResumesBesideARestartedSiteReportsLate) {
   }
 }
 
-// A modified viewer: it probes every seeder, and sends a Reminder to those below the highest epoch, which is still
+// A modified viewer: it probes every seeder, and sends an EpochReport to those below the highest epoch, which is still
 // live.
-class FalseReminderSender : public WrappedNode {
+class FalseEpochReportSender : public WrappedNode {
  public:
-  FalseReminderSender(const NodeContext& context, NodeOutput& output, bool has_valid_token)
+  FalseEpochReportSender(const NodeContext& context, NodeOutput& output, bool has_valid_token)
       : WrappedNode(context, output), handshaker_(make_credential(context.world, has_valid_token), Secret{}, output) {}
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
@@ -152,7 +152,7 @@ class FalseReminderSender : public WrappedNode {
     const Commit& commit = *welcome->newest_commit;
     if (commit.descriptor.segment > newest_commit_.descriptor.segment) newest_commit_ = commit;
     if (commit.descriptor.epoch < newest_commit_.descriptor.epoch)
-      handshaker_.send_reminder(datagram.source, {.recipient = welcome->process_id, .commit = newest_commit_});
+      handshaker_.send_epoch_report(datagram.source, {.recipient = welcome->process_id, .commit = newest_commit_});
   }
 
  private:
@@ -168,8 +168,8 @@ class FalseReminderSender : public WrappedNode {
   TimePoint next_probe_time_ = kDistantPast;
 };
 
-std::size_t count_epochs_with_false_reminders(bool has_valid_token) {
-  const NodeWrapper wrap_viewer = wrap_group<FalseReminderSender>("home", has_valid_token);
+std::size_t count_epochs_with_false_epoch_reports(bool has_valid_token) {
+  const NodeWrapper wrap_viewer = wrap_group<FalseEpochReportSender>("home", has_valid_token);
   const auto wrap_first_viewer = [&](const NodeContext& context, const NodeFactory& create_node, NodeOutput& output) {
     return context.index == context.world.get_viewers().begin ? wrap_viewer(context, create_node, output)
                                                               : create_node(output);
@@ -184,13 +184,13 @@ std::size_t count_epochs_with_false_reminders(bool has_valid_token) {
   return epochs.size();
 }
 
-TEST(SplitTest, RemindersWithoutAValidTokenStartNoEpoch) {
-  EXPECT_EQ(count_epochs_with_false_reminders(/*has_valid_token=*/false), 2);  // One for each side.
+TEST(SplitTest, EpochReportsWithoutAValidTokenStartNoEpoch) {
+  EXPECT_EQ(count_epochs_with_false_epoch_reports(/*has_valid_token=*/false), 2);  // One for each side.
 }
 
 // Expected failure: a seeder cannot verify a viewer's claim that the higher epoch has stopped.
 TEST(SplitTest, KnownIssueViewerWithAValidTokenForcesNewEpochs) {
-  const std::size_t epoch_count = count_epochs_with_false_reminders(/*has_valid_token=*/true);
+  const std::size_t epoch_count = count_epochs_with_false_epoch_reports(/*has_valid_token=*/true);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(epoch_count, 2), "epoch_count");
 }
 

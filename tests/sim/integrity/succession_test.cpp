@@ -640,7 +640,7 @@ TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
   EXPECT_EQ(sum_played_duration(result, 0), 12s);
 }
 
-// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has reminded the
+// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has informed the
 // seeders.
 TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
   const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);

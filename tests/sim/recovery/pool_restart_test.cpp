@@ -30,7 +30,8 @@ class HelloCounter : public WrappedNode {
   int& hello_count_;
 };
 
-// Each seeder sends about 17 Hellos before the stream starts. Following the invitations would take another 100.
+// Each seeder sends about 17 Hellos before the stream starts. Following the replication requests would take another
+// 100.
 TEST(PoolRestartTest, SeedersDoNotConnectToEachOtherWhileThePublisherHasTheWindow) {
   int hello_count = 0;
   const SimulationResult result =

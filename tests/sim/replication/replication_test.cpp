@@ -145,7 +145,7 @@ TEST(ReplicationTest, WithholdingPeersStarveNoSeeder) {
 }
 
 // Invites every peer to fetch segments that do not exist.
-class FalselyInvitingSeeder : public WrappedNode {
+class FalseReplicationRequester : public WrappedNode {
  public:
   using WrappedNode::WrappedNode;
 
@@ -161,13 +161,13 @@ class FalselyInvitingSeeder : public WrappedNode {
   MacKey key_ = derive_control_key(derive_seeder_key(get_context().world.derive_publisher_key()));
 };
 
-TEST(ReplicationTest, FalseInvitationsDelayNoSegment) {
+TEST(ReplicationTest, FalseReplicationRequestsDelayNoSegment) {
   Scenario scenario = make_pool_scenario(4, 20);
   scenario.seeders[0].upload_cap_mbps = {40};
-  scenario.seeders.push_back({.name = "inviting", .count = 2, .upload_cap_mbps = {40}});
+  scenario.seeders.push_back({.name = "requester", .count = 2, .upload_cap_mbps = {40}});
   scenario.faults = {make_fault(4.5, FaultAction::kIsolateFromPublisher, "edge", 12, 3)};
   const SimulationResult result =
-      simulate_scenario(scenario, {.wrap_node = wrap_group<FalselyInvitingSeeder>("inviting")});
+      simulate_scenario(scenario, {.wrap_node = wrap_group<FalseReplicationRequester>("requester")});
   EXPECT_TRUE(check_report(result.report));
   expect_continued_playback(result, 0);
   expect_full_replication(result, 1500ms);

@@ -29,7 +29,7 @@ struct Lie {
   bool resets_connections = false;
   SegmentNumber edge_lead = 0;     // Added to the edge that viewers are told.
   bool claims_corruption = false;  // As after false reports.
-  Verdicts false_verdicts;
+  CorruptionFlags false_corruption_flags;
   Duration live_delay = 4s;  // At 2 s, viewers fetch early and have little slack.
 };
 
@@ -113,12 +113,12 @@ class LyingSeeder : public WrappedNode {
       status->clock.time += lie_.clock_error;
       if (lie_.overstates_capacity) {
         status->load = {};
-        status->verdicts.clear();
+        status->corruption_flags.clear();
         status->committed_rate = client.desired_rate;
         status->burst_rate = upload_cap;
       }
       status->load.is_corrupting |= lie_.claims_corruption;
-      if (!lie_.false_verdicts.empty()) status->verdicts = lie_.false_verdicts;
+      if (!lie_.false_corruption_flags.empty()) status->corruption_flags = lie_.false_corruption_flags;
       if (lie_.claims_backlog) {
         status->load = {.utilization = 0.9F, .is_saturated = true};
         status->backlog = 100ms;
@@ -141,7 +141,7 @@ class LyingSeeder : public WrappedNode {
       welcome->load.is_corrupting |= lie_.claims_corruption;
       if (lie_.overstates_capacity) {
         welcome->load = {};
-        welcome->verdicts.clear();
+        welcome->corruption_flags.clear();
         welcome->available_rate = upload_cap;
       }
       return encode_message(*welcome, client.handshake_key, buffer);

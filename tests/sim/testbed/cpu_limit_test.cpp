@@ -1,5 +1,5 @@
 // Tests the simulator's CPU model, not the protocol's response to overload.
-#include "simulation_fixture.h"
+#include "sim/support/simulation_fixture.h"
 
 namespace braidcast {
 namespace {

@@ -155,7 +155,7 @@ TEST_F(CongestionDetectorTest, LossAndDelayBelowTheCapacityAreOtherFlows) {
   EXPECT_TRUE(add_bursts(5s, 0.03, 0ms, 14ms));
 }
 
-TEST_F(CongestionDetectorTest, VerdictExpiresWithoutTraffic) {
+TEST_F(CongestionDetectorTest, CorruptionFlagExpiresWithoutTraffic) {
   ASSERT_TRUE(add_bursts(5s, 0.3, 80ms, 90ms));
   get_detector().add_idle_period(3s);
   EXPECT_TRUE(get_detector().is_contended());

@@ -14,15 +14,15 @@ class OvertakenStatusTest : public ViewerFixture {
 TEST_F(OvertakenStatusTest, StillAnnouncesItsEdge) {
   const Signer signer = derive_signer(sample::kPublisherKey);
   ViewerFetcher viewer_fetcher({.verifier = Verifier(signer.get_public_key())}, output, *this);
-  const Ticket ticket = make_ticket(kStartTime, 1);
-  viewer_fetcher.add_sender(kStartTime, ticket, DataRate::from_mbps(1));
-  const MacKey key = derive_connection_key(Credential{}.secret, ticket.nonce, ticket.connection_id);
+  const ConnectionOffer offer = make_offer(kStartTime, 1);
+  viewer_fetcher.add_sender(kStartTime, offer, DataRate::from_mbps(1));
+  const MacKey key = derive_connection_key(Credential{}.secret, offer.nonce, offer.connection_id);
   IngestRecord record{sample::kDescriptor};
   sign_record(record, signer);
   for (const Status& status : {Status{.sequence = 2, .omits_edge = true},
                                Status{.sequence = 1, .edge = {record.descriptor.segment}, .ingest_record = record}}) {
     MessageBuffer buffer;
-    viewer_fetcher.receive_datagram(kStartTime, {ticket.endpoint, encode_message(status, key, buffer)});
+    viewer_fetcher.receive_datagram(kStartTime, {offer.endpoint, encode_message(status, key, buffer)});
   }
   EXPECT_THAT(edges, testing::ElementsAre(sample::kDescriptor));
 }

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "fetch/schedule/link_calendar.h"
+#include "fetch/schedule/burst_schedule.h"
 #include "fetch/schedule/segment_selection.h"
 #include "fetch/schedule/sender_rotation.h"
 
@@ -12,22 +12,22 @@ using testing::ElementsAre;
 
 constexpr TimePoint kNow{100s};
 
-TEST(LinkCalendarTest, FindsTheFirstGapThatFits) {
-  LinkCalendar calendar;
-  calendar.reserve_period(kNow, 10ms);
-  calendar.reserve_period(kNow + 30ms, 10ms);
-  EXPECT_EQ(calendar.find_free_time(kNow, 20ms), kNow + 10ms);
-  EXPECT_EQ(calendar.find_free_time(kNow, 21ms), kNow + 40ms);
-  calendar.remove_past_periods(kNow + 41ms);
-  EXPECT_EQ(calendar.find_free_time(kNow, 1s), kNow);
+TEST(BurstScheduleTest, FindsTheFirstGapThatFits) {
+  BurstSchedule burst_schedule;
+  burst_schedule.reserve_period(kNow, 10ms);
+  burst_schedule.reserve_period(kNow + 30ms, 10ms);
+  EXPECT_EQ(burst_schedule.find_free_time(kNow, 20ms), kNow + 10ms);
+  EXPECT_EQ(burst_schedule.find_free_time(kNow, 21ms), kNow + 40ms);
+  burst_schedule.remove_past_periods(kNow + 41ms);
+  EXPECT_EQ(burst_schedule.find_free_time(kNow, 1s), kNow);
 }
 
-TEST(LinkCalendarTest, OverlappingPeriodDelaysThoseThatItReaches) {
-  LinkCalendar calendar;
-  calendar.reserve_period(kNow, 10ms);
-  calendar.reserve_period(kNow + 15ms, 10ms);
-  calendar.reserve_period(kNow + 5ms, 8ms);
-  EXPECT_EQ(calendar.find_free_time(kNow, 1ms), kNow + 28ms);
+TEST(BurstScheduleTest, OverlappingPeriodDelaysThoseThatItReaches) {
+  BurstSchedule burst_schedule;
+  burst_schedule.reserve_period(kNow, 10ms);
+  burst_schedule.reserve_period(kNow + 15ms, 10ms);
+  burst_schedule.reserve_period(kNow + 5ms, 8ms);
+  EXPECT_EQ(burst_schedule.find_free_time(kNow, 1ms), kNow + 28ms);
 }
 
 // A playing viewer of a 4 Mbit/s stream whose senders are 100 ms away.

@@ -17,22 +17,22 @@ class SenderAliasTest : public testing::Test, public FetchObserver {
 
 TEST_F(SenderAliasTest, ProcessHasOneConnectionAndKeepsItsBudgetAtAnotherAddress) {
   constexpr TimePoint kNow{1s};
-  const Ticket ticket{.endpoint = Endpoint::from_ipv4(1, 1),
-                      .hello_time = kNow,
-                      .upload_cap = DataRate::from_kbps(600),
-                      .process_id = 7};
-  Ticket alias = ticket;
+  const ConnectionOffer offer{.endpoint = Endpoint::from_ipv4(1, 1),
+                              .hello_time = kNow,
+                              .upload_cap = DataRate::from_kbps(600),
+                              .process_id = 7};
+  ConnectionOffer alias = offer;
   alias.endpoint = Endpoint::from_ipv4(2, 1);
-  fetcher_.add_sender(kNow, ticket, {});
+  fetcher_.add_sender(kNow, offer, {});
   fetcher_.add_sender(kNow, alias, {});
   EXPECT_FALSE(fetcher_.find_path(alias.endpoint)->has_connection());
 
-  fetcher_.find_path(ticket.endpoint)->add_job({.packets = ~PacketMask{0}, .send_time = kNow}, 1);
-  fetcher_.find_path(ticket.endpoint)->get_jobs().clear();
-  fetcher_.remove_sender(kNow, ticket.endpoint);
+  fetcher_.find_path(offer.endpoint)->add_job({.packets = ~PacketMask{0}, .send_time = kNow}, 1);
+  fetcher_.find_path(offer.endpoint)->get_jobs().clear();
+  fetcher_.remove_sender(kNow, offer.endpoint);
   fetcher_.add_sender(kNow, alias, {});
   EXPECT_TRUE(fetcher_.find_path(alias.endpoint)->has_connection());
-  EXPECT_EQ(fetcher_.find_path(alias.endpoint)->get_budget().get_available_count(kNow, ticket.upload_cap), 0);
+  EXPECT_EQ(fetcher_.find_path(alias.endpoint)->get_budget().get_available_count(kNow, offer.upload_cap), 0);
 }
 
 }  // namespace

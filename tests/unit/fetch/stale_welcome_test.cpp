@@ -12,8 +12,8 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
   void handle_part(TimePoint /*now*/, const PartPointer& /*part*/) override {}
   void handle_commit(TimePoint /*now*/, const Commit& /*commit*/) override { ++commit_count; }
   void handle_edge(TimePoint /*now*/, const SegmentDescriptor& edge) override { edge_segment = edge.segment; }
-  void handle_welcome(TimePoint /*now*/, const Ticket& /*ticket*/, const Welcome& /*welcome*/) override {
-    ADD_FAILURE() << "a Welcome for no recent Hello gave a ticket";
+  void handle_welcome(TimePoint /*now*/, const ConnectionOffer& /*offer*/, const Welcome& /*welcome*/) override {
+    ADD_FAILURE() << "a Welcome for no recent Hello gave an offer";
   }
 
   void receive_welcome(const MacKey& key, const SegmentDescriptor& descriptor = sample::kDescriptor) {

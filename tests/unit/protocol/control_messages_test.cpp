@@ -88,7 +88,7 @@ TEST(ControlMessageTest, EveryFieldSurvivesEncodingAndIsAuthenticated) {
                                             IngestRecord{sample::kDescriptor, {17}},
                                             18,
                                             true});
-  expect_authenticated_round_trip(Reminder{{.token_id = 1}, 2, commit, IngestRecord{sample::kDescriptor, {3}}});
+  expect_authenticated_round_trip(EpochReport{{.token_id = 1}, 2, commit, IngestRecord{sample::kDescriptor, {3}}});
   expect_authenticated_round_trip(HeartbeatReply{});
   expect_authenticated_round_trip(make_largest_reply());
   expect_authenticated_round_trip(Notice{kEpochRecord, commit});
@@ -139,10 +139,10 @@ TEST(ControlMessageTest, EndOfInputFlagAddsATimestamp) {
   expect_authenticated_round_trip(Relay{.message = encode_bytes(reply)});
 }
 
-TEST(ControlMessageTest, VerdictsFitInPlaceOfTheEpochRecord) {
+TEST(ControlMessageTest, CorruptionFlagsFitInPlaceOfTheEpochRecord) {
   HeartbeatReply reply = make_largest_reply();
   reply.epoch_record.reset();
-  reply.verdicts.assign(kMaxVerdictCount, UINT64_MAX);
+  reply.corruption_flags.assign(kMaxCorruptionFlagCount, UINT64_MAX);
   expect_authenticated_round_trip(reply);
   EXPECT_LE(encode_bytes(reply).size(), encode_bytes(make_largest_reply()).size());
 }

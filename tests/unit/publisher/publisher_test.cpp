@@ -223,16 +223,16 @@ TEST_F(PublisherTest, FinishesOnceTheSeedersHaveTheLastCommit) {
   EXPECT_THAT(output_.get_events<FinishedEvent>(), SizeIs(1));
 }
 
-TEST_F(PublisherTest, OneSeederCannotCauseAVerdictByAdvertisingTwoEndpoints) {
+TEST_F(PublisherTest, OneSeederCannotCauseACorruptionFlagByAdvertisingTwoEndpoints) {
   start_pool(9);
   seeders_[0].corruption_reports = {{get_address(5), 1, 0}, {get_address(5), 2, 0}};
   send_heartbeat(0);
   seeders_[0].advertised_endpoint = Endpoint::from_ipv4(0, 7001);
   send_heartbeat(0);
-  EXPECT_THAT(send_heartbeat(1).verdicts, IsEmpty());
+  EXPECT_THAT(send_heartbeat(1).corruption_flags, IsEmpty());
 }
 
-TEST_F(PublisherTest, SeederCannotPreventItsVerdictWithInventedReports) {
+TEST_F(PublisherTest, SeederCannotPreventItsCorruptionFlagWithInventedReports) {
   start_pool(9);
   std::uint32_t invented_tag = 1000;
   for (std::uint32_t viewer_tag = 1; viewer_tag <= 20; ++viewer_tag) {
@@ -247,7 +247,7 @@ TEST_F(PublisherTest, SeederCannotPreventItsVerdictWithInventedReports) {
     }
     advance_time(100ms);
   }
-  EXPECT_THAT(send_heartbeat(1).verdicts, testing::ElementsAre(compute_seeder_tag(get_address(0))));
+  EXPECT_THAT(send_heartbeat(1).corruption_flags, testing::ElementsAre(compute_seeder_tag(get_address(0))));
 }
 
 TEST_F(PublisherTest, DoesNotFinishWhileItsSeedersAreDraining) {

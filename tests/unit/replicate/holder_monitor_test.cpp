@@ -82,13 +82,14 @@ TEST_F(HolderMonitorTest, ProbesOnlyTwoHoldersOfAHealthyPool) {
   for (const auto& [endpoint, probe] : probes) EXPECT_TRUE(probe.under_replicated_segments.is_empty());
 }
 
-TEST_F(HolderMonitorTest, InvitesThePeersThatAnswerWhenAHolderFails) {
+TEST_F(HolderMonitorTest, RequestsReplicationFromThePeersThatAnswerWhenAHolderFails) {
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
   answer_probes();
   holds_segment_ = {{make_member(1).endpoint, true}, {make_member(7).endpoint, false}};
-  const Inventory invitation = answer_probes().at(make_member(7).endpoint);
-  EXPECT_THAT(invitation.under_replicated_segments.list_segments(), ElementsAre(kSegment));
-  EXPECT_THAT(std::span(invitation.members).first(invitation.group_size), ElementsAre(make_member(7)));
+  const Inventory replication_request = answer_probes().at(make_member(7).endpoint);
+  EXPECT_THAT(replication_request.under_replicated_segments.list_segments(), ElementsAre(kSegment));
+  EXPECT_THAT(std::span(replication_request.members).first(replication_request.group_size),
+              ElementsAre(make_member(7)));
 }
 
 TEST_F(HolderMonitorTest, DetectsAFailedHolderWithinOneProbeIntervalAndItsRetries) {
@@ -96,9 +97,11 @@ TEST_F(HolderMonitorTest, DetectsAFailedHolderWithinOneProbeIntervalAndItsRetrie
     holds_segment_ = {{make_member(1).endpoint, true}, {make_member(2).endpoint, true}};
     answer_probes(1s + phase);
     holds_segment_.erase(make_member(2).endpoint);
-    const auto is_invitation = [](const auto& entry) { return !entry.second.under_replicated_segments.is_empty(); };
-    EXPECT_TRUE(std::ranges::none_of(answer_probes(150ms), is_invitation)) << phase.count();
-    EXPECT_TRUE(std::ranges::any_of(answer_probes(130ms), is_invitation)) << phase.count();
+    const auto is_replication_request = [](const auto& entry) {
+      return !entry.second.under_replicated_segments.is_empty();
+    };
+    EXPECT_TRUE(std::ranges::none_of(answer_probes(150ms), is_replication_request)) << phase.count();
+    EXPECT_TRUE(std::ranges::any_of(answer_probes(130ms), is_replication_request)) << phase.count();
   }
 }
 
@@ -109,20 +112,21 @@ TEST_F(HolderMonitorTest, ReplacesAMemberOfTheGroupOnlyWithAMuchLargerSeeder) {
     const MemberRecord member = make_member(index, cap_mbps);
     members_.add_provisional_member(now_, member);
     holds_segment_[member.endpoint] = false;
-    const Inventory invitation = answer_probes().at(member.endpoint);
-    EXPECT_EQ(std::ranges::count(std::span(invitation.members).first(invitation.group_size), member), expected_count);
+    const Inventory replication_request = answer_probes().at(member.endpoint);
+    EXPECT_EQ(std::ranges::count(std::span(replication_request.members).first(replication_request.group_size), member),
+              expected_count);
   }
 }
 
-TEST_F(HolderMonitorTest, OrdersSimilarInvitationsByTheirHolders) {
+TEST_F(HolderMonitorTest, OrdersSimilarReplicationRequestsByTheirHolders) {
   for (const int index : {1, 2}) {
-    Inventory invitation{.sender = make_member(index).endpoint, .recipient = make_member(0).endpoint};
-    invitation.under_replicated_segments = SegmentSet::from_range(100, 30 - index);
-    deliver_inventory(invitation);
-    invitation.echo = output_.take_messages<Inventory>().back().second.cookie;
-    deliver_inventory(invitation);
+    Inventory replication_request{.sender = make_member(index).endpoint, .recipient = make_member(0).endpoint};
+    replication_request.under_replicated_segments = SegmentSet::from_range(100, 30 - index);
+    deliver_inventory(replication_request);
+    replication_request.echo = output_.take_messages<Inventory>().back().second.cookie;
+    deliver_inventory(replication_request);
   }
-  EXPECT_EQ(monitor_.find_invitations(now_).at(0)->holder, make_member(2).endpoint);
+  EXPECT_EQ(monitor_.find_replication_requests(now_).at(0)->holder, make_member(2).endpoint);
 }
 
 TEST_F(HolderMonitorTest, DoesNotCountAReplayedReply) {
@@ -195,14 +199,14 @@ TEST_F(HolderMonitorTest, DoesNotAnswerAProbeForAnotherMember) {
   EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
 }
 
-TEST_F(HolderMonitorTest, FollowsAnInvitationOnlyAfterItsSenderHasAnsweredAChallenge) {
-  Inventory invitation{.sender = make_member(1).endpoint, .recipient = make_member(0).endpoint};
-  invitation.under_replicated_segments.append_segment(kSegment + 1);
-  EXPECT_EQ(deliver_inventory(invitation), InventoryResult::kUnverifiedInvitation);
-  EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
-  invitation.echo = output_.take_messages<Inventory>().at(0).second.cookie;
-  EXPECT_EQ(deliver_inventory(invitation), InventoryResult::kInvitation);
-  EXPECT_EQ(monitor_.find_invitations(now_).size(), 1);
+TEST_F(HolderMonitorTest, FollowsAReplicationRequestOnlyAfterItsSenderHasAnsweredAChallenge) {
+  Inventory replication_request{.sender = make_member(1).endpoint, .recipient = make_member(0).endpoint};
+  replication_request.under_replicated_segments.append_segment(kSegment + 1);
+  EXPECT_EQ(deliver_inventory(replication_request), InventoryResult::kUnverifiedReplicationRequest);
+  EXPECT_THAT(monitor_.find_replication_requests(now_), IsEmpty());
+  replication_request.echo = output_.take_messages<Inventory>().at(0).second.cookie;
+  EXPECT_EQ(deliver_inventory(replication_request), InventoryResult::kReplicationRequest);
+  EXPECT_EQ(monitor_.find_replication_requests(now_).size(), 1);
 }
 
 TEST_F(HolderMonitorTest, AnswersAnUnvalidatedProbeWithAtMostThreeTimesItsSize) {
@@ -221,12 +225,12 @@ TEST_F(HolderMonitorTest, AnswersAnUnvalidatedProbeWithAtMostThreeTimesItsSize) 
 
 TEST_F(HolderMonitorTest, IgnoresAnAddressThatThePublisherDidNotSign) {
   const MemberRecord forged_member = make_member(50, 100, PublisherKey{{9}});
-  Inventory invitation{
+  Inventory replication_request{
       .sender = forged_member.endpoint, .recipient = make_member(0).endpoint, .members = {forged_member}};
-  invitation.under_replicated_segments.append_segment(kSegment + 1);
-  deliver_inventory(invitation);
+  replication_request.under_replicated_segments.append_segment(kSegment + 1);
+  deliver_inventory(replication_request);
   EXPECT_THAT(output_.take_messages<Inventory>(), IsEmpty());
-  EXPECT_THAT(monitor_.find_invitations(now_), IsEmpty());
+  EXPECT_THAT(monitor_.find_replication_requests(now_), IsEmpty());
 }
 
 }  // namespace

@@ -81,14 +81,14 @@ TEST_F(PoolSurveyTest, FindsMembersWithASmallCap) {
   EXPECT_EQ(run_survey().size(), members.size() + 1);
 }
 
-TEST_F(PoolSurveyTest, FindsTheLastMemberWhileAVerdictExists) {
+TEST_F(PoolSurveyTest, FindsTheLastMemberWhileACorruptionFlagExists) {
   std::vector<MemberRecord> members(12);
   for (std::uint16_t port = 0; MemberRecord & member : members) {
     member.endpoint = Endpoint::from_ipv4(3, ++port);
     sign_record(member, derive_signer(kPublisherKey));
   }
   seeder_.content.members = std::make_shared<std::vector<MemberRecord>>(members);
-  seeder_.content.verdicts.resize(kMaxVerdictCount);
+  seeder_.content.corruption_flags.resize(kMaxCorruptionFlagCount);
   add_segment(1000, 1s);
   EXPECT_EQ(run_survey().size(), members.size() + 1);
 }

@@ -146,15 +146,15 @@ TEST_F(SeederTest, DrainsBeforeItLeaves) {
   EXPECT_TRUE(wait_for_heartbeat().is_leaving);
 }
 
-TEST_F(SeederTest, ForwardsTheIngestRecordOfAnAuthenticReminderOnly) {
+TEST_F(SeederTest, ForwardsTheIngestRecordOfAnAuthenticEpochReportOnly) {
   const MacKey key = derive_handshake_key(derive_credential(key_, {}).secret);
   const ProcessId own_id = seeder_.get_server().get_process_id();
-  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record()}, MacKey{1});
-  deliver_message(Reminder{.recipient = own_id + 1, .ingest_record = make_ingest_record()}, key);
-  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record({{9}})}, key);
+  deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record()}, MacKey{1});
+  deliver_message(EpochReport{.recipient = own_id + 1, .ingest_record = make_ingest_record()}, key);
+  deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record({{9}})}, key);
   EXPECT_EQ(wait_for_heartbeat().epoch, 0);
 
-  deliver_message(Reminder{.recipient = own_id, .ingest_record = make_ingest_record()}, key);
+  deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record()}, key);
   const Heartbeat heartbeat = wait_for_heartbeat();
   EXPECT_TRUE(heartbeat.ingest_record == make_ingest_record());
   EXPECT_TRUE(heartbeat.is_epoch_stopped);

@@ -91,13 +91,13 @@ TEST_F(CorruptionReportTest, ReportOnAnotherSeederIsAcceptedOnceAndOnlyFromAView
   EXPECT_TRUE(send_report(viewer, 6));
 }
 
-TEST_F(CorruptionReportTest, StatusAndWelcomeCarryTheVerdictsWithinTheAmplificationLimit) {
-  content.verdicts.assign(kMaxVerdictCount, 7);
+TEST_F(CorruptionReportTest, StatusAndWelcomeCarryTheCorruptionFlagsWithinTheAmplificationLimit) {
+  content.corruption_flags.assign(kMaxCorruptionFlagCount, 7);
   content.members = std::make_shared<std::vector<MemberRecord>>(20, MemberRecord{.upload_cap = DataRate::from_mbps(9)});
   add_commit();
-  EXPECT_EQ(request_status(viewers.front()).verdicts, content.verdicts);
+  EXPECT_EQ(request_status(viewers.front()).corruption_flags, content.corruption_flags);
   TestClient client = make_client();
-  EXPECT_EQ(perform_handshake(client, 2).verdicts, content.verdicts);
+  EXPECT_EQ(perform_handshake(client, 2).corruption_flags, content.corruption_flags);
   EXPECT_LE(get_bursts(client).back().message.size(), 3 * encode_hello(client, 2).size());
 }
 

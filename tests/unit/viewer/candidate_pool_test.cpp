@@ -12,7 +12,7 @@ class CandidatePoolTest : public ViewerFixture {
   // Returns the number of the 40 seeders that 100 routine probes reach.
   std::size_t count_probed_seeders(bool has_sessions, DataRate available_rate, Shortage shortage = Shortage::kNone) {
     std::vector<Endpoint> seeders;
-    for (int index = 1; index <= 40; ++index) seeders.push_back(make_ticket(kStartTime, index).endpoint);
+    for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
     CandidatePool pool(seeders, verifier, 1, has_sessions);
     std::set<Endpoint> probed_seeders;
     for (TimePoint now = kStartTime; now < kStartTime + 250s; now += 2500ms) {
@@ -35,7 +35,7 @@ TEST_F(CandidatePoolTest, ViewerWithSessionsKeepsSixSparesWhileTheyAreUsable) {
 
 TEST_F(CandidatePoolTest, ViewersWithTheSameLongListProbeDifferentSeedersFirst) {
   std::vector<Endpoint> seeders;
-  for (int index = 1; index <= 40; ++index) seeders.push_back(make_ticket(kStartTime, index).endpoint);
+  for (int index = 1; index <= 40; ++index) seeders.push_back(make_offer(kStartTime, index).endpoint);
   std::multiset<Endpoint> first_seeders;
   for (std::uint64_t seed = 1; seed <= 800; ++seed) {
     CandidatePool pool(seeders, verifier, seed, false);

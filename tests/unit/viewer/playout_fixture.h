@@ -16,7 +16,7 @@ class PlayoutTest : public ViewerFixture {
   explicit PlayoutTest(Duration live_delay = 4s, bool outlives_stream = false)
       : playout(live_delay, derive_content_secret(sample::kPublisherKey), fetcher, output, outlives_stream) {
     for (const SegmentNumber epoch : {kOldEpoch, kNewEpoch}) {
-      fetcher.add_sender(kStartTime, make_ticket(kStartTime, static_cast<int>(epoch), epoch), DataRate::from_mbps(5));
+      fetcher.add_sender(kStartTime, make_offer(kStartTime, static_cast<int>(epoch), epoch), DataRate::from_mbps(5));
     }
     fetcher.process_timeouts(kStartTime);
     playout.add_welcome(kStartTime, {});

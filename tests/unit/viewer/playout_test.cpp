@@ -67,7 +67,7 @@ TEST_F(PlayoutTest, MeasuresTheGapToANewTimelineOnlyWithItsClock) {
   announce_commit(seal_new_segment(0).commit);
   EXPECT_THAT(list_reports_until(19s), ElementsAre(kUntimedEpoch));
 
-  fetcher.add_sender(now, make_ticket(now, static_cast<int>(kUntimedEpoch), kUntimedEpoch), DataRate::from_mbps(5));
+  fetcher.add_sender(now, make_offer(now, static_cast<int>(kUntimedEpoch), kUntimedEpoch), DataRate::from_mbps(5));
   deliver_segment(seal_new_segment(10));
   EXPECT_NEAR(to_seconds(sum_reports_until(24s)), 19, 0.1);
   EXPECT_EQ(playout.get_played_count(), 2U);
@@ -89,14 +89,14 @@ class NewTimelineTest : public PlayoutTest {
     segment = seal_segment(descriptor);
     segment.commit.end_timestamp = 11 * 90'000;
   }
-  void add_sender() { fetcher.add_sender(now, make_ticket(now, 3, kEpoch), DataRate::from_mbps(5)); }
+  void add_sender() { fetcher.add_sender(now, make_offer(now, 3, kEpoch), DataRate::from_mbps(5)); }
 
   Segment segment;
 };
 
 TEST_F(NewTimelineTest, SegmentThatOnlyAWelcomeDatesIsNotSkippedBeforeItsDeadline) {
   announce_commit(segment.commit);
-  playout.add_ticket(make_ticket(now, 3, kEpoch));
+  playout.add_offer(make_offer(now, 3, kEpoch));
   advance_time(13s);
   add_sender();
   deliver_segment(segment);
@@ -106,7 +106,7 @@ TEST_F(NewTimelineTest, SegmentThatOnlyAWelcomeDatesIsNotSkippedBeforeItsDeadlin
 
 TEST_F(NewTimelineTest, ViewerWithoutASenderReportsEachNumberOnce) {
   announce_commit(segment.commit);
-  playout.add_ticket(make_ticket(now, 3, kEpoch));
+  playout.add_offer(make_offer(now, 3, kEpoch));
   EXPECT_THAT(list_reports_until(15s), ElementsAre(kEpoch - 1, kEpoch));
   EXPECT_EQ(sum_reports_until(15s), 10s);
 }

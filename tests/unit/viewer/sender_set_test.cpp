@@ -9,13 +9,13 @@ constexpr DataRate kShareRate = DataRate::from_mbps(1);
 
 class SenderSetTest : public ViewerFixture {
  protected:
-  Candidate& receive_ticket(TimePoint now, int index) {
-    const Ticket ticket = make_ticket(now, index);
-    senders.get_pool().add_welcome(ticket, {});
-    return *senders.get_pool().find_candidate(ticket.endpoint);
+  Candidate& receive_offer(TimePoint now, int index) {
+    const ConnectionOffer offer = make_offer(now, index);
+    senders.get_pool().add_welcome(offer, {});
+    return *senders.get_pool().find_candidate(offer.endpoint);
   }
   Path& add_sender(TimePoint now, int index) {
-    senders.add_sender(now, receive_ticket(now, index), kShareRate);
+    senders.add_sender(now, receive_offer(now, index), kShareRate);
     return *fetcher.get_paths().back();
   }
   void avoid_seeder(int index) {
@@ -28,7 +28,7 @@ class SenderSetTest : public ViewerFixture {
   }
   static std::vector<Endpoint> list_seeders() {
     std::vector<Endpoint> endpoints;
-    for (int index = 1; index <= 6; ++index) endpoints.push_back(make_ticket(kStartTime, index).endpoint);
+    for (int index = 1; index <= 6; ++index) endpoints.push_back(make_offer(kStartTime, index).endpoint);
     return endpoints;
   }
 
@@ -37,9 +37,9 @@ class SenderSetTest : public ViewerFixture {
 
 TEST_F(SenderSetTest, StarvedViewerTakesAnAvoidedSeederLast) {
   avoid_seeder(1);
-  const Candidate& avoided_candidate = receive_ticket(kStartTime, 1);
+  const Candidate& avoided_candidate = receive_offer(kStartTime, 1);
   EXPECT_EQ(find_best_candidate(kStartTime), &avoided_candidate);
-  const Candidate& other_candidate = receive_ticket(kStartTime, 2);
+  const Candidate& other_candidate = receive_offer(kStartTime, 2);
   EXPECT_EQ(find_best_candidate(kStartTime), &other_candidate);
   EXPECT_TRUE(add_sender(kStartTime, 1).get_reputation().is_last_resort());
 }
@@ -47,7 +47,7 @@ TEST_F(SenderSetTest, StarvedViewerTakesAnAvoidedSeederLast) {
 TEST_F(SenderSetTest, AvoidedSeederIsRetriedAfterADelayOnlyWithUnderFourSenders) {
   avoid_seeder(1);
   for (const int index : {2, 3, 4}) add_sender(kStartTime, index);
-  receive_ticket(kStartTime + 14s, 1);
+  receive_offer(kStartTime + 14s, 1);
   EXPECT_EQ(find_best_candidate(kStartTime + 14s), nullptr);
   EXPECT_NE(find_best_candidate(kStartTime + 15s), nullptr);
   add_sender(kStartTime + 15s, 5);
@@ -67,20 +67,20 @@ TEST_F(SenderSetTest, OneCorruptPacketIsConclusive) {
 }
 
 TEST_F(SenderSetTest, SeederThatAdvertisesCorruptionIsTakenLast) {
-  Ticket ticket = make_ticket(kStartTime, 1);
-  ticket.load.is_corrupting = true;
-  senders.get_pool().add_welcome(ticket, {});
-  EXPECT_EQ(find_best_candidate(kStartTime), senders.get_pool().find_candidate(ticket.endpoint));
-  Candidate& busy_candidate = receive_ticket(kStartTime, 2);
-  busy_candidate.ticket.load.utilization = 0.9;
+  ConnectionOffer offer = make_offer(kStartTime, 1);
+  offer.load.is_corrupting = true;
+  senders.get_pool().add_welcome(offer, {});
+  EXPECT_EQ(find_best_candidate(kStartTime), senders.get_pool().find_candidate(offer.endpoint));
+  Candidate& busy_candidate = receive_offer(kStartTime, 2);
+  busy_candidate.offer.load.utilization = 0.9;
   EXPECT_EQ(find_best_candidate(kStartTime), &busy_candidate);
 }
 
-TEST_F(SenderSetTest, StarvedViewerPrefersATicketFromAfterTheFailure) {
+TEST_F(SenderSetTest, StarvedViewerPrefersAnOfferFromAfterTheFailure) {
   Path& path = add_sender(kStartTime + 1s, 1);
-  const Candidate& stale_candidate = receive_ticket(kStartTime, 2);
-  Candidate& fresh_candidate = receive_ticket(kStartTime + 2s, 3);
-  fresh_candidate.ticket.load.utilization = 0.8;
+  const Candidate& stale_candidate = receive_offer(kStartTime, 2);
+  Candidate& fresh_candidate = receive_offer(kStartTime + 2s, 3);
+  fresh_candidate.offer.load.utilization = 0.8;
   EXPECT_EQ(find_best_candidate(kStartTime + 2s), &stale_candidate);
   path.get_liveness().mark_suspected();
   EXPECT_EQ(find_best_candidate(kStartTime + 2s), &fresh_candidate);

@@ -136,7 +136,7 @@ TEST_F(SplitPlayoutTest, WaitsForTheCommitOfASegmentThatIsPublishedAgain) {
 TEST_F(SplitPlayoutTest, AnnouncedSegmentShowsThatTheTimelinesAreConcurrent) {
   for (int index = 0; index < 4; ++index) deliver_segment(seal_copy(index));
   const auto epoch = static_cast<SegmentNumber>((kStartTime + 5s).time_since_epoch() / kOldEpoch / 1us) * kOldEpoch;
-  fetcher.add_sender(now, make_ticket(now, 3, epoch), DataRate::from_mbps(5));
+  fetcher.add_sender(now, make_offer(now, 3, epoch), DataRate::from_mbps(5));
   advance_time(6s);
   playout.add_edge(now, seal_copy(6).commit.descriptor);
   for (int index = 0; index < 10; ++index) deliver_segment(seal_copy(index, {.epoch = epoch, .lag_s = 5}));

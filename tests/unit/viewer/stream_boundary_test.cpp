@@ -101,7 +101,7 @@ TEST_F(TwoStreamTest, ReportsTwoStreamsThatItMissedAfterAnEnd) {
 TEST_F(TwoStreamTest, ReportsTheAnnouncedStartOfAMissedStreamOnce) {
   for (const int index : {0, 1, 2}) deliver_segment(seal_first_stream(index));
   constexpr SegmentNumber kTimeline = kNewEpoch - 400'000;
-  fetcher.add_sender(now, make_ticket(now, 3, kTimeline), DataRate::from_mbps(5));
+  fetcher.add_sender(now, make_offer(now, 3, kTimeline), DataRate::from_mbps(5));
   advance_time(8s);
   playout.add_descriptor(now, {kTimeline, kTimeline, kOldEpoch + 2, StreamTime{now.time_since_epoch()}, kTimeline, 0s});
   ASSERT_EQ(sum_reports_until(20s), 1s);
@@ -152,7 +152,7 @@ TEST_F(LaggingTimelineTest, PlaysAClipAgainThatBeginsAfterTheLastCommit) {
   for (int index = 0; index < 5; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
   const auto timeline =
       static_cast<SegmentNumber>((kStartTime + 8s).time_since_epoch() / kOldEpoch / 1us + 1) * kOldEpoch;
-  fetcher.add_sender(now, make_ticket(now, 3, timeline), DataRate::from_mbps(5));
+  fetcher.add_sender(now, make_offer(now, 3, timeline), DataRate::from_mbps(5));
   for (int index = 0; index < 7; ++index) deliver_segment(seal_feed(index, timeline, 9));
   advance_time(40s);
   EXPECT_EQ(playout.get_played_count(), 12);
@@ -277,9 +277,9 @@ TEST_F(RecorderTest, EndFromWhichAStandbyContinuedDoesNotApplyToALaterRestart) {
 TEST_F(RecorderTest, PlaysABufferedSegmentAfterTheClockOfItsEpochIsForgotten) {
   deliver_segment(seal_first_stream(0));
   for (const SegmentNumber epoch : {3 * kOldEpoch, 4 * kOldEpoch, 5 * kOldEpoch}) {
-    const Ticket ticket = make_ticket(now, kOldEpoch, epoch);
-    fetcher.remove_sender(now, ticket.endpoint);
-    fetcher.add_sender(now, ticket, DataRate::from_mbps(5));
+    const ConnectionOffer offer = make_offer(now, kOldEpoch, epoch);
+    fetcher.remove_sender(now, offer.endpoint);
+    fetcher.add_sender(now, offer, DataRate::from_mbps(5));
   }
   ASSERT_FALSE(fetcher.get_clock_offset(now, kOldEpoch));
   EXPECT_THAT(list_reports_until(16s), IsEmpty());
@@ -301,7 +301,7 @@ TEST_F(PlayoutTest, HoldsASegmentUntilAReadingConfirmsADoubtfulClock) {
   playout.require_clock_confirmation(now);
   advance_time(3900ms);
   EXPECT_EQ(playout.get_played_count(), 0);
-  fetcher.add_sender(now, make_ticket(now, 1, kOldEpoch), DataRate::from_mbps(5));
+  fetcher.add_sender(now, make_offer(now, 1, kOldEpoch), DataRate::from_mbps(5));
   EXPECT_THAT(list_reports_until(4s), IsEmpty());
   EXPECT_EQ(playout.get_played_count(), 1);
 }

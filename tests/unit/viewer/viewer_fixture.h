@@ -12,8 +12,8 @@ class ViewerFixture : public testing::Test, public FetchObserver {
  protected:
   static constexpr TimePoint kStartTime{100s};
 
-  // A ticket of seeder `index`, whose stream clock for `epoch` equals the viewer's clock.
-  static Ticket make_ticket(TimePoint now, int index, SegmentNumber epoch = 1) {
+  // An offer of seeder `index`, whose stream clock for `epoch` equals the viewer's clock.
+  static ConnectionOffer make_offer(TimePoint now, int index, SegmentNumber epoch = 1) {
     return {.endpoint = Endpoint::from_ipv4(index, 7000),
             .hello_time = now,
             .upload_cap = DataRate::from_mbps(100),

@@ -1,4 +1,4 @@
-#include "viewer/verdict_exchange.h"
+#include "viewer/corruption_flag_exchange.h"
 
 #include <algorithm>
 
@@ -13,7 +13,8 @@ constexpr std::size_t kMaxStatementCount = 8;
 
 }  // namespace
 
-void VerdictExchange::report_corruption(TimePoint now, const Path& path, const PathList& senders, NodeOutput& output) {
+void CorruptionFlagExchange::report_corruption(TimePoint now, const Path& path, const PathList& senders,
+                                               NodeOutput& output) {
   if (now < next_report_time_) return;
   reported_seeder_ = path.get_endpoint();
   next_report_time_ = now + kUnconfirmedReportInterval;
@@ -23,23 +24,23 @@ void VerdictExchange::report_corruption(TimePoint now, const Path& path, const P
   }
 }
 
-void VerdictExchange::add_verdicts(TimePoint now, const Endpoint& source, const Verdicts& verdicts,
-                                   ProcessId process_id) {
+void CorruptionFlagExchange::add_corruption_flags(TimePoint now, const Endpoint& source,
+                                                  const CorruptionFlags& corruption_flags, ProcessId process_id) {
   std::erase_if(statements_, [&](const Statement& statement) {
     const bool is_same_seeder = statement.source == source || (process_id != 0 && statement.process_id == process_id);
-    return statement.expiry_time <= now || (is_same_seeder && !verdicts.empty());
+    return statement.expiry_time <= now || (is_same_seeder && !corruption_flags.empty());
   });
-  if (verdicts.empty()) return;
+  if (corruption_flags.empty()) return;
   if (statements_.size() == kMaxStatementCount) statements_.erase(statements_.begin());
-  statements_.push_back({source, verdicts, now + kStatementLifetime, process_id});
-  if (now < next_report_time_ && has_verdict(now, reported_seeder_)) next_report_time_ = now;
+  statements_.push_back({source, corruption_flags, now + kStatementLifetime, process_id});
+  if (now < next_report_time_ && has_corruption_flag(now, reported_seeder_)) next_report_time_ = now;
 }
 
-bool VerdictExchange::has_verdict(TimePoint now, const Endpoint& seeder) const {
+bool CorruptionFlagExchange::has_corruption_flag(TimePoint now, const Endpoint& seeder) const {
   if (statements_.size() < 2) return false;
   const std::uint64_t seeder_tag = compute_seeder_tag(seeder);
   return std::ranges::count_if(statements_, [&](const Statement& statement) {
-           return now < statement.expiry_time && std::ranges::count(statement.verdicts, seeder_tag) > 0;
+           return now < statement.expiry_time && std::ranges::count(statement.corruption_flags, seeder_tag) > 0;
          }) >= 2;
 }
 

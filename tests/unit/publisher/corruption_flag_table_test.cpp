@@ -1,4 +1,4 @@
-#include "publisher/verdict_table.h"
+#include "publisher/corruption_flag_table.h"
 
 #include <gmock/gmock.h>
 
@@ -11,9 +11,9 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 // Nine seeders of 100 Mbit/s.
-class VerdictTableTest : public testing::Test {
+class CorruptionFlagTableTest : public testing::Test {
  protected:
-  VerdictTableTest() {
+  CorruptionFlagTableTest() {
     for (int index = 0; index < 9; ++index) {
       registrations[get_seeder(index)] = {.heartbeat = {.upload_cap = DataRate::from_mbps(100)},
                                           .member_endpoint = get_seeder(index)};
@@ -39,17 +39,17 @@ class VerdictTableTest : public testing::Test {
   std::array<float, 9> utilizations{};
   Registrations registrations;
   ControlOutput output;
-  VerdictTable table{registrations, output};
+  CorruptionFlagTable table{registrations, output};
 };
 
-TEST_F(VerdictTableTest, TwoViewersCauseAVerdictForTenMinutesAndAWarning) {
+TEST_F(CorruptionFlagTableTest, TwoViewersCauseACorruptionFlagForTenMinutesAndAWarning) {
   report_seeder(0, 2);
-  EXPECT_THAT(table.list_verdicts(now + 599s), ElementsAre(compute_tag(0)));
-  EXPECT_THAT(table.list_verdicts(now + 600s), IsEmpty());
+  EXPECT_THAT(table.list_corruption_flags(now + 599s), ElementsAre(compute_tag(0)));
+  EXPECT_THAT(table.list_corruption_flags(now + 600s), IsEmpty());
   EXPECT_THAT(output.get_log(), testing::HasSubstr("the seeder at 0.0.0.1:7000 corrupts packets"));
 }
 
-TEST_F(VerdictTableTest, OneViewerCausesNoVerdictFromAnyNumberOfPortsOrAddressesInItsPrefix) {
+TEST_F(CorruptionFlagTableTest, OneViewerCausesNoCorruptionFlagFromAnyNumberOfPortsOrAddressesInItsPrefix) {
   for (std::uint8_t index = 1; index < 100; ++index) {
     Endpoint ipv6_viewer{.address = {0x20, 0x01, 0x0D, 0xB8}, .port = index};
     ipv6_viewer.address[8] = index;
@@ -58,39 +58,39 @@ TEST_F(VerdictTableTest, OneViewerCausesNoVerdictFromAnyNumberOfPortsOrAddresses
       forward_report(forwarder_index, 1, ipv6_viewer);
     }
   }
-  EXPECT_THAT(table.list_verdicts(now), IsEmpty());
+  EXPECT_THAT(table.list_corruption_flags(now), IsEmpty());
 }
 
-TEST_F(VerdictTableTest, OneSeederCausesNoVerdictWithInventedViewersAndOneOfItsOwn) {
+TEST_F(CorruptionFlagTableTest, OneSeederCausesNoCorruptionFlagWithInventedViewersAndOneOfItsOwn) {
   report_seeder(0, 1);
   for (int index = 0; index < 200; ++index) forward_report(8, 0, Endpoint::from_ipv4(200 + index / 2, 1));
   report_seeder(0, 1);
-  EXPECT_THAT(table.list_verdicts(now), IsEmpty());
+  EXPECT_THAT(table.list_corruption_flags(now), IsEmpty());
 }
 
-TEST_F(VerdictTableTest, BusySeederNeedsASixthOfItsViewersAndAtMostEight) {
+TEST_F(CorruptionFlagTableTest, BusySeederNeedsASixthOfItsViewersAndAtMostEight) {
   for (const auto& [index, utilization, reporter_count] : {std::tuple{0, 0.33F, 5}, {1, 1.0F, 8}}) {
     utilizations[7] = utilization;  // The other forwarder claims to be idle.
     report_seeder(index, reporter_count - 1);
-    EXPECT_EQ(table.list_verdicts(now).size(), index);
+    EXPECT_EQ(table.list_corruption_flags(now).size(), index);
     report_seeder(index, reporter_count);
-    EXPECT_EQ(table.list_verdicts(now).size(), index + 1);
+    EXPECT_EQ(table.list_corruption_flags(now).size(), index + 1);
   }
 }
 
-TEST_F(VerdictTableTest, ReportsOverTenSecondsApartDoNotAddUp) {
+TEST_F(CorruptionFlagTableTest, ReportsOverTenSecondsApartDoNotAddUp) {
   report_seeder(0, 1);
   now += 11s;
   for (const int forwarder_index : {7, 8}) forward_report(forwarder_index, 0, Endpoint::from_ipv4(200, 1));
-  EXPECT_THAT(table.list_verdicts(now), IsEmpty());
+  EXPECT_THAT(table.list_corruption_flags(now), IsEmpty());
 }
 
-TEST_F(VerdictTableTest, VerdictsNameAtMostAThirdOfThePoolAndTheOldestYieldsAfterThirtySeconds) {
+TEST_F(CorruptionFlagTableTest, CorruptionFlagsNameAtMostAThirdOfThePoolAndTheOldestYieldsAfterThirtySeconds) {
   for (int index = 0; index < 6; ++index) report_seeder(index, 2);
-  EXPECT_THAT(table.list_verdicts(now), ElementsAre(compute_tag(0), compute_tag(1), compute_tag(2)));
+  EXPECT_THAT(table.list_corruption_flags(now), ElementsAre(compute_tag(0), compute_tag(1), compute_tag(2)));
   now += 30s;
   report_seeder(6, 2);
-  EXPECT_THAT(table.list_verdicts(now), ElementsAre(compute_tag(1), compute_tag(2), compute_tag(6)));
+  EXPECT_THAT(table.list_corruption_flags(now), ElementsAre(compute_tag(1), compute_tag(2), compute_tag(6)));
 }
 
 }  // namespace

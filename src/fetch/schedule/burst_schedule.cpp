@@ -1,10 +1,10 @@
-#include "fetch/schedule/link_calendar.h"
+#include "fetch/schedule/burst_schedule.h"
 
 #include <algorithm>
 
 namespace braidcast {
 
-TimePoint LinkCalendar::find_free_time(TimePoint earliest_time, Duration duration) const {
+TimePoint BurstSchedule::find_free_time(TimePoint earliest_time, Duration duration) const {
   for (const Period& period : periods_) {
     if (earliest_time + duration <= period.start_time) break;
     earliest_time = std::max(earliest_time, period.end_time);
@@ -12,7 +12,7 @@ TimePoint LinkCalendar::find_free_time(TimePoint earliest_time, Duration duratio
   return earliest_time;
 }
 
-void LinkCalendar::reserve_period(TimePoint start_time, Duration duration) {
+void BurstSchedule::reserve_period(TimePoint start_time, Duration duration) {
   const auto first = std::ranges::lower_bound(periods_, start_time, {}, &Period::end_time);
   auto last = first;
   for (; last != periods_.end() && last->start_time <= start_time + duration; ++last) {
@@ -22,7 +22,7 @@ void LinkCalendar::reserve_period(TimePoint start_time, Duration duration) {
   periods_.insert(periods_.erase(first, last), {start_time, start_time + duration});
 }
 
-void LinkCalendar::remove_past_periods(TimePoint now) {
+void BurstSchedule::remove_past_periods(TimePoint now) {
   periods_.erase(periods_.begin(), std::ranges::lower_bound(periods_, now, {}, &Period::end_time));
 }
 

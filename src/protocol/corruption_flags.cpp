@@ -1,4 +1,4 @@
-#include "protocol/verdicts.h"
+#include "protocol/corruption_flags.h"
 
 #include "protocol/message_fields.h"
 
@@ -43,14 +43,15 @@ void read_forwarded_reports(WireReader& reader, ForwardedReports& reports) {
     report = {reader.read_endpoint(), reader.read_u32(), static_cast<float>(reader.read_u8()) / kUtilizationScale};
 }
 
-void write_verdicts(WireWriter& writer, const Verdicts& verdicts) {
-  if (!verdicts.empty()) write_count(writer, "verdict count", verdicts.size(), kMaxVerdictCount);
-  for (const std::uint64_t seeder_tag : verdicts) writer.write_u64(seeder_tag);
+void write_corruption_flags(WireWriter& writer, const CorruptionFlags& corruption_flags) {
+  if (!corruption_flags.empty())
+    write_count(writer, "corruption_flag count", corruption_flags.size(), kMaxCorruptionFlagCount);
+  for (const std::uint64_t seeder_tag : corruption_flags) writer.write_u64(seeder_tag);
 }
 
-void read_verdicts(WireReader& reader, Verdicts& verdicts) {
-  verdicts.resize(read_trailing_count(reader, kMaxVerdictCount));
-  for (std::uint64_t& seeder_tag : verdicts) seeder_tag = reader.read_u64();
+void read_corruption_flags(WireReader& reader, CorruptionFlags& corruption_flags) {
+  corruption_flags.resize(read_trailing_count(reader, kMaxCorruptionFlagCount));
+  for (std::uint64_t& seeder_tag : corruption_flags) seeder_tag = reader.read_u64();
 }
 
 ByteView encode_message(const CorruptionReport& report, const MacKey& key, MessageBuffer& buffer) {

@@ -1,4 +1,4 @@
-#include "viewer/epoch_reminder.h"
+#include "viewer/epoch_reporter.h"
 
 namespace braidcast {
 namespace {
@@ -6,41 +6,42 @@ namespace {
 constexpr Duration kSendInterval = 1s;
 // The other side of a split network must not be fenced for a late commit, or before a successor's first one.
 constexpr Duration kConfirmationDelay = 1s;
-// The first Reminder decides. A viewer that kept running has a newer commit than a recording, and probes every second.
+// The first EpochReport decides. A viewer that kept running has a newer commit than a recording, and probes every
+// second.
 constexpr Duration kRecordedCommitDelay = 1200ms;
 
 }  // namespace
 
-void EpochReminder::remind_senders(TimePoint now) {
+void EpochReporter::report_epoch_to_senders(TimePoint now) {
   if (now < next_send_time_) return;
   for (const auto& path : fetcher_.get_paths()) {
     const SegmentNumber epoch = path->get_status().clock.epoch;
     if (epoch == 0 || epoch >= fetcher_.get_state().newest_epoch || now < compute_due_time(std::nullopt)) continue;
     next_send_time_ = now + kSendInterval;
-    send_reminder(path->get_endpoint(), path->get_process_id());
+    send_epoch_report(path->get_endpoint(), path->get_process_id());
   }
 }
 
-void EpochReminder::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) {
+void EpochReporter::add_welcome(TimePoint now, const Endpoint& seeder, const Welcome& welcome) {
   const std::optional<Commit>& commit = welcome.newest_commit;
   const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
   // After a restart of all servers, only the viewers can tell the next publisher where the stream has stopped.
   if (epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
-    send_reminder(seeder, welcome.process_id);
+    send_epoch_report(seeder, welcome.process_id);
   if (epoch != 0) recorded_commit_.reset();
   if (!recorded_commit_) return;
   recorded_commit_due_time_ = std::min(recorded_commit_due_time_, now + kRecordedCommitDelay);
   seeders_without_epoch_.emplace_back(seeder, welcome.process_id);
 }
 
-void EpochReminder::send_recorded_commit(TimePoint now) {
+void EpochReporter::send_recorded_commit(TimePoint now) {
   if (fetcher_.get_state().newest_epoch != 0) recorded_commit_.reset();
   if (!recorded_commit_ || now < recorded_commit_due_time_) return;
   for (const auto& [seeder, process_id] : std::exchange(seeders_without_epoch_, {}))
-    fetcher_.send_reminder(seeder, {.recipient = process_id, .commit = recorded_commit_});
+    fetcher_.send_epoch_report(seeder, {.recipient = process_id, .commit = recorded_commit_});
 }
 
-TimePoint EpochReminder::compute_due_time(const std::optional<Commit>& other) const {
+TimePoint EpochReporter::compute_due_time(const std::optional<Commit>& other) const {
   const std::span<const Commit> commits = fetcher_.get_recent_commits();
   // Commits of the lower epoch postpone get_commit_due_time, although the viewer does not fetch their segments.
   if (commits.empty() || commits.back().descriptor.epoch < fetcher_.get_state().newest_epoch)
@@ -51,12 +52,12 @@ TimePoint EpochReminder::compute_due_time(const std::optional<Commit>& other) co
   return fetcher_.get_commit_due_time() + (is_overtaken ? 0s : kConfirmationDelay / 2);
 }
 
-void EpochReminder::send_reminder(const Endpoint& seeder, ProcessId process_id) const {
-  Reminder reminder{.recipient = process_id};
-  if (!fetcher_.get_recent_commits().empty()) reminder.commit = fetcher_.get_recent_commits().back();
-  if (!reminder.commit || reminder.commit->descriptor.epoch < fetcher_.get_state().newest_epoch)
-    reminder.ingest_record = fetcher_.get_newest_ingest_record();
-  fetcher_.send_reminder(seeder, reminder);
+void EpochReporter::send_epoch_report(const Endpoint& seeder, ProcessId process_id) const {
+  EpochReport epoch_report{.recipient = process_id};
+  if (!fetcher_.get_recent_commits().empty()) epoch_report.commit = fetcher_.get_recent_commits().back();
+  if (!epoch_report.commit || epoch_report.commit->descriptor.epoch < fetcher_.get_state().newest_epoch)
+    epoch_report.ingest_record = fetcher_.get_newest_ingest_record();
+  fetcher_.send_epoch_report(seeder, epoch_report);
 }
 
 }  // namespace braidcast

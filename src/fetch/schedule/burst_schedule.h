@@ -7,7 +7,7 @@
 namespace braidcast {
 
 // The periods in which requested bursts will occupy the home link.
-class LinkCalendar {
+class BurstSchedule {
  public:
   // The start of the first free period of `duration` from `earliest_time` on.
   [[nodiscard]] TimePoint find_free_time(TimePoint earliest_time, Duration duration) const;

@@ -1,6 +1,6 @@
 // Evidence of corruption that does not pass through the seeder that it concerns. A viewer sends a CorruptionReport to
-// its other senders, which forward it to the publisher in their heartbeats. The publisher's verdicts return the same
-// way to all viewers. See journal/dishonest-seeders.md.
+// its other senders, which forward it to the publisher in their heartbeats. The publisher's corruption flags return the
+// same way to all viewers. See journal/dishonest-seeders.md.
 #pragma once
 
 #include <vector>
@@ -21,9 +21,9 @@ struct ForwardedReport {
 inline constexpr int kMaxForwardedReportCount = 4;
 using ForwardedReports = std::vector<ForwardedReport>;
 
-inline constexpr int kMaxVerdictCount = 8;  // They fit in place of an epoch record or a member record.
+inline constexpr int kMaxCorruptionFlagCount = 8;  // They fit in place of an epoch record or a member record.
 // The tags of the seeders that the publisher has found to corrupt packets.
-using Verdicts = std::vector<std::uint64_t>;
+using CorruptionFlags = std::vector<std::uint64_t>;
 
 // Long enough that a corrupting seeder cannot find an address with the tag of an honest one.
 [[nodiscard]] std::uint64_t compute_seeder_tag(const Endpoint& seeder);
@@ -33,7 +33,7 @@ using Verdicts = std::vector<std::uint64_t>;
 // Each list is its message's last field before the MAC, and is absent if it is empty.
 void write_forwarded_reports(WireWriter& writer, const ForwardedReports& reports);
 void read_forwarded_reports(WireReader& reader, ForwardedReports& reports);
-void write_verdicts(WireWriter& writer, const Verdicts& verdicts);
-void read_verdicts(WireReader& reader, Verdicts& verdicts);
+void write_corruption_flags(WireWriter& writer, const CorruptionFlags& corruption_flags);
+void read_corruption_flags(WireReader& reader, CorruptionFlags& corruption_flags);
 
 }  // namespace braidcast

@@ -8,17 +8,17 @@
 namespace braidcast {
 
 // Concludes that a seeder corrupts packets when enough viewers at different addresses have reported it, each through
-// two other seeders. Neither one viewer nor one seeder can therefore cause a verdict. Its state has a fixed bound, and
-// its work a fixed bound per heartbeat, whatever the size of the audience.
-class VerdictTable {
+// two other seeders. Neither one viewer nor one seeder can therefore cause a corruption flag. Its state has a fixed
+// bound, and its work a fixed bound per heartbeat, whatever the size of the audience.
+class CorruptionFlagTable {
  public:
   // `registrations` must outlive the table.
-  VerdictTable(const Registrations& registrations, NodeOutput& output)
+  CorruptionFlagTable(const Registrations& registrations, NodeOutput& output)
       : registrations_(registrations), output_(output) {}
 
   // `forwarder` is the seeder whose heartbeat carried `report`.
   void add_report(TimePoint now, const Endpoint& forwarder, const ForwardedReport& report, DataRate stream_rate);
-  [[nodiscard]] Verdicts list_verdicts(TimePoint now) const;
+  [[nodiscard]] CorruptionFlags list_corruption_flags(TimePoint now) const;
 
  private:
   struct Evidence {
@@ -36,7 +36,7 @@ class VerdictTable {
   // Frees an entry for a new report of `forwarder`, if one is needed: the oldest, and an unconfirmed one first.
   void evict_evidence(const Endpoint& forwarder);
   [[nodiscard]] bool is_conclusive(const Endpoint& seeder, double utilization, DataRate stream_rate) const;
-  void add_verdict(TimePoint now, const Endpoint& seeder);
+  void add_corruption_flag(TimePoint now, const Endpoint& seeder);
 
   const Registrations& registrations_;
   NodeOutput& output_;
