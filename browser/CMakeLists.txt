@@ -50,7 +50,7 @@ list(APPEND viewer_patterns common/*.cpp protocol/*.cpp fetch/*.cpp viewer/*.cpp
      media/outputs/h264_marking_filter.cpp media/ts/h264_sequence.cpp media/ts/program_tracker.cpp)
 list(TRANSFORM viewer_patterns PREPEND ${root}/src/)
 file(GLOB_RECURSE viewer_sources CONFIGURE_DEPENDS ${viewer_patterns})
-list(REMOVE_ITEM viewer_sources ${root}/src/protocol/media_crypto.cpp)
+list(REMOVE_ITEM viewer_sources ${root}/src/common/assert.cpp ${root}/src/protocol/media_crypto.cpp)
 add_library(viewer_core STATIC ${viewer_sources})
 target_include_directories(viewer_core PUBLIC ${root}/src)
 target_compile_definitions(viewer_core PUBLIC FMT_HEADER_ONLY JSON_HAS_FILESYSTEM=0 JSON_NO_IO)

@@ -7,7 +7,14 @@
 #include <cstring>
 #include <exception>
 
+#include "common/assert.h"
 #include "worker_imports.h"
+
+constinit std::atomic<bool> braidcast::are_assertions_enabled = false;
+
+void braidcast::abort_on_failed_assertion(const char* condition, const char* /*file*/, int /*line*/) {
+  throw_error(condition, std::strlen(condition));
+}
 
 extern "C" {
 

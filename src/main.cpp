@@ -1,14 +1,17 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 
 #include "cli/command_line.h"
+#include "common/assert.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/lsan_interface.h>
 #endif
 
 int main(int argument_count, char** arguments) {
+  braidcast::are_assertions_enabled = std::getenv("BRAIDCAST_ASSERTIONS") != nullptr;
   const int status = braidcast::run_command_line(argument_count, arguments);
   std::fflush(stdout);
 #ifdef __SANITIZE_ADDRESS__

@@ -2,6 +2,7 @@
 
 #include "cli/decimal_option.h"
 #include "cli/scenario_options.h"
+#include "common/assert.h"
 #include "runtime/logging/log.h"
 #include "runtime/loop/core_count.h"
 #include "testbed/sim/event_writer.h"
@@ -26,6 +27,7 @@ int select_thread_count(const World& world) {
 }
 
 int run_sim_command(const SimOptions& arguments) {
+  are_assertions_enabled = true;
   const World world(arguments.scenario.load_scenario());
   SimulationOptions options{.thread_count = arguments.thread_count.value_or(select_thread_count(world)),
                             .measures_process = true};

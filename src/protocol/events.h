@@ -53,6 +53,14 @@ struct SkippedEvent {
   TimePoint deadline{};
 };
 
+// Precedes a played segment that is not proven to continue the previous one. The bounds cover all source media that is
+// missing between the two, including what SkippedEvents have reported.
+struct GapEvent {
+  SegmentNumber segment = 0;  // The next played.
+  Duration min_duration{};
+  std::optional<Duration> max_duration;  // Absent if unknown.
+};
+
 // A viewer that outlives its stream has played or reported all of it, and waits for the next.
 struct StreamEndedEvent {};
 
@@ -81,6 +89,6 @@ struct FinishedEvent {
 };
 
 using Event = std::variant<PublishedEvent, IngestStartedEvent, StoredEvent, EvictedEvent, PlayedEvent, SkippedEvent,
-                           StreamEndedEvent, SenderEvent, ReassignedEvent, LogEvent, FinishedEvent>;
+                           GapEvent, StreamEndedEvent, SenderEvent, ReassignedEvent, LogEvent, FinishedEvent>;
 
 }  // namespace braidcast

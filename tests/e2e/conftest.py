@@ -1,3 +1,5 @@
+import os
+
 import pytest
 
 pytest.register_assert_rewrite("deployment", "processes", "streams")
@@ -9,6 +11,7 @@ from streams import encode_sample  # noqa: E402
 
 
 def pytest_configure(config):
+    os.environ["BRAIDCAST_ASSERTIONS"] = "1"
     config.addinivalue_line("markers", "exclusive: needs most of two cores at times, so `make test` runs it alone")
 
 

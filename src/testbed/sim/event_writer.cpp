@@ -43,6 +43,14 @@ struct EventFormatter {
             {"reason", format_skip_reason(event.reason)},
             {"duration_ms", event.duration / 1ms}};
   }
+  Json operator()(const GapEvent& event) const {
+    return {{"event", "gap"},
+            {"segment", event.segment},
+            {"min_duration_ms", event.min_duration / 1ms},
+            {"max_duration_ms", event.max_duration
+                                    ? Json(std::chrono::ceil<std::chrono::milliseconds>(*event.max_duration).count())
+                                    : Json()}};
+  }
   Json operator()(const StreamEndedEvent& /*event*/) const { return {{"event", "stream_ended"}}; }
   Json operator()(const SenderEvent& event) const {
     return {{"event", event.is_added ? "sender_added" : "sender_removed"}, {"sender", format_sender(event.sender)}};
