@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
+from search.continuity_generator import ContinuityScenarioGenerator, add_feed_draws
 from search.generator import ScenarioGenerator
 from search.link_change_generator import LinkChangeGenerator
 from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
@@ -21,11 +22,14 @@ from search.takeover_generator import TakeoverScenarioGenerator
 
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
-              "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator}
+              "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
+              "continuity": ContinuityScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
     scenario = GENERATORS[arguments.ranges](seed).generate_scenario()
+    if arguments.vary_feeds:
+        scenario = add_feed_draws(scenario)
     if arguments.policy:
         scenario["viewers"] = [group | {"policy": arguments.policy} for group in scenario["viewers"]]
     result = simulate_scenario(arguments.braidcast, scenario)
@@ -55,7 +59,10 @@ def main() -> int:
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
-                        "a split network with a second failure, or links that change")
+                        "a split network with a second failure, links that change, "
+                        "or failures of publishers on looping feeds and late copies")
+    parser.add_argument("--vary-feeds", action="store_true",
+                        help="also draw loops, still pictures, stalls, encoder restarts and late copies")
     parser.add_argument("--policy", help="fetch policy of every viewer")
     parser.add_argument("--first-seed", type=int, default=1, help="seed of the first scenario")
     parser.add_argument("--count", type=int, default=100, help="number of scenarios")

@@ -76,11 +76,13 @@ def simulate_scenario(braidcast: Path, scenario: Table) -> SimulationResult:
 
 def generate_reductions(scenario: Table) -> Iterator[Table]:
     """Yields copies of `scenario` that each lack one table or one optional key."""
-    for section in ("faults", "viewers"):
+    for section in ("faults", "viewers", "encoder"):
         for index in range(len(scenario.get(section, []))):
             yield scenario | {section: scenario[section][:index] + scenario[section][index + 1:]}
     for section in sorted({"publisher", "stream"} & scenario.keys()):
         yield {key: value for key, value in scenario.items() if key != section}
+        for removed_key in sorted(scenario[section]):
+            yield scenario | {section: {key: value for key, value in scenario[section].items() if key != removed_key}}
     for section in ("faults", "viewers", "seeders"):
         for index, table in enumerate(scenario.get(section, [])):
             for key in sorted(table.keys() - REQUIRED_KEYS):

@@ -81,6 +81,8 @@ std::vector<TimeInterval> list_publication_outages(const RunTimeline& timeline) 
 }
 
 bool is_withheld_from_publishers(const RunTimeline& timeline, const StreamSegment& segment) {
+  const auto last_time = std::chrono::floor<Duration>(segment.media.end_time - 1ns);
+  if (timeline.get_config().source.find_period(EncoderAction::kRestart, last_time) != nullptr) return true;
   const auto stops_input = [&](const FaultRecord& fault) {
     using enum FaultRecord::ProcessState;
     const bool is_queued = segment.ingest_time - fault.start_time < timeline.get_config().source.get_queue_duration();

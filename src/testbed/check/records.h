@@ -58,6 +58,7 @@ struct NumberedSegmentRecord {
   RecordTime publish_time = kNoRecordTime;
   Sha256Digest media_sha256{};
   std::int64_t size_bytes = 0;
+  RecordTime number_time{};  // When it got its number.
 };
 
 // One publisher process, from its start to its end.
@@ -66,6 +67,7 @@ struct PublisherRecord {
   std::int64_t sent_bytes = 0;
   int index = 0;                           // 0 for the primary, 1 for the standby.
   RecordTime finish_time = kNoRecordTime;  // When it exited by itself, as at the end of the stream.
+  std::vector<MediaRange> input_ranges;    // What the testbed fed to it. None has a hole.
 };
 
 struct SeederProfile {
@@ -133,6 +135,14 @@ struct SkipRecord {
   SegmentNumber previous_played_segment = 0;
 };
 
+// A GapEvent.
+struct GapRecord {
+  SegmentNumber segment = 0;
+  Duration min_duration{};
+  std::optional<Duration> max_duration;
+  SegmentNumber previous_played_segment = 0;
+};
+
 // A period in which one seeder sent media to a viewer.
 struct SenderSpan {
   Endpoint sender;
@@ -160,6 +170,7 @@ struct ViewerRecord {
   std::vector<KnownSegment> known_segments;  // Ascending.
   std::vector<SegmentRun> played_runs;       // Ascending.
   std::vector<SkipRecord> skips;
+  std::vector<GapRecord> gaps;
   std::vector<SenderSpan> sender_spans;
   std::vector<TraceSample> trace;  // Only for the first few viewers.
   RecordTime stall_duration{};
@@ -186,7 +197,8 @@ struct PlayedContentRecord {
   SegmentNumber previous_epoch_last_segment = 0;
   // Without servers' records: the earliest that any viewer's clock readings give, or kNoRecordTime.
   RecordTime estimated_deadline = kNoRecordTime;
-  // By its bytes, and absent unless they are consecutive bytes of the source. Without a source, by its commit.
+  // The first occurrence of its bytes, and absent unless they are consecutive bytes of the source. Without a source, by
+  // its commit.
   std::optional<MediaRange> media;
   bool is_end_of_stream = false;
 };

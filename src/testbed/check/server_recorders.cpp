@@ -35,42 +35,67 @@ DataSize compute_burst_ip_size(const Burst& burst) {
 bool PublisherRecorder::record_sent(const Burst& burst) {
   record_.sent_bytes += compute_burst_ip_size(burst).bytes;
   bool has_located_segment = false;
-  for (const PacketSelection& selection : burst.selections) has_located_segment |= locate_segment(*selection.part);
+  for (const PacketSelection& selection : burst.selections) has_located_segment |= sample_segment(*selection.part);
   return has_located_segment;
 }
 
-bool PublisherRecorder::locate_segment(const Part& part) {
+bool PublisherRecorder::sample_segment(const Part& part) {
   const PacketHeader& header = part.get_manifest().header;
-  const auto entry = positions_.find(header.segment);
-  if (entry == positions_.end() || entry->second) return false;
+  const auto entry = observations_.find(header.segment);
+  if (entry == observations_.end() || entry->second.has_sample) return false;
   const std::optional<SourcePosition> position =
       collector_.get_config().source.locate_media(collector_.decrypt_media({.parts = {part.shared_from_this()}}));
-  const auto part_offset = static_cast<std::int64_t>(header.part_index * kPartMediaSize);
-  if (!position || position->offset < part_offset) return false;
-  entry->second = {position->encoder, position->offset - part_offset};
-  update_media(*find_latest_record(record_.segments, header.segment));
+  if (!position) return false;
+  entry->second.sample_position = *position;
+  entry->second.sample_offset = static_cast<std::int64_t>(header.part_index * kPartMediaSize);
+  entry->second.has_sample = true;
   return true;
 }
 
-void PublisherRecorder::update_media(NumberedSegmentRecord& segment) const {
-  const std::optional<SourcePosition>& position = positions_.at(segment.segment);
-  if (!position) return;
+std::int64_t PublisherRecorder::locate_segment(NumberedSegmentRecord& segment, std::int64_t end_offset) const {
+  const ObservedSegment& observed = observations_.at(segment.segment);
+  if (!observed.has_sample) return input_log_.find_latest_cut(observed.input_segment_count, end_offset);
   const SourceStream& source = collector_.get_config().source;
-  segment.media = source.compute_range(
-      *position, segment.size_bytes > 0 ? segment.size_bytes : source.count_remaining_bytes(*position));
+  SourcePosition position{observed.sample_position.encoder, observed.sample_position.offset - observed.sample_offset};
+  if (source.overlaps_loop(source.compute_range(observed.sample_position, 1))) {
+    position.offset = input_log_.find_latest_occurrence(source, observed, end_offset).value_or(position.offset);
+  }
+  if (position.offset < 0) return 0;
+  segment.media =
+      source.compute_range(position, observed.size > 0 ? observed.size : source.count_remaining_bytes(position));
+  return position.offset;
+}
+
+// A segment that is numbered as it arrives is the newest input. One of a backlog precedes its successor in the epoch,
+// unless it was withdrawn and got a new number later.
+PublisherRecord PublisherRecorder::get_record() const {
+  PublisherRecord record = record_;
+  record.input_ranges = input_log_.list_ranges(collector_.get_config().source);
+  std::int64_t next_offset = INT64_MAX;
+  const NumberedSegmentRecord* next = nullptr;
+  for (auto segment = record.segments.rbegin(); segment != record.segments.rend(); ++segment) {
+    const bool precedes_next = next != nullptr && next->epoch == segment->epoch &&
+                               (segment->publish_time != kNoRecordTime || next->number_time == segment->number_time);
+    next = &*segment;
+    if (!precedes_next) next_offset = INT64_MAX;
+    const bool is_empty = segment->publish_time != kNoRecordTime && segment->size_bytes == 0;
+    if (!is_empty) next_offset = locate_segment(*segment, next_offset);
+  }
+  return record;
 }
 
 void PublisherRecorder::record_event(TrueTime time, const Event& event) {
   if (const auto* started = std::get_if<IngestStartedEvent>(&event)) {
     const SegmentDescriptor& descriptor = started->descriptor;
     record_.segments.push_back({descriptor.segment, descriptor.epoch, descriptor.previous_epoch_last_segment});
-    positions_[descriptor.segment].reset();
+    record_.segments.back().number_time = to_record_time(time);
+    observations_[descriptor.segment] = {{.input_segment_count = input_log_.get_segment_count()}};
   } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
     if (NumberedSegmentRecord* segment = find_latest_record(record_.segments, published->commit.descriptor.segment)) {
       segment->publish_time = std::min(segment->publish_time, to_record_time(time));
       segment->media_sha256 = published->media_sha256;
       segment->size_bytes = published->commit.media_size;
-      update_media(*segment);
+      observations_.at(segment->segment).size = segment->size_bytes;
     }
   } else if (std::holds_alternative<FinishedEvent>(event)) {
     record_.finish_time = to_record_time(time);

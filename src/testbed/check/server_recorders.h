@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/node.h"
+#include "testbed/check/input_log.h"
 #include "testbed/check/record_collector.h"
 
 namespace braidcast {
@@ -14,23 +15,31 @@ DataSize compute_burst_ip_size(const Burst& burst);
 
 class PublisherRecorder {
  public:
-  PublisherRecorder(RecordCollector& collector, int index) : collector_(collector), record_{.index = index} {}
+  // `input_log` must outlive the recorder, and have each input before the publisher does.
+  PublisherRecorder(RecordCollector& collector, int index, const InputLog& input_log)
+      : collector_(collector), input_log_(input_log), record_{.index = index} {}
 
   // Returns whether `burst` has shown for the first time which media a segment holds.
   bool record_sent(const Burst& burst);
   void record_event(TrueTime time, const Event& event);
 
-  [[nodiscard]] const PublisherRecord& get_record() const { return record_; }
+  [[nodiscard]] PublisherRecord get_record() const;
   // Adds the record to the collector.
-  void finish_record() { collector_.get_records().publishers.push_back(record_); }
+  void finish_record() { collector_.get_records().publishers.push_back(get_record()); }
 
  private:
-  bool locate_segment(const Part& part);
-  void update_media(NumberedSegmentRecord& segment) const;
+  struct ObservedSegment : InputLog::Observation {
+    bool has_sample = false;
+  };
+
+  bool sample_segment(const Part& part);
+  // Returns its offset in the source, or an upper bound if none of its bytes was seen.
+  std::int64_t locate_segment(NumberedSegmentRecord& segment, std::int64_t end_offset) const;
 
   RecordCollector& collector_;
+  const InputLog& input_log_;
   PublisherRecord record_;
-  absl::flat_hash_map<SegmentNumber, std::optional<SourcePosition>> positions_;  // Of each segment that it numbered.
+  absl::flat_hash_map<SegmentNumber, ObservedSegment> observations_;  // Of each segment that it numbered.
 };
 
 class SeederRecorder {

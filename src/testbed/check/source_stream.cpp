@@ -13,11 +13,47 @@ constexpr Word kMultiplier = 0x9E3779B97F4A7C15;
 constexpr Word kInverseMultiplier = 0xF1DE83E19937733D;
 static_assert(kMultiplier * kInverseMultiplier == 1);
 
+void append_words(SourcePosition position, std::int64_t size, Bytes& media) {
+  const std::int64_t prefix_size = position.offset % kWordSize;
+  std::vector<Word> words((prefix_size + size) / kWordSize + 1);
+  Word index = position.offset / kWordSize;
+  for (Word& word : words) word = (2 * index++ + position.encoder) * kMultiplier;
+  const auto* begin = reinterpret_cast<const std::uint8_t*>(words.data()) + prefix_size;
+  media.insert(media.end(), begin, begin + size);
+}
+
 }  // namespace
 
 SourceStream::SourceStream(std::span<const std::int64_t> segment_sizes, const Settings& settings)
     : settings_(settings) {
   for (const std::int64_t size : segment_sizes) offsets_.push_back(offsets_.back() + size);
+  for (const EncoderPeriod& period : settings.periods) {
+    const auto first_index = static_cast<int>(period.start_time / kSourceSegmentDuration);
+    if (period.loop_duration == 0s || first_index >= get_segment_count()) continue;
+    const auto end_index = std::min<std::int64_t>(period.get_end_time() / kSourceSegmentDuration, get_segment_count());
+    loops_.push_back({offsets_[first_index], offsets_[end_index],
+                      get_segment_size(first_index) * period.loop_duration / kSourceSegmentDuration});
+  }
+}
+
+bool SourceStream::has_keyframe(int index) const {
+  return index % settings_.segments_per_keyframe == 0 ||
+         find_period(EncoderAction::kRestart, kSourceSegmentDuration * index - 1us) != nullptr;
+}
+
+const EncoderPeriod* SourceStream::find_period(EncoderAction action, Duration time) const {
+  const auto match = std::ranges::find_if(settings_.periods, [&](const EncoderPeriod& period) {
+    return period.action == action && period.start_time <= time && time < period.get_end_time();
+  });
+  return match == settings_.periods.end() ? nullptr : &*match;
+}
+
+Duration SourceStream::sum_stalls(Duration time) const {
+  Duration sum{};
+  for (const EncoderPeriod& period : settings_.periods) {
+    if (period.action == EncoderAction::kStall && period.start_time <= time) sum += period.duration;
+  }
+  return sum;
 }
 
 MediaTime SourceStream::get_end_time() const {
@@ -25,16 +61,31 @@ MediaTime SourceStream::get_end_time() const {
 }
 
 Duration SourceStream::compute_arrival_time(int publisher, MediaTime time) const {
-  return std::chrono::floor<Duration>(time) - get_encoder_phase(get_encoder(publisher)) + get_feed_delay(publisher);
+  const Duration own_time = std::chrono::floor<Duration>(time) - get_encoder_phase(get_encoder(publisher));
+  return own_time + sum_stalls(own_time) + get_feed_delay(publisher);
 }
 
-Bytes SourceStream::generate_media(SourcePosition position, std::int64_t size) {
-  const std::int64_t prefix_size = position.offset % kWordSize;
-  std::vector<Word> words((prefix_size + size) / kWordSize + 1);
-  Word index = position.offset / kWordSize;
-  for (Word& word : words) word = (2 * index++ + position.encoder) * kMultiplier;
-  const auto* begin = reinterpret_cast<const std::uint8_t*>(words.data()) + prefix_size;
-  return {begin, begin + size};
+Bytes SourceStream::generate_media(SourcePosition position, std::int64_t size) const {
+  Bytes media;
+  while (std::ssize(media) < size) {
+    const std::int64_t offset = position.offset + std::ssize(media);
+    append_words({position.encoder, find_first_occurrence(offset)},
+                 std::min(size - std::ssize(media), count_consecutive_bytes(offset)), media);
+  }
+  return media;
+}
+
+bool SourceStream::overlaps_loop(const MediaRange& range) const {
+  return std::ranges::any_of(loops_, [&](const ByteLoop& loop) {
+    const auto encoder = static_cast<int>(range.encoder);
+    return range.start_time < compute_time({encoder, loop.end_offset}) &&
+           compute_time({encoder, loop.start_offset}) < range.end_time;
+  });
+}
+
+std::int64_t SourceStream::find_first_occurrence(std::int64_t offset) const {
+  const ByteLoop* loop = find_loop(offset);
+  return loop == nullptr ? offset : loop->start_offset + (offset - loop->start_offset) % loop->iteration_size;
 }
 
 std::optional<SourcePosition> SourceStream::locate_media(ByteView media) const {
@@ -62,6 +113,17 @@ MediaRange SourceStream::compute_range(SourcePosition position, std::int64_t siz
 
 std::int64_t SourceStream::count_remaining_bytes(SourcePosition position) const {
   return offsets_[find_segment(position.offset) + 1] - position.offset;
+}
+
+const SourceStream::ByteLoop* SourceStream::find_loop(std::int64_t offset) const {
+  const auto loop = std::ranges::upper_bound(loops_, offset, {}, &ByteLoop::end_offset);
+  return loop != loops_.end() && loop->start_offset <= offset ? &*loop : nullptr;
+}
+
+std::int64_t SourceStream::count_consecutive_bytes(std::int64_t offset) const {
+  const auto loop = std::ranges::upper_bound(loops_, offset, {}, &ByteLoop::end_offset);
+  if (loop == loops_.end()) return INT64_MAX;
+  return std::min(loop->start_offset + loop->iteration_size - find_first_occurrence(offset), loop->end_offset - offset);
 }
 
 // The end of the stream belongs to the last segment.

@@ -1,5 +1,6 @@
-// What the encoders of a scenario produce. Every 8 bytes encode their own position, so the checker can tell which media
-// any segment holds, whatever its number and its boundaries.
+// What the encoders of a scenario produce. Every 8 bytes encode the position of their first occurrence, so the checker
+// can tell which media any segment holds, whatever its number and its boundaries. Within a loop, InputLog tells the
+// iteration.
 #pragma once
 
 #include <array>
@@ -11,6 +12,30 @@
 namespace braidcast {
 
 inline constexpr std::chrono::duration<std::int32_t, std::milli> kSourceSegmentDuration = 1s;
+
+inline constexpr int kSourceFramesPerSegment = 50;
+inline constexpr Duration kSourceFrameDuration = kSourceSegmentDuration / kSourceFramesPerSegment;
+
+enum class EncoderAction : std::uint8_t {
+  kLoop,     // The bytes and the timestamps repeat.
+  kStill,    // The timestamps stop, and the bytes differ.
+  kFiller,   // The timestamps stop, and all frames are equal.
+  kStall,    // The output pauses. Nothing is lost, and all later media arrives later.
+  kRestart,  // The media is lost. The output resumes with a keyframe, and its timestamps begin again.
+};
+
+// Times are an encoder's own media times, in whole frames. Only a stall and a restart begin within a segment, and only
+// a stall ends within one.
+struct EncoderPeriod {
+  EncoderAction action = EncoderAction::kLoop;
+  Duration start_time{};
+  Duration duration{};
+  Duration loop_duration{};  // 0 unless the bytes repeat. All segments of such a period have one size, in whole frames.
+
+  [[nodiscard]] Duration get_end_time() const {
+    return action == EncoderAction::kStall ? start_time : start_time + duration;
+  }
+};
 
 struct SourcePosition {
   int encoder = 0;
@@ -28,7 +53,8 @@ class SourceStream {
     // The standby's encoder then produces other bytes, and its delay shifts its segments against the same events.
     bool has_independent_encoders = false;
     std::array<Duration, 2> feed_delays{};  // By publisher: when the first byte reaches it.
-    Duration queue_duration{};  // The segments that start this long into a pause of a publisher wait for it.
+    Duration queue_duration{};           // The segments that start this long into a pause of a publisher wait for it.
+    std::vector<EncoderPeriod> periods;  // Of every encoder, by start time.
   };
 
   SourceStream() = default;
@@ -38,7 +64,12 @@ class SourceStream {
   // Accepts the segment count too.
   [[nodiscard]] std::int64_t get_segment_offset(int index) const { return offsets_[index]; }
   [[nodiscard]] std::int64_t get_segment_size(int index) const { return offsets_[index + 1] - offsets_[index]; }
-  [[nodiscard]] bool has_keyframe(int index) const { return index % settings_.segments_per_keyframe == 0; }
+  [[nodiscard]] bool has_keyframe(int index) const;
+  [[nodiscard]] std::span<const EncoderPeriod> get_periods() const { return settings_.periods; }
+  // The period of `action` that contains an encoder's own `time`, or null.
+  [[nodiscard]] const EncoderPeriod* find_period(EncoderAction action, Duration time) const;
+  // The total length of the stalls before an encoder's own `time`, or at it.
+  [[nodiscard]] Duration sum_stalls(Duration time) const;
   [[nodiscard]] int get_encoder(int publisher) const { return settings_.has_independent_encoders ? publisher : 0; }
   [[nodiscard]] Duration get_feed_delay(int publisher) const { return settings_.feed_delays.at(publisher); }
   [[nodiscard]] Duration get_queue_duration() const { return settings_.queue_duration; }
@@ -47,20 +78,33 @@ class SourceStream {
   // When the media of `time` reaches the machine of `publisher`.
   [[nodiscard]] Duration compute_arrival_time(int publisher, MediaTime time) const;
 
-  [[nodiscard]] static Bytes generate_media(SourcePosition position, std::int64_t size);
-  // Returns std::nullopt unless `media` is consecutive bytes of one encoder.
+  [[nodiscard]] Bytes generate_media(SourcePosition position, std::int64_t size) const;
+  [[nodiscard]] bool overlaps_loop(const MediaRange& range) const;
+  // Within a loop, the offset of the same byte in the first iteration. Otherwise `offset`.
+  [[nodiscard]] std::int64_t find_first_occurrence(std::int64_t offset) const;
+  // Returns the first occurrence of `media`, or std::nullopt unless it is consecutive bytes of one encoder.
   [[nodiscard]] std::optional<SourcePosition> locate_media(ByteView media) const;
   [[nodiscard]] MediaRange compute_range(SourcePosition position, std::int64_t size) const;
   // The bytes from `position` to the end of its segment.
   [[nodiscard]] std::int64_t count_remaining_bytes(SourcePosition position) const;
 
  private:
+  struct ByteLoop {
+    std::int64_t start_offset = 0;
+    std::int64_t end_offset = 0;
+    std::int64_t iteration_size = 0;
+  };
+
+  [[nodiscard]] const ByteLoop* find_loop(std::int64_t offset) const;
+  // The bytes from `offset` until the first occurrences may jump.
+  [[nodiscard]] std::int64_t count_consecutive_bytes(std::int64_t offset) const;
   [[nodiscard]] int find_segment(std::int64_t offset) const;
   [[nodiscard]] Duration get_encoder_phase(int encoder) const { return get_feed_delay(encoder) - get_feed_delay(0); }
   [[nodiscard]] MediaTime compute_time(SourcePosition position) const;
 
   std::vector<std::int64_t> offsets_{0};
   Settings settings_;
+  std::vector<ByteLoop> loops_;
 };
 
 }  // namespace braidcast

@@ -123,6 +123,8 @@ void ViewerRecorder::record_event(TrueTime time, const Event& event) {
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
     record_.skips.push_back(
         {skipped->segment, to_record_time(time), skipped->reason, skipped->duration, get_last_played_segment()});
+  } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+    record_.gaps.push_back({gap->segment, gap->min_duration, gap->max_duration, get_last_played_segment()});
   } else if (const auto* change = std::get_if<SenderEvent>(&event)) {
     active_sender_seconds_ += active_sender_count_ * to_seconds(time - last_sender_change_time_);
     last_sender_change_time_ = time;
@@ -168,7 +170,9 @@ void ViewerRecorder::record_play(TrueTime time, const Segment& segment) {
   totals_.played_bytes += segment.commit.media_size;
   ++totals_.active_sender_counts[active_sender_count_];
 
-  if (content.media && !content.media->is_empty()) record_stall(time, *content.media);
+  // In a loop, the bytes do not tell their media time.
+  if (content.media && !content.media->is_empty() && !config.source.overlaps_loop(*content.media))
+    record_stall(time, *content.media);
 }
 
 // A player's clock runs in media time, so a later ingest time or deadline does not spare it a stall.

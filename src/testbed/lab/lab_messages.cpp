@@ -63,8 +63,8 @@ BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
 BRAIDCAST_SERIALIZE(MediaRange, start_time, end_time, encoder, is_keyframe)
 BRAIDCAST_SERIALIZE(NumberedSegmentRecord, segment, epoch, previous_epoch_last_segment, media, publish_time,
-                    media_sha256, size_bytes)
-BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time)
+                    media_sha256, size_bytes, number_time)
+BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time, input_ranges)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
@@ -73,10 +73,11 @@ BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt,
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
+BRAIDCAST_SERIALIZE(GapRecord, segment, min_duration, max_duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
 BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, last_send_time,
-                    known_segments, played_runs, skips, sender_spans, trace, stall_duration, sender_change_count,
+                    known_segments, played_runs, skips, gaps, sender_spans, trace, stall_duration, sender_change_count,
                     tcp_share_ratio)
 BRAIDCAST_SERIALIZE(GroupTotals, played_bytes, offered_bytes, active_sender_counts)
 BRAIDCAST_SERIALIZE(PlayedContentRecord, segment, epoch, media_sha256, earliest_play_time, latest_play_time, play_count,

@@ -33,7 +33,7 @@ class LabLayout {
   [[nodiscard]] const World& get_world() const { return world_; }
   [[nodiscard]] CheckConfig get_check_config() const;
   // After the last deadline, viewers have time to report a skip.
-  [[nodiscard]] TrueTime get_end_time() const { return world_.get_stream_duration() + world_.get_live_delay() + 2s; }
+  [[nodiscard]] TrueTime get_end_time() const { return world_.compute_end_time(); }
   // What read_clock() returns on this machine at true time 0.
   [[nodiscard]] TimePoint get_start_time() const { return start_time_; }
 

@@ -101,8 +101,8 @@ class PublisherWorker : public ServerWorker {
  public:
   PublisherWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
-        recorder_(context.get_collector(), static_cast<int>(command.node)),
         feed_(context.get_collector().get_config().source, {static_cast<int>(command.node), read_true_time()}),
+        recorder_(context.get_collector(), static_cast<int>(command.node), feed_.get_log()),
         has_lost_feed_(command.condition.has_lost_feed),
         input_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { deliver_input(now); }); }),
         publisher_({.key = context.get_world().derive_publisher_key(),
@@ -143,8 +143,8 @@ class PublisherWorker : public ServerWorker {
       send_snapshot();
   }
 
-  PublisherRecorder recorder_;
   PublisherFeed feed_;
+  PublisherRecorder recorder_;
   bool has_lost_feed_;
   Timer input_timer_;
   Publisher publisher_;

@@ -35,6 +35,15 @@ int get_role_index(const World& world, NodeIndex node) {
   }
 }
 
+// The cuts of a loop must not tell its iterations apart, and each of its frames must be large enough to be located.
+void equalize_loop_sizes(const EncoderPeriod& period, std::vector<std::int64_t>& sizes) {
+  const std::int64_t first_index = period.start_time / kSourceSegmentDuration;
+  const std::int64_t end_index = std::min(period.get_end_time() / kSourceSegmentDuration, std::ssize(sizes));
+  if (period.loop_duration == 0s || first_index >= end_index) return;
+  const std::int64_t frame_size = std::max(sizes[first_index] / kSourceFramesPerSegment, SourceStream::kMinSegmentSize);
+  std::fill(sizes.begin() + first_index, sizes.begin() + end_index, frame_size * kSourceFramesPerSegment);
+}
+
 SourceStream make_source_stream(const World& world) {
   const Scenario& scenario = world.get_scenario();
   const StreamSettings& stream = scenario.stream;
@@ -46,14 +55,14 @@ SourceStream make_source_stream(const World& world) {
     sizes[index] = std::max(SourceStream::kMinSegmentSize,
                             (DataRate::from_kbps(stream.bitrate_kbps * factor) * kSourceSegmentDuration).bytes);
   }
-  Random random(world.derive_seed(RandomPurpose::kFeed, 0));
-  // Whole milliseconds, like the records' deadlines.
-  const Duration offset = from_milliseconds(std::round(draw_value(scenario.publisher.standby_offset_ms, random)));
+  for (const EncoderPeriod& period : stream.encoder_periods) equalize_loop_sizes(period, sizes);
+  const Duration offset = world.draw_standby_offset();
   return {sizes,
           {.segments_per_keyframe = stream.keyframe_interval_s,
            .has_independent_encoders = scenario.publisher.has_independent_encoders,
            .feed_delays = {std::max(-offset, 0us), std::max(offset, 0us)},
-           .queue_duration = from_seconds(scenario.publisher.input_queue_s)}};
+           .queue_duration = from_seconds(scenario.publisher.input_queue_s),
+           .periods = stream.encoder_periods}};
 }
 
 }  // namespace

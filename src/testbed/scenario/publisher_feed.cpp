@@ -1,15 +1,40 @@
 #include "testbed/scenario/publisher_feed.h"
 
+#include <utility>
+
 #include "publisher/publisher.h"
 
 namespace braidcast {
 namespace {
 
-constexpr int kFramesPerSegment = 50;
-constexpr Duration kFrameDuration = kSourceSegmentDuration / kFramesPerSegment;
-// From the first byte of a segment whose input has stopped until the segmenter ends it.
-constexpr Duration kSegmentTimeout = 1250ms;
+// From the first byte of a segment whose input has stopped until the segmenter ends it, in whole frames.
+constexpr Duration kSegmentTimeout = 1260ms;
 constexpr Duration kMaxSchedulingDelay = 500ms;
+
+MediaTimestamp compute_timestamp(const SourceStream& source, int encoder, Duration end_time) {
+  Duration time = end_time;
+  for (const EncoderAction action : {EncoderAction::kStill, EncoderAction::kFiller}) {
+    if (const EncoderPeriod* period = source.find_period(action, end_time - 1us)) time = period->start_time;
+  }
+  if (const EncoderPeriod* loop = source.find_period(EncoderAction::kLoop, end_time - 1us)) {
+    time = loop->start_time + (end_time - 1us - loop->start_time) % loop->loop_duration + 1us;
+  }
+  Duration restart_time{};
+  for (const EncoderPeriod& period : source.get_periods()) {
+    // In a loop, equal bytes have equal timestamps.
+    if (period.action == EncoderAction::kRestart && period.get_end_time() < time &&
+        source.find_period(EncoderAction::kLoop, period.get_end_time()) == nullptr) {
+      restart_time = period.get_end_time();
+    }
+  }
+  // Each encoder's clock has its own origin.
+  return static_cast<MediaTimestamp>((time - restart_time + 1h * (1 + encoder)) * 90 / 1ms);
+}
+
+bool starts_iteration(const SourceStream& source, Duration time) {
+  const EncoderPeriod* loop = source.find_period(EncoderAction::kLoop, time);
+  return loop != nullptr && (time - loop->start_time) % loop->loop_duration == 0s;
+}
 
 }  // namespace
 
@@ -22,55 +47,61 @@ void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publi
 
 PublisherFeed::PublisherFeed(const SourceStream& source, const Settings& settings)
     : source_(source), settings_(settings), timely_read_time_(std::max(settings.start_time, get_frame_time())) {
-  frame_index_ = std::chrono::ceil<std::chrono::seconds>(timely_read_time_ - get_frame_time()) / kFrameDuration;
+  while (get_frame_time() < timely_read_time_) frame_index_ += kSourceFramesPerSegment;
 }
 
 Duration PublisherFeed::get_frame_time() const {
-  return source_.get_feed_delay(settings_.publisher_index) + kFrameDuration * frame_index_;
+  return source_.get_feed_delay(settings_.publisher_index) + get_media_time() + source_.sum_stalls(get_media_time());
 }
 
 std::optional<Duration> PublisherFeed::get_next_time() const {
-  if (frame_index_ > std::int64_t{source_.get_segment_count()} * kFramesPerSegment) return std::nullopt;
-  return get_frame_time();
+  if (frame_index_ > std::int64_t{source_.get_segment_count()} * kSourceFramesPerSegment) return std::nullopt;
+  return std::min(get_frame_time(), segment_ ? segment_->timeout_time : Duration::max());
+}
+
+FeedInput::SegmentEnd PublisherFeed::finish_segment() {
+  const OpenSegment segment = std::exchange(segment_, std::nullopt).value();
+  const Duration end_time = media_end_time_.value();
+  return {segment.flags, end_time - segment.media_start_time,
+          compute_timestamp(source_, source_.get_encoder(settings_.publisher_index), end_time)};
 }
 
 FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   const Duration time = get_frame_time();
-  const auto segment_index = static_cast<int>(frame_index_ / kFramesPerSegment);
-  const std::int64_t frame = frame_index_++ % kFramesPerSegment;
+  if (segment_ && segment_->timeout_time < time) return {segment_->timeout_time, finish_segment()};
+  const Duration media_time = get_media_time();
+  const auto segment_index = static_cast<int>(frame_index_ / kSourceFramesPerSegment);
+  const std::int64_t frame = frame_index_++ % kSourceFramesPerSegment;
   const bool is_end = segment_index == source_.get_segment_count();
   if (now - time <= (settings_.has_exact_timers ? 0s : kMaxSchedulingDelay)) timely_read_time_ = time;
 
   FeedInput input{.arrival_time = time};
   const bool has_whole_segment = frame == 0 && is_receiving_;
   if (frame == 0) is_receiving_ = !is_end && time - timely_read_time_ <= source_.get_queue_duration();
-  is_receiving_ &= !is_lost;
-  const bool starts_segment = frame == 0 && is_receiving_;
-  const Duration media_end_time = media_end_time_.value_or(time);
-  if (segment_ && (has_whole_segment || starts_segment || is_end || time >= segment_->start_time + kSegmentTimeout)) {
+  is_receiving_ &= !is_lost && source_.find_period(EncoderAction::kRestart, media_time) == nullptr;
+  if (segment_ && (has_whole_segment || (frame == 0 && is_receiving_) || is_end || time >= segment_->timeout_time)) {
     segment_->flags.is_end_of_stream = is_end && has_whole_segment;
-    // Each encoder's clock has its own origin.
-    const Duration clock_time = media_end_time - source_.get_feed_delay(settings_.publisher_index) +
-                                1h * (1 + source_.get_encoder(settings_.publisher_index));
-    input.segment_end = {segment_->flags, media_end_time - segment_->start_time,
-                         static_cast<MediaTimestamp>(clock_time * 90 / 1ms)};
-    segment_.reset();
-  }
-  if (starts_segment) {
-    input.gap_duration = time - media_end_time;
-    segment_ = {
-        time, {.starts_with_keyframe = source_.has_keyframe(segment_index), .is_discontinuity = time > media_end_time}};
+    input.segment_end = finish_segment();
   }
   if (!is_receiving_) return input;
 
+  const bool starts_segment = !segment_;
+  if (starts_segment) {
+    input.gap_duration = media_time - media_end_time_.value_or(media_time);
+    segment_ = {media_time,
+                time + kSegmentTimeout,
+                {.starts_with_keyframe = frame == 0 && source_.has_keyframe(segment_index),
+                 .is_discontinuity = input.gap_duration > 0s || starts_iteration(source_, media_time)}};
+  }
   // Rounds up, so that the first frame has a byte.
   const auto get_offset = [&](std::int64_t index) {
     return source_.get_segment_offset(segment_index) +
-           (source_.get_segment_size(segment_index) * index + kFramesPerSegment - 1) / kFramesPerSegment;
+           (source_.get_segment_size(segment_index) * index + kSourceFramesPerSegment - 1) / kSourceFramesPerSegment;
   };
-  input.media = SourceStream::generate_media({source_.get_encoder(settings_.publisher_index), get_offset(frame)},
-                                             get_offset(frame + 1) - get_offset(frame));
-  media_end_time_ = time + kFrameDuration;
+  input.position = {source_.get_encoder(settings_.publisher_index), get_offset(frame)};
+  input.media = source_.generate_media(input.position, get_offset(frame + 1) - get_offset(frame));
+  log_.add_input(input.position, std::ssize(input.media), starts_segment);
+  media_end_time_ = media_time + kSourceFrameDuration;
   return input;
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/records.h"
-#include "testbed/check/source_stream.h"
+#include "testbed/check/input_log.h"
 
 namespace braidcast {
 
@@ -18,6 +18,7 @@ struct FeedInput {
   Duration arrival_time{};  // At the publisher's machine. Times count from the start of the stream.
   std::optional<SegmentEnd> segment_end;
   Duration gap_duration{};  // The media that this input has lost since its last segment.
+  SourcePosition position;  // Of `media`. A publisher does not get it.
   Bytes media;
 };
 
@@ -43,14 +44,19 @@ class PublisherFeed {
   FeedInput read_input(Duration now, bool is_lost);
   // Passes on all input up to `now`.
   void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher);
+  [[nodiscard]] const InputLog& get_log() const { return log_; }
 
  private:
   struct OpenSegment {
-    Duration start_time{};
+    Duration media_start_time{};
+    Duration timeout_time{};
     SegmentFlags flags;
   };
 
+  // Of the next frame: its time in the encoder's media, and its arrival.
+  [[nodiscard]] Duration get_media_time() const { return kSourceFrameDuration * frame_index_; }
   [[nodiscard]] Duration get_frame_time() const;
+  FeedInput::SegmentEnd finish_segment();
 
   const SourceStream& source_;
   Settings settings_;
@@ -59,6 +65,7 @@ class PublisherFeed {
   Duration timely_read_time_{};             // The latest arrival that the process read without a pause.
   std::optional<Duration> media_end_time_;  // Of the latest frame that arrived.
   std::optional<OpenSegment> segment_;
+  InputLog log_;
 };
 
 }  // namespace braidcast

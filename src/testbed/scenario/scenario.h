@@ -20,7 +20,8 @@ struct StreamSettings {
   double size_variation = 0;
   double live_delay_ms = 4000;
   int keyframe_interval_s = 1;
-  std::vector<double> size_factors;  // Of the first segments, by index. Only tests set it.
+  std::vector<double> size_factors;            // Of the first segments, by index. Only tests set it.
+  std::vector<EncoderPeriod> encoder_periods;  // The `[[encoder]]` tables, rounded to frames and sorted by start.
 };
 
 struct PublisherSettings {

@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "fetch/policy.h"
 #include "testbed/check/records.h"
+#include "testbed/scenario/encoder_periods.h"
 #include "testbed/scenario/table_reader.h"
 
 namespace braidcast {
@@ -27,8 +28,7 @@ constexpr ValueLimits kPercentLimits{0, 100};
 constexpr ValueLimits kViewerCountLimits{1, kMaxViewerCount};
 constexpr ValueLimits kReportLimits{0, 1e9};
 constexpr double kMinRepeatIntervalSeconds = 0.01;
-// A run ends 2 s after the last deadline of the earlier feed.
-constexpr ValueLimits kFeedOffsetLimits{-2000, 2000};
+constexpr ValueLimits kFeedOffsetLimits{-30'000, 30'000};
 
 // A site has no role.
 using TargetRoles = std::map<std::string, std::optional<NodeRole>, std::less<>>;
@@ -235,6 +235,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   reader.read_value("seed", scenario.seed);
   reader.read_value("duration_s", kDurationLimits, scenario.duration_s);
   if (auto stream = reader.read_table("stream")) read_stream(*stream, scenario.stream);
+  scenario.stream.encoder_periods = read_encoder_periods(reader);
   TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
   if (auto publisher = reader.read_table("publisher")) read_publisher(*publisher, targets, scenario);
   if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);

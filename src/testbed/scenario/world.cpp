@@ -1,6 +1,7 @@
 #include "testbed/scenario/world.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/error.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr DataRate kPublisherRate = DataRate::from_mbps(1000);
 constexpr double kDefaultUplinkToCapRatio = 1.1;
+// After the last deadline, viewers have 1 s to report a skip. It also covers a small offset between the feeds.
+constexpr Duration kDrainDuration = 2s;
 
 NodeProfile draw_seeder(const SeederGroup& group, Random random) {
   NodeProfile node{.role = NodeRole::kSeeder};
@@ -74,6 +77,21 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
     nodes_[node].site_index = add_site(scenario_.seeders[nodes_[node].group_index].site);
   }
   draw_groups(scenario_.viewers, NodeRole::kViewer, draw_viewer);
+}
+
+Duration World::compute_end_time() const {
+  Duration end_time = get_stream_duration() + get_live_delay() + kDrainDuration;
+  if (const Duration offset = abs(draw_standby_offset()); offset > kDrainDuration) end_time += offset;
+  for (const EncoderPeriod& period : scenario_.stream.encoder_periods) {
+    if (period.action == EncoderAction::kStall && period.start_time < get_stream_duration())
+      end_time += period.duration;
+  }
+  return end_time;
+}
+
+Duration World::draw_standby_offset() const {
+  Random random(derive_seed(RandomPurpose::kFeed, 0));
+  return from_milliseconds(std::round(draw_value(scenario_.publisher.standby_offset_ms, random)));
 }
 
 void World::add_group(std::string_view name, int count) {

@@ -72,6 +72,10 @@ class World {
   [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
   [[nodiscard]] Duration get_stream_duration() const { return from_seconds(scenario_.duration_s); }
   [[nodiscard]] Duration get_live_delay() const { return from_milliseconds(scenario_.stream.live_delay_ms); }
+  // When a run ends: after the last deadline, and after the time to report a skip of that segment.
+  [[nodiscard]] Duration compute_end_time() const;
+  // In whole milliseconds, like the records' deadlines.
+  [[nodiscard]] Duration draw_standby_offset() const;
 
   [[nodiscard]] std::span<const NodeProfile> get_nodes() const { return nodes_; }
   [[nodiscard]] const NodeProfile& get_node(NodeIndex node) const { return nodes_[node]; }

@@ -3,7 +3,10 @@
 namespace braidcast {
 
 std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
-  recorder_.emplace(get_context().collector, static_cast<int>(get_index()));
+  feed_.emplace(
+      get_context().collector.get_config().source,
+      PublisherFeed::Settings{static_cast<int>(get_index()), get_true_time(), get_profile().cpu.core_count == 0});
+  recorder_.emplace(get_context().collector, static_cast<int>(get_index()), feed_->get_log());
   const Duration clock_lead = get_context().options.publisher_clock_leads.at(get_index());
   const PublisherConfig config{.key = get_context().world.derive_publisher_key(),
                                .entropy = entropy,
@@ -18,9 +21,6 @@ std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
         return publisher;
       },
       *this);
-  feed_.emplace(
-      get_context().collector.get_config().source,
-      PublisherFeed::Settings{static_cast<int>(get_index()), get_true_time(), get_profile().cpu.core_count == 0});
   schedule_next_input();
   return node;
 }

@@ -9,8 +9,6 @@
 namespace braidcast {
 namespace {
 
-// After the last deadline, viewers have 1 s to report a skip.
-constexpr Duration kDrainDuration = 2s;
 // Replicating the stream to one seeder costs about as much as serving this many viewers.
 constexpr int kViewersPerSeeder = 3;
 
@@ -21,7 +19,7 @@ int estimate_workload(const World& world) {
 }
 
 Report run_simulation(const World& world, const SimulationOptions& options) {
-  const TrueTime end_time = world.get_stream_duration() + world.get_live_delay() + kDrainDuration;
+  const TrueTime end_time = world.compute_end_time();
   FaultSchedule faults(world);
   Engine engine(world, options, faults, end_time);
   LinkDiagnostics diagnostics(world, faults, engine, options.measures_process);

@@ -104,7 +104,7 @@ TEST(BrokenMediaTest, IntegrityTripsOnAHoleInsideASegment) {
 TEST(BrokenMediaTest, IntegrityTripsOnEightBytesUnderTwoNumbers) {
   EXPECT_EQ(find_publisher_violations([](const SourceStream& source, FeedInput& input) {
               if (const auto position = source.locate_media(input.media)) {
-                input.media = SourceStream::generate_media({0, position->offset - 8}, std::ssize(input.media));
+                input.media = source.generate_media({0, position->offset - 8}, std::ssize(input.media));
               }
             }),
             "integrity");

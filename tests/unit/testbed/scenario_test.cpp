@@ -87,6 +87,10 @@ TEST(ScenarioTest, NamesTheKeyAndTheValueOfAnError) {
       {"policy = 'fastest'", "policy is \"fastest\""},
       {"leave_s = 5", "return_s"},
       {"leave_s = [5, 9]\nreturn_s = 8", "return_s is 8; expected times after all of leave_s"},
+      {"[[encoder]]\naction = 'loop'\nat_s = 1\nduration_s = 5", "period_s"},
+      {"[[encoder]]\naction = 'still'\nat_s = 1\nduration_s = 5\n[[encoder]]\naction = 'filler'\nat_s = 5\nduration_s "
+       "= 1",
+       "at_s is 5; expected a period that overlaps no other loop, still picture or filler"},
       {"[publisher]\nstandby_offset_ms = 300", "standby_offset_ms is 300; expected standby = true beside it"},
       {"[publisher]\nsite = 'edge'", "seeders[0].name is \"edge\""},
       {fault + "action = 'split'\ntarget = 'edge'", "expected a site"},

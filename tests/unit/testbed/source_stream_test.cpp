@@ -12,12 +12,12 @@ constexpr std::array<std::int64_t, 8> kSizes{5000, 7001, 3003, 5000, 5000, 5000,
 TEST(SourceStreamTest, LocatesConsecutiveBytesAtAnyOffsetAndNothingElse) {
   const SourceStream source(kSizes, {});
   for (std::int64_t offset = 4990; offset < 5010; ++offset) {
-    Bytes media = SourceStream::generate_media({1, offset}, 400);
+    Bytes media = source.generate_media({1, offset}, 400);
     EXPECT_THAT(source.locate_media(media), testing::Optional(testing::FieldsAre(1, offset)));
     media.erase(media.begin() + 200, media.begin() + 208);
     EXPECT_FALSE(source.locate_media(media));
   }
-  EXPECT_FALSE(source.locate_media(SourceStream::generate_media({0, 40'000}, 400)));
+  EXPECT_FALSE(source.locate_media(source.generate_media({0, 40'000}, 400)));
 }
 
 TEST(SourceStreamTest, IndependentEncoderIsShiftedAndADelayedFeedIsNot) {
@@ -71,6 +71,33 @@ TEST(PublisherFeedTest, PauseKeepsTheOpenSegmentAndThoseThatFitTheQueue) {
               ElementsAre("2000-3000 key", "gap 4000", "7000-8000 key end"));
   EXPECT_THAT(describe_feed({kSizes, {.queue_duration = 2s}}, 2s, {2400ms, 6500ms, true}),
               ElementsAre("2000-3000 key", "3000-4000 key", "4000-5000 key", "gap 2000", "7000-8000 key end"));
+}
+
+TEST(PublisherFeedTest, StallCutsTheOpenSegmentAndLosesNothing) {
+  const SourceStream source(kSizes, {.periods = {{EncoderAction::kStall, 6400ms, 3s}}});
+  EXPECT_THAT(describe_feed(source, 5s, {}),
+              ElementsAre("5000-6000 key", "6000-6400 key", "6400-7000", "7000-8000 key end"));
+  EXPECT_EQ(source.compute_arrival_time(0, 6380ms), 6380ms);
+  EXPECT_EQ(source.compute_arrival_time(0, 6400ms), 9400ms);
+}
+
+TEST(PublisherFeedTest, RestartedEncoderResumesWithAKeyframe) {
+  EXPECT_THAT(
+      describe_feed({kSizes, {.segments_per_keyframe = 2, .periods = {{EncoderAction::kRestart, 4400ms, 2600ms}}}}, 4s,
+                    {}),
+      ElementsAre("4000-4400 key", "gap 2600", "7000-8000 key end"));
+}
+
+TEST(SourceStreamTest, LoopRepeatsItsBytesAndIsLocatedAtItsFirstIteration) {
+  const SourceStream source(kSizes, {.periods = {{EncoderAction::kLoop, 3s, 4s, 600ms}}});
+  const std::int64_t start_offset = source.get_segment_offset(3);
+  const Bytes media = source.generate_media({0, start_offset + 100}, 5000);
+  EXPECT_EQ(source.generate_media({0, start_offset + 9100}, 5000), media);
+  EXPECT_NE(source.generate_media({0, start_offset + 5100}, 5000), media);
+  EXPECT_THAT(source.locate_media(media), testing::Optional(testing::FieldsAre(0, start_offset + 100)));
+  EXPECT_EQ(source.find_first_occurrence(source.get_segment_offset(7)), source.get_segment_offset(7));
+  EXPECT_TRUE(source.overlaps_loop({6s, 7s}));
+  EXPECT_FALSE(source.overlaps_loop({7s, 8s}));
 }
 
 }  // namespace
