@@ -1,4 +1,5 @@
 // The codecs that mpegts.js can pass to a browser, by their names in a TrackSelection (src/media/outputs).
+/** @type {Record<string, string>} */
 const MIME_TYPES = {
   'H.264': 'video/mp4; codecs="avc1.42E01E"',
   'HEVC': 'video/mp4; codecs="hvc1.1.6.L93.B0"',

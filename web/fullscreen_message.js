@@ -4,13 +4,18 @@
 const FINAL_LABELS = ['No access', 'Ended', 'Disconnected', 'Unsupported'];
 const CUE_END_S = 1e9;
 
+/** @type {TextTrack | undefined} */
 let track;
 
-// Shows the message of a passing state as a caption, and leaves full screen for another.
+/**
+ * Shows the message of a passing state as a caption, and leaves full screen for another.
+ * @param {HTMLVideoElement} video
+ * @param {PlaybackDescription} description
+ */
 export function renderFullscreenMessage(video, { label, message }) {
   const text = document.fullscreenElement === video ? message : '';
   if (text && FINAL_LABELS.includes(label)) document.exitFullscreen().catch(() => {});
-  if (text === (track?.cues?.[0]?.text ?? '')) return;
+  if (text === (/** @type {VTTCue} */ (track?.cues?.[0])?.text ?? '')) return;
   track ??= video.addTextTrack('captions', 'Status');
   track.mode = 'showing';
   for (const cue of [...track.cues]) track.removeCue(cue);

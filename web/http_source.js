@@ -8,10 +8,15 @@ const RETRY_DELAY_MS = 500;
 // A suspended viewer accepts connections, and never answers.
 const RESPONSE_TIMEOUT_MS = 2000;
 
+/** @param {number} timeoutMs */
 function waitForTimeout(timeoutMs) {
   return new Promise((resolve) => setTimeout(resolve, timeoutMs));
 }
 
+/**
+ * @param {ReadableStream<Uint8Array>} body
+ * @param {(record: Uint8Array) => void} handleRecord
+ */
 async function readRecords(body, handleRecord) {
   const reader = body.getReader();
   let record = new Uint8Array(RECORD_HEADER_SIZE);
@@ -40,13 +45,21 @@ export class HttpSource {
   #isRefused = false;
   #tabLimiter = new TabLimiter(() => this.#segmentRequest.abort());
 
-  // `handlers` has handleSegment(segment) and handleStatistics(statistics). While the viewer does not answer, the
-  // statistics have only a `state`.
+  /**
+   * `handlers` has handleSegment(segment) and handleStatistics(statistics). While the viewer does not answer, the
+   * statistics have only a `state`.
+   * @param {string[]} codecs
+   * @param {{handleSegment(segment: Segment): void, handleStatistics(statistics: Statistics): void}} handlers
+   */
   constructor(codecs, handlers) {
     this.#receiveSegments(`segments?codecs=${encodeURIComponent(codecs.join())}`, handlers.handleSegment);
     this.#pollStatistics(handlers.handleStatistics);
   }
 
+  /**
+   * @param {string} url
+   * @param {(segment: Segment) => void} handleSegment
+   */
   async #receiveSegments(url, handleSegment) {
     for (;; await waitForTimeout(RETRY_DELAY_MS)) {
       if (this.#tabLimiter.isOverLimit) continue;
@@ -61,6 +74,7 @@ export class HttpSource {
     }
   }
 
+  /** @param {(statistics: Statistics) => void} handleStatistics */
   async #pollStatistics(handleStatistics) {
     for (;; await waitForTimeout(POLL_INTERVAL_MS)) {
       const statistics = await fetch('statistics.json', { signal: AbortSignal.timeout(RESPONSE_TIMEOUT_MS) })

@@ -11,10 +11,15 @@ const RATE_ADJUSTMENT = 0.08; // Browsers keep the pitch, so this is hard to not
 export class LatencyController {
   #video;
   #restartDecoder;
+  /** @type {{time: number, buffered: number}[]} */
   #bufferSamples = [];
   hasStarted = false;
 
-  // If `restartDecoder` is given, it replaces a seek, which could land on an open-GOP keyframe and fail there.
+  /**
+   * If `restartDecoder` is given, it replaces a seek, which could land on an open-GOP keyframe and fail there.
+   * @param {HTMLVideoElement} video
+   * @param {() => void} restartDecoder
+   */
   constructor(video, restartDecoder) {
     this.#video = video;
     this.#restartDecoder = restartDecoder;
@@ -30,7 +35,10 @@ export class LatencyController {
     return buffered.length ? Math.max(0, buffered.end(buffered.length - 1) - currentTime) : 0;
   }
 
-  // Starts playback once enough is buffered. `segmentTime` is when the latest segment was due, by performance.now.
+  /**
+   * Starts playback once enough is buffered. `segmentTime` is when the latest segment was due, by performance.now.
+   * @param {number} segmentTime
+   */
   controlLatency(segmentTime) {
     const video = this.#video;
     const { buffered } = video;
@@ -64,7 +72,7 @@ export class LatencyController {
     if (now - this.#bufferSamples[0].time < MARGIN_WINDOW_MS / 2) return;
     const margin = this.margin;
     if (margin > SEEK_MARGIN_S) seekToLiveEdge();
-    const rate = 1 + RATE_ADJUSTMENT * ((margin > MAX_MARGIN_S) - (margin < MIN_MARGIN_S) / 2);
+    const rate = 1 + RATE_ADJUSTMENT * (Number(margin > MAX_MARGIN_S) - Number(margin < MIN_MARGIN_S) / 2);
     if (video.playbackRate !== rate) video.playbackRate = rate;
   }
 }

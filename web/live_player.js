@@ -20,20 +20,28 @@ export class LivePlayer {
   #lastFrame;
   #listeners = new AbortController();
   #intervalId;
+  /** @type {Transmuxer | null} */
   #transmuxer = null;
+  /** @type {LatencyController | null} */
   #controller = null;
   #isContinuous = false; // The transmuxer has had every segment up to the latest.
   #hasAudioFormatChanged = false; // Since the transmuxer started.
   #isPreview = false; // The latest segment is not yet due.
+  /** @type {Segment[]} */
   #recentSegments = []; // Since the latest keyframe.
   #appendTime = 0;
   #restartTime = 0;
   #progress = { time: -Infinity, position: 0 };
   #unplayedSegmentCount = 0;
+  /** @type {Partial<Segment>} */
   latestSegment = {};
   hasFailed = false; // Decoding failed, and nothing has played since.
 
-  // `lastFrame` is a canvas that covers `video` while one transmuxer replaces another.
+  /**
+   * `lastFrame` is a canvas that covers `video` while one transmuxer replaces another.
+   * @param {HTMLVideoElement} video
+   * @param {HTMLCanvasElement} lastFrame
+   */
   constructor(video, lastFrame) {
     this.#video = video;
     this.#lastFrame = lastFrame;
@@ -65,14 +73,20 @@ export class LivePlayer {
     return this.#controller?.margin ?? 0;
   }
 
-  // Shows the first picture of `segment`, which starts with a keyframe, until the first call of appendSegment.
+  /**
+   * Shows the first picture of `segment`, which starts with a keyframe, until the first call of appendSegment.
+   * @param {Segment} segment
+   */
   showPreview(segment) {
     this.appendSegment(segment);
     this.#isPreview = true;
     this.#controlPlayback();
   }
 
-  // Call with each result of parseRecord.
+  /**
+   * Call with each result of parseRecord.
+   * @param {Segment} segment
+   */
   appendSegment(segment) {
     if (this.#isPreview) {
       this.#isPreview = false;
@@ -154,7 +168,10 @@ export class LivePlayer {
     this.#isContinuous = false;
   }
 
-  // Playback starts again at the next keyframe.
+  /**
+   * Playback starts again at the next keyframe.
+   * @param {string} message
+   */
   #handleError(message) {
     console.warn(`Playback failed: ${message}`);
     this.hasFailed = true;

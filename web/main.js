@@ -9,13 +9,14 @@ const video = document.querySelector('video');
 const player = new LivePlayer(video, document.querySelector('#last-frame'));
 const codecs = listSupportedCodecs();
 
+/** @param {Statistics} status */
 function renderPlayback(status) {
   const { label, message, notice } = describePlayback(codecs.length ? status : { state: 'no_media_source' }, player);
   setText('#state', label);
   setText('#message', message);
   setText('#notice', notice);
   renderFullscreenMessage(video, { label, message });
-  document.querySelector('#state').dataset.state = label;
+  document.getElementById('state').dataset.state = label;
   const { video_codec: videoCodec, audio_codec: audioCodec } = player.latestSegment;
   const size = video.videoWidth && `${video.videoWidth} × ${video.videoHeight}`;
   setText('#format', [size, videoCodec, audioCodec].filter(Boolean).join(' · '));
@@ -23,7 +24,7 @@ function renderPlayback(status) {
 
 document.querySelector('#load-failure').remove();
 for (const element of document.querySelectorAll('#addresses code')) {
-  element.textContent = new URL(element.textContent, location.href);
+  element.textContent = new URL(element.textContent, location.href).href;
 }
 new HttpSource(codecs, {
   handleSegment: (segment) => player.appendSegment(segment),

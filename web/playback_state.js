@@ -1,6 +1,7 @@
 // Says in plain words what playback is doing. It uses no DOM and no network.
 
 // The label and the message for each StreamState (src/viewer/stream_status.h) but "playing", and for those of a source.
+/** @type {Record<string, [string, string]>} */
 const STREAM_STATES = {
   connecting: ['Connecting', 'Connecting to the stream.'],
   no_seeder: ['No connection', 'No server of this stream answers. Check your internet connection. Retrying.'],
@@ -21,20 +22,33 @@ const STREAM_STATES = {
   no_media_source: ['Unsupported', 'This browser cannot play live video in a page. Open the HLS address instead.'],
 };
 
+/** @param {string} state */
 export function describeStreamState(state) {
   const [label, message] = STREAM_STATES[state];
   return { label, message };
 }
 
+/**
+ * @param {string} kind
+ * @param {string} cause
+ */
 function describeUnplayableTrack(kind, cause) {
   return cause === 'scrambled' ? `The ${kind} is scrambled.` : `This browser cannot play ${cause}.`;
 }
 
-// Returns a `label` of a word or two, a `message` to show over the picture and a `notice` to show beside it. The last
-// two may be empty. `status` has a `state` and possibly `suggested_live_delay_ms`; `player` is a LivePlayer.
+/**
+ * Returns a `label` of a word or two, a `message` to show over the picture and a `notice` to show beside it. The last
+ * two may be empty. `status` has a `state` and possibly `suggested_live_delay_ms`; `player` is a LivePlayer.
+ * @param {Statistics} status
+ * @param {import('./live_player.js').LivePlayer} player
+ */
 export function describePlayback(status, player) {
   const { unplayable_video: unplayableVideo, unplayable_audio: unplayableAudio, ...segment } = player.latestSegment;
   const notice = unplayableAudio ? `No sound. ${describeUnplayableTrack('audio', unplayableAudio)}` : '';
+  /**
+   * @param {string} label
+   * @param {string} message
+   */
   const describeState = (label, message = '') => ({ label, message, notice });
 
   // Buffered media may outlast the stream, but says nothing about a source that is not there.

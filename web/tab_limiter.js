@@ -10,7 +10,10 @@ export class TabLimiter {
   #olderTabIds = new Set();
   isOverLimit = false;
 
-  // Calls `handleExcess` when this tab must stop playing.
+  /**
+   * Calls `handleExcess` when this tab must stop playing.
+   * @param {() => void} handleExcess
+   */
   constructor(handleExcess) {
     this.#channel.onmessage = ({ data: { id, isQuery } }) => {
       if (isQuery && id > this.#id) this.#channel.postMessage({ id: this.#id });

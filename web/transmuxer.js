@@ -2,11 +2,18 @@
 
 export class Transmuxer {
   #player;
+  /** @type {MpegtsLoader | null} */
   #loader = null;
+  /** @type {Uint8Array[]} */
   #pendingChunks = []; // Until mpegts.js opens the loader.
   #offset = 0;
 
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {(message: string) => void} handleError
+   */
   constructor(video, handleError) {
+    /** @param {MpegtsLoader} loader */
     const attachLoader = (loader) => {
       this.#loader = loader;
       for (const chunk of this.#pendingChunks.splice(0)) this.appendMedia(chunk);
@@ -32,7 +39,10 @@ export class Transmuxer {
     this.#player.load();
   }
 
-  // `media` is a Uint8Array of whole packets.
+  /**
+   * `media` is a Uint8Array of whole packets.
+   * @param {Uint8Array} media
+   */
   appendMedia(media) {
     if (!this.#loader) {
       this.#pendingChunks.push(media);
@@ -42,10 +52,13 @@ export class Transmuxer {
     }
   }
 
-  // Call before media whose audio, in the packets of `pid`, has another format. mpegts.js would label the last frame of
-  // the old format with the new one. It has no interface for this, so check these fields when its version changes.
+  /**
+   * Call before media whose audio, in the packets of `pid`, has another format. mpegts.js would label the last frame of
+   * the old format with the new one. It has no interface for this, so check these fields when its version changes.
+   * @param {number} pid
+   */
   resetAudioFormat(pid) {
-    const controller = this.#player._player_engine._transmuxer?._controller;
+    const controller = /** @type {any} */ (this.#player)._player_engine._transmuxer?._controller;
     if (!controller?._demuxer) return; // It has not yet parsed any media.
     delete controller._demuxer.pes_slice_queues_[pid];
     controller._demuxer.aac_last_incomplete_data_ = null;

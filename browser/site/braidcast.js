@@ -23,6 +23,7 @@ async function compileModule() {
   return WebAssembly.compile(await response.arrayBuffer());
 }
 
+/** @param {string} message */
 function describeError(message) {
   if (/expired/.test(message)) return { label: 'No access', message: 'This link has expired. Ask for a new one.' };
   if (/revoked/.test(message)) return { label: 'No access', message: 'This link has been canceled. Ask for a new one.' };
@@ -37,11 +38,17 @@ function describeError(message) {
 
 export class BraidcastPlayer extends EventTarget {
   #video;
+  /** @type {ViewerOptions} */
   #options;
+  /** @type {Worker | null} */
   #worker = null;
+  /** @type {LivePlayer | null} */
   #livePlayer = null;
+  /** @type {HlsFallback | null} */
   #fallback = null;
+  /** @type {Statistics} */
   #status = { state: 'connecting', senders: [] };
+  /** @type {PlaybackDescription | null} */
   #finalDescription = null; // Replaces that of the viewer, which is not running.
   #lastSegment = 0;
   #hasReceivedMedia = false;
@@ -49,7 +56,11 @@ export class BraidcastPlayer extends EventTarget {
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
   #statusTimer;
 
-  // `config` is the output of `braidcast page-config`. `lastFrame` is an optional canvas that covers `video`.
+  /**
+   * `config` is the output of `braidcast page-config`. `lastFrame` is an optional canvas that covers `video`.
+   * @param {HTMLVideoElement} video
+   * @param {{token: string, config: PageConfig, lastFrame?: HTMLCanvasElement}} options
+   */
   constructor(video, { token, config, lastFrame = document.createElement('canvas') }) {
     super();
     if (config?.version !== 1) throw new Error(`config.version is ${config?.version}; expected 1, from "braidcast page-config"`);
@@ -85,16 +96,20 @@ export class BraidcastPlayer extends EventTarget {
         if (this.#worker) this.#finalDescription = null;
         return this.#worker?.postMessage(this.#options);
       } catch (error) {
-        if (error instanceof WebAssembly.CompileError) return this.#worker?.onerror(error);
+        if (error instanceof WebAssembly.CompileError) return this.#worker?.onerror(new ErrorEvent('error', error));
         this.#finalDescription = { label: 'Disconnected', message: `The player did not load: ${error.message}. Retrying.` };
         await new Promise((resolve) => setTimeout(resolve, MODULE_RETRY_DELAY_MS * (1 + Math.random())));
       }
     }
   }
 
+  /**
+   * @param {ViewerEvent} event
+   * @returns {void}
+   */
   #handleEvent({ type, record, postTime, ...detail }) {
     if (type === 'status') {
-      this.#status = detail;
+      this.#status = /** @type {Statistics} */ (detail);
       this.#hasReceivedMedia ||= detail.senders.some((sender) => sender.receive_rate_kbps > 0);
       return;
     }

@@ -8,13 +8,16 @@ const MIN_KEPT_COUNT = 2;
 
 export class DatagramWriter {
   #writer;
+  /** @type {{payload: Uint8Array, time: number}[]} */
   #queue = [];
   #isWriting = false;
 
+  /** @param {WritableStream<Uint8Array>} writable */
   constructor(writable) {
     this.#writer = writable.getWriter();
   }
 
+  /** @param {Uint8Array} payload */
   writeDatagram(payload) {
     this.#queue.push({ payload, time: performance.now() });
     this.#discardStaleDatagrams();

@@ -24,7 +24,9 @@ const MAX_LINK_ANSWER_AGE_MS = 2000;
 export class HandshakeLimiter {
   #isThrottled;
   #pendingCount = 0;
-  #failures = []; // Each has an `address` and a `time`. Oldest first.
+  /** @type {{address: string, time: number}[]} */
+  #failures = []; // Oldest first.
+  /** @type {number | null} */
   #outageTime = null; // Of the first failure since the last success.
   #startTime = -Infinity; // Of the latest handshake.
   #answerTime = -Infinity; // Of the latest datagram from any seeder.
@@ -35,7 +37,10 @@ export class HandshakeLimiter {
   #hasLinkFailed = false; // A link check has, since the last result of a handshake.
   #lastEndTime = -Infinity;
 
-  // `isThrottled` tells whether the browser delays handshakes after failed ones.
+  /**
+   * `isThrottled` tells whether the browser delays handshakes after failed ones.
+   * @param {boolean} isThrottled
+   */
   constructor(isThrottled) {
     this.#isThrottled = isThrottled;
   }
@@ -46,7 +51,12 @@ export class HandshakeLimiter {
     return CONNECT_TIMEOUT_MS + (this.#isThrottled ? delayMs : 0);
   }
 
-  // `sessionCount` is the number of sessions whose seeders answer.
+  /**
+   * `sessionCount` is the number of sessions whose seeders answer.
+   * @param {number} now
+   * @param {string} address
+   * @param {number} sessionCount
+   */
   canStartHandshake(now, address, sessionCount) {
     this.#failures = this.#failures.filter(({ time }) => now - time < FAILURE_MEMORY_MS);
     // A session that has been silent since another one ended may be about to end for the same reason.
@@ -57,7 +67,10 @@ export class HandshakeLimiter {
       this.#checkHomeLink(now);
   }
 
-  // Returns whether the page's web server has just answered. Unlike a handshake, asking it can fail at no cost.
+  /**
+   * Returns whether the page's web server has just answered. Unlike a handshake, asking it can fail at no cost.
+   * @param {number} now
+   */
   #checkHomeLink(now) {
     if (this.#hasLinkAnswer(now)) return true;
     const intervalMs = Math.min(LINK_CHECK_INTERVAL_MS + (now - this.#lastEndTime) / 50, MAX_LINK_CHECK_INTERVAL_MS);
@@ -68,16 +81,24 @@ export class HandshakeLimiter {
     return false;
   }
 
+  /** @param {number} now */
   #hasLinkAnswer(now) {
     return this.#linkAnswer.checkTime >= this.#lastEndTime && now - this.#linkAnswer.time < MAX_LINK_ANSWER_AGE_MS;
   }
 
+  /** @param {number} checkTime */
   #recordLinkFailure(checkTime) {
     if (checkTime < this.#linkAnswer.time) return; // The link has returned since.
     this.#outageTime = null;
     this.#hasLinkFailed = true;
   }
 
+  /**
+   * @param {number} now
+   * @param {string} address
+   * @param {number} sessionCount
+   * @param {boolean} hasContact
+   */
   #isHandshakeDue(now, address, sessionCount, hasContact) {
     const endAgeMs = now - (this.#endTimes.get(address) ?? -Infinity);
     if (this.#pendingCount >= MAX_PENDING_COUNT) {
@@ -101,11 +122,17 @@ export class HandshakeLimiter {
     return now - this.#startTime >= delayMs + MIN_URGENT_RETRY_DELAY_MS * ownFailureCount;
   }
 
+  /** @param {number} now */
   recordStart(now) {
     ++this.#pendingCount;
     this.#startTime = now;
   }
 
+  /**
+   * @param {number} now
+   * @param {string} address
+   * @param {boolean} isSuccess
+   */
   recordResult(now, address, isSuccess) {
     --this.#pendingCount;
     this.#hasLinkFailed = false;
@@ -120,10 +147,15 @@ export class HandshakeLimiter {
     }
   }
 
+  /** @param {number} now */
   recordAnswer(now) {
     this.#answerTime = now;
   }
 
+  /**
+   * @param {number} now
+   * @param {string} address
+   */
   recordEnd(now, address) {
     this.#endTimes.set(address, now);
     this.#lastEndTime = now;

@@ -5,7 +5,10 @@ import { findAacPid, getPayload, listPackets, readPid } from './hls_track_filter
 const ADTS_HEADER_SIZE = 7;
 const NULL_PID_BYTES = [0x1F, 0xFF];
 
-// Returns the profile, sample rate and channel count of each ADTS frame in the PES packet `packets`, as one number.
+/**
+ * Returns the profile, sample rate and channel count of each ADTS frame in the PES packet `packets`, as one number.
+ * @param {Uint8Array[]} packets
+ */
 function listConfigurations(packets) {
   const pes = packets.flatMap((packet) => [...getPayload(packet)]);
   const configurations = [];
@@ -19,9 +22,13 @@ function listConfigurations(packets) {
 
 // Keeps, for one instance of hls.js, the configuration with which its first AAC media segment ends.
 export class HlsAacFilter {
+  /** @type {number | undefined} */
   #configuration;
 
-  // Turns PES packets with another configuration into null packets. Returns whether `media` ends with another.
+  /**
+   * Turns PES packets with another configuration into null packets. Returns whether `media` ends with another.
+   * @param {Uint8Array} media
+   */
   hideOtherConfigurations(media) {
     const pid = findAacPid(media);
     const pesPackets = [];
@@ -32,6 +39,10 @@ export class HlsAacFilter {
     const configurations = pesPackets.map(listConfigurations);
     const lastConfiguration = configurations.flat().at(-1) ?? this.#configuration;
     this.#configuration ??= lastConfiguration;
+    /**
+     * @param {unknown} _
+     * @param {number} index
+     */
     const isOther = (_, index) => configurations[index].some((each) => each !== this.#configuration);
     for (const packet of pesPackets.filter(isOther).flat()) packet.set(NULL_PID_BYTES, 1);
     return lastConfiguration !== this.#configuration;

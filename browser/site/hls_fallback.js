@@ -29,6 +29,7 @@ const HLS_CONFIG = {
   maxFragLookUpTolerance: 0.75,
 };
 // By default, hls.js gives up on the playlist after 3 s, and omits a media segment whose connection fails (code 0).
+/** @type {import('hls.js').RetryConfig} */
 const ERROR_RETRY = {
   maxNumRetry: 16,
   retryDelayMs: 500,
@@ -38,6 +39,7 @@ const ERROR_RETRY = {
 };
 
 function makeHlsConfig() {
+  /** @param {'playlistLoadPolicy' | 'fragLoadPolicy'} name */
   const makePolicy = (name) => ({ default: { ...Hls.DefaultConfig[name].default, errorRetry: ERROR_RETRY } });
   return { ...HLS_CONFIG, playlistLoadPolicy: makePolicy('playlistLoadPolicy'), fragLoadPolicy: makePolicy('fragLoadPolicy') };
 }
@@ -45,14 +47,18 @@ function makeHlsConfig() {
 export class HlsFallback {
   #video;
   #url;
+  /** @type {Hls | null} */
   #hls = null;
   #listeners = new AbortController();
   #isActive = false; // The element has a source that has neither failed nor ended.
+  /** @type {string[] | null} */
   #trackNames = null; // Those for which hls.js has made buffers.
   #haveTracksChanged = false; // Playback then stops at the end of the shortest buffer.
+  /** @type {number | undefined} */
   #nextSequenceNumber; // Of the media segment that needs a new instance of hls.js, once this one has played its buffer.
   #lacksAudio = false; // In the latest media segment, although hls.js has a buffer for it.
   #advanceTime = -Infinity; // When the playlist first advanced during the latest stall.
+  /** @type {string | undefined} */
   #playedUrl; // Of the media segment that was played last, by any instance of hls.js.
   #adapter;
   #startTime = 0;
@@ -63,10 +69,19 @@ export class HlsFallback {
   #playlistState = 'connecting'; // A state of describeStreamState, or 'playing'.
   #checkTime = -Infinity; // When a playlist or the picture last confirmed `#playlistState`.
 
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {string} url
+   * @param {() => Promise<WebAssembly.Module>} loadModule
+   */
   constructor(video, url, loadModule) {
     this.#adapter = new HlsSegmentAdapter(loadModule);
     this.#video = video;
     this.#url = url;
+    /**
+     * @param {string} type
+     * @param {() => void} listener
+     */
     const addListener = (type, listener) => video.addEventListener(type, listener, { signal: this.#listeners.signal });
     addListener('timeupdate', () => this.#recordProgress());
     addListener('pause', () => this.#handlePause());
@@ -149,6 +164,7 @@ export class HlsFallback {
     else this.#stopPlayback();
   }
 
+  /** @param {number} sequenceNumber */
   #requestRestart(sequenceNumber) {
     if (sequenceNumber === undefined) return;
     const hls = this.#hls;
@@ -175,12 +191,20 @@ export class HlsFallback {
     this.#progress.position = currentTime;
   }
 
-  // After an outage, a new instance starts in media that has been played. It must load that, for its keyframe.
+  /**
+   * After an outage, a new instance starts in media that has been played. It must load that, for its keyframe.
+   * @param {import('hls.js').LevelDetails} details
+   */
   #skipPlayedMedia({ fragments }) {
     const lastNumber = fragments.find(({ url }) => url === this.#playedUrl)?.sn ?? -1;
     this.#adapter.seekSequenceNumber = lastNumber + 1;
     if (lastNumber >= 0) this.#video.playbackRate = 0; // The element would otherwise play between the seeks.
-    const seekToBufferEnd = (_, { frag: { sn } }) => {
+    /**
+     * @param {unknown} _
+     * @param {import('hls.js').FragBufferedData} data
+     */
+    const seekToBufferEnd = (_, { frag }) => {
+      const sn = Number(frag.sn);
       const { buffered } = this.#video;
       if (sn <= lastNumber && buffered.length > 0) this.#video.currentTime = buffered.end(buffered.length - 1);
       if (sn < lastNumber) return;
@@ -231,7 +255,10 @@ export class HlsFallback {
     return this.#playlist.hasAdvanced ? 'playing' : 'connecting';
   }
 
-  // It starts at the media segment `sequenceNumber` if the playlist has that.
+  /**
+   * It starts at the media segment `sequenceNumber` if the playlist has that.
+   * @param {number} [sequenceNumber]
+   */
   #startPlayback(sequenceNumber) {
     if (!window.Hls || this.#listeners.signal.aborted) return;
     this.#hls?.destroy();
@@ -253,7 +280,7 @@ export class HlsFallback {
         if (details) this.#skipPlayedMedia(details);
       });
       this.#hls.on(Hls.Events.BUFFER_CODECS, (_, tracks) => {
-        const names = ['audio', 'video'].filter((name) => tracks[name]);
+        const names = /** @type {const} */ (['audio', 'video']).filter((name) => tracks[name]);
         this.#trackNames ??= names;
         this.#haveTracksChanged ||= names.join() !== this.#trackNames.join(); // A track of the PMT can lack media.
         if (this.#haveTracksChanged) this.#requestRestart(this.#adapter.restartSequenceNumber);

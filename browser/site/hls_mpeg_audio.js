@@ -4,8 +4,12 @@
 // In seconds. A smaller step is a rounding error, and would be audible.
 const MIN_TIMESTAMP_STEP = 0.1;
 
-// Call with a new instance of hls.js.
+/**
+ * Call with a new instance of hls.js.
+ * @param {Hls} hls
+ */
 export function correctMpegAudioTimestamps(hls) {
+  /** @type {import('hls.js').Fragment | null} */
   let newFragment = null; // Until its first append. hls.js loads the next one after the last.
   let endTime = -Infinity;
   const takeStartTime = () => {

@@ -14,32 +14,48 @@ import { ViewerCore } from './viewer_core.js';
 const IS_CHROMIUM = navigator.userAgent.includes('Chrome/');
 
 export class HlsSegmentAdapter {
+  /** @type {ViewerCore | null} */
   #core = null;
+  /** @type {Uint8Array | null} */
   #replacement = null;
   hiddenCodec = ''; // Of an audio track in the latest media segment.
   hiddenVideoCodec = ''; // Of that media segment, if it has no other video.
+  /** @type {number | undefined} */
   restartSequenceNumber; // Of that media segment, if a new instance of hls.js can start there.
   seekSequenceNumber = 0; // The page seeks no further than the start of this media segment.
 
-  // `loadModule` returns a promise of the WebAssembly module. Closed GOPs play without it.
+  /**
+   * `loadModule` returns a promise of the WebAssembly module. Closed GOPs play without it.
+   * @param {() => Promise<WebAssembly.Module>} loadModule
+   */
   constructor(loadModule) {
     if (!IS_CHROMIUM) return;
+    /** @param {ViewerEvent} event */
     const handleEvent = ({ record }) => (this.#replacement = record);
     loadModule().then((module) => (this.#core = new ViewerCore(module, { handleEvent }))).catch(console.warn);
   }
 
-  // Call with a new instance of hls.js. It has buffers only for the tracks of its first media segment. If a
-  // discontinuity or a keyframe brings others, it gets no more media, and `requestRestart` gets that segment's number.
+  /**
+   * Call with a new instance of hls.js. It has buffers only for the tracks of its first media segment. If a
+   * discontinuity or a keyframe brings others, it gets no more media, and `requestRestart` gets that segment's number.
+   * @param {Hls} hls
+   * @param {(sequenceNumber: number) => void} requestRestart
+   */
   installLoader(hls, requestRestart) {
     const hlsConfig = hls.config;
     const joiner = new HlsFrameJoiner();
     const aacFilter = new HlsAacFilter();
     const overlapFilter = new HlsOverlapFilter();
     let firstTracks = '';
+    /** @type {{cc: number, sn: number, videoPid: number, audioPid: number} | null} */
     let previous = null;
     let adaptsKeyframes = false; // After an IDR picture, the source's bytes will do.
     let isRatioPerturbed = false; // In the initialization segment that hls.js makes at each discontinuity.
-    // Returns null if `media` needs a new instance.
+    /**
+     * Returns null if `media` needs a new instance.
+     * @param {Uint8Array} media
+     * @param {{cc: number, sn: number}} fragment
+     */
     const adaptSegment = (media, { cc, sn }) => {
       const isDiscontinuity = cc > previous?.cc;
       const videoTrack = selectProgram(media, isDiscontinuity ? undefined : previous?.videoPid);
@@ -78,19 +94,31 @@ export class HlsSegmentAdapter {
       return output;
     };
     hls.on(Hls.Events.BUFFER_CODECS, (_, { video }) => video && isRatioPerturbed && perturbAspectRatio(video.initSegment));
-    hlsConfig.fLoader = class extends Hls.DefaultConfig.loader {
+    hlsConfig.fLoader = class extends /** @type {import('hls.js').FragmentLoaderConstructor} */ (Hls.DefaultConfig.loader) {
+      /**
+       * @param {import('hls.js').FragmentLoaderContext} context
+       * @param {import('hls.js').LoaderConfiguration} config
+       * @param {import('hls.js').LoaderCallbacks<import('hls.js').LoaderContext>} callbacks
+       */
       load(context, config, callbacks) {
+        /** @type {typeof callbacks.onSuccess} */
         const onSuccess = (response, ...rest) => {
-          const media = adaptSegment(new Uint8Array(response.data), context.frag);
+          const fragment = /** @type {import('hls.js').MediaFragment} */ (context.frag);
+          const media = adaptSegment(new Uint8Array(/** @type {ArrayBuffer} */ (response.data)), fragment);
           if (media) callbacks.onSuccess({ ...response, data: media.buffer }, ...rest);
-          else requestRestart(context.frag.sn);
+          else requestRestart(fragment.sn);
         };
         super.load(context, config, { ...callbacks, onSuccess });
       }
     };
   }
 
-  // Returns null if `media` needs no change.
+  /**
+   * Returns null if `media` needs no change.
+   * @param {Uint8Array} media
+   * @param {boolean} startsDecoder
+   * @param {boolean} hidesSeekPoint
+   */
   #adaptKeyframe(media, startsDecoder, hidesSeekPoint) {
     const pid = findH264Pid(media);
     this.#replacement = null;

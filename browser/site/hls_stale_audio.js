@@ -8,7 +8,11 @@ import { getPayload, listPackets, readPid } from './hls_track_filter.js';
 const MAX_TIMESTAMP_STEP = 2 * 90_000;
 const NULL_PID_BYTES = [0x1F, 0xFF];
 
-// Turns the first PES packet of `pid` into null packets if the second one is much later.
+/**
+ * Turns the first PES packet of `pid` into null packets if the second one is much later.
+ * @param {Uint8Array} media
+ * @param {number} pid
+ */
 export function hideStaleAudio(media, pid) {
   const packets = listPackets(media).filter((packet) => readPid(packet, 1) === pid);
   const starts = packets.filter((packet) => packet[1] & 0x40).slice(0, 2);

@@ -5,6 +5,7 @@ const RETRY_DELAY_MS = 3000;
 const video = document.querySelector('video');
 const unmuteButton = document.getElementById('unmute');
 
+/** @param {PlaybackDescription & {state?: string}} status */
 function renderStatus({ state, label, message, notice }) {
   for (const [id, text] of Object.entries({ state: label, message, notice })) {
     const element = document.getElementById(id);
@@ -24,19 +25,19 @@ async function fetchConfig() {
 }
 
 async function startPlayer() {
-  const [config, { BraidcastPlayer }] = await Promise.all([fetchConfig(), import('./braidcast.js').catch(() => ({}))]);
-  if (!BraidcastPlayer) {
+  const [config, playerModule] = await Promise.all([fetchConfig(), import('./braidcast.js').catch(() => {})]);
+  if (!playerModule) {
     // Only a reload repeats a failed import. The web server has just answered.
     setTimeout(() => location.reload(), RETRY_DELAY_MS);
     throw new Error('its scripts did not load');
   }
   // Browsers send the fragment to no server, not even in a Referer header.
-  const player = new BraidcastPlayer(video, {
+  const player = new playerModule.BraidcastPlayer(video, {
     token: new URLSearchParams(`token=${location.hash.slice(1)}`).get('token'),
     config,
-    lastFrame: document.getElementById('last-frame'),
+    lastFrame: document.querySelector('#last-frame'),
   });
-  player.addEventListener('status', ({ detail }) => renderStatus(detail));
+  player.addEventListener('status', (event) => renderStatus(/** @type {CustomEvent} */ (event).detail));
 }
 
 function startPlayerWithRetries() {

@@ -3,6 +3,8 @@
 import { DatagramWriter } from './datagram_writer.js';
 import { HandshakeLimiter } from './handshake_limiter.js';
 
+/** @typedef {{transport: WebTransport, sendTime: number, unansweredTime: number, writer?: DatagramWriter}} Session */
+
 const IS_FIREFOX = navigator.userAgent.includes('Firefox/');
 // See QuicConnection::limit_coalescing in src/webtransport.
 const SESSION_PATH = IS_FIREFOX ? '/braidcast?limit-coalescing' : '/braidcast';
@@ -23,7 +25,10 @@ const MAX_DEFERRED_AGE_MS = 2000;
 // Above a sender's packets in the longest stall of this worker that playback survives.
 const MAX_BUFFERED_DATAGRAM_COUNT = 1024;
 
-// A seeder presents the certificate of its own clock's period, which may be a neighbor of this clock's.
+/**
+ * A seeder presents the certificate of its own clock's period, which may be a neighbor of this clock's.
+ * @param {PageConfig['certificates']} certificates
+ */
 function selectCertificateHashes({ first_period_index: firstIndex, period_s: periodS, sha256: hashes }) {
   const index = Math.floor(Date.now() / 1000 / periodS) - firstIndex;
   if (!hashes[index]) {
@@ -36,13 +41,17 @@ function selectCertificateHashes({ first_period_index: firstIndex, period_s: per
 export class SessionPool {
   #certificates;
   #handlers;
+  /** @type {Map<string, Session>} */
   #sessions = new Map();
   #deferralTimes = new Map(); // By address without a session, of the viewer's latest datagram.
   #limiter = new HandshakeLimiter(!IS_FIREFOX);
   #spacedSendTime = -Infinity;
   #unansweredTime = Infinity; // Of the first datagram sent since the last one received. Each session has one too.
 
-  // `handlers` has handleDatagram(address, bytes) and handleSessionStart(address).
+  /**
+   * @param {PageConfig['certificates']} certificates
+   * @param {{handleDatagram(address: string, payload: Uint8Array): void, handleSessionStart(address: string): void}} handlers
+   */
   constructor(certificates, handlers) {
     selectCertificateHashes(certificates);
     this.#certificates = certificates;
@@ -50,7 +59,11 @@ export class SessionPool {
     setInterval(() => this.#openDeferredSessions(performance.now()), DEFERRED_RETRY_INTERVAL_MS);
   }
 
-  // Discards `payload` until the session is ready, so that the viewer does not measure the handshake as a round trip.
+  /**
+   * Discards `payload` until the session is ready, so that the viewer does not measure the handshake as a round trip.
+   * @param {string} address
+   * @param {Uint8Array} payload
+   */
   sendDatagram(address, payload) {
     const now = performance.now();
     const session = this.#sessions.get(address);
@@ -70,11 +83,14 @@ export class SessionPool {
     session.writer.writeDatagram(payload);
   }
 
+  /** @param {number} now */
   #countAnsweringSessions(now) {
+    /** @param {Session} session */
     const isAnswering = ({ writer, unansweredTime }) => writer && now - unansweredTime < ANSWER_TIMEOUT_MS;
     return [...this.#sessions.values()].filter(isAnswering).length;
   }
 
+  /** @param {number} now */
   #openDeferredSessions(now) {
     for (const [address, time] of this.#deferralTimes) {
       if (now - time > MAX_DEFERRED_AGE_MS) this.#deferralTimes.delete(address);
@@ -82,6 +98,10 @@ export class SessionPool {
     }
   }
 
+  /**
+   * @param {number} now
+   * @param {string} address
+   */
   #openSession(now, address) {
     if (!this.#limiter.canStartHandshake(now, address, this.#countAnsweringSessions(now))) return;
     if (this.#sessions.size >= MAX_SESSION_COUNT) {
@@ -101,6 +121,10 @@ export class SessionPool {
     });
   }
 
+  /**
+   * @param {string} address
+   * @param {Session} session
+   */
   async #runSession(address, session) {
     const { transport } = session;
     const closed = transport.closed.catch(() => {});
@@ -120,9 +144,13 @@ export class SessionPool {
     await Promise.race([this.#receiveDatagrams(address, session), closed]);
   }
 
+  /**
+   * @param {string} address
+   * @param {Session} session
+   */
   async #receiveDatagrams(address, session) {
     const reader = session.transport.datagrams.readable.getReader();
-    for (let payload; (payload = (await reader.read().catch(() => ({}))).value);) {
+    for (let payload; (payload = await reader.read().then(({ value }) => value, () => {}));) {
       this.#unansweredTime = session.unansweredTime = Infinity;
       this.#limiter.recordAnswer(performance.now());
       this.#handlers.handleDatagram(address, payload);

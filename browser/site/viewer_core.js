@@ -16,14 +16,29 @@ function detectWallClockStep() {
 }
 
 export class ViewerCore {
+  /** @type {ViewerExports | null} */
   #exports;
+  /** @type {number | undefined} */
   #timer;
   #timerDeadline = Infinity;
 
-  // `handlers` has sendDatagram(address, bytes) and handleEvent(event). Neither may call this object.
+  /**
+   * Neither of the `handlers` may call this object.
+   * @param {WebAssembly.Module} module
+   * @param {{sendDatagram?(address: string, payload: Uint8Array): void, handleEvent(event: ViewerEvent): void}} handlers
+   */
   constructor(module, handlers) {
+    /**
+     * @param {number} pointer
+     * @param {number} size
+     */
     const view = (pointer, size) => new Uint8Array(this.#exports.memory.buffer, pointer, size);
+    /**
+     * @param {number} pointer
+     * @param {number} size
+     */
     const readText = (pointer, size) => decoder.decode(view(pointer, size));
+    /** @type {Record<string, (...values: number[]) => unknown>} */
     const env = {
       sendDatagram: (address, addressSize, payload, payloadSize) =>
         handlers.sendDatagram(readText(address, addressSize), view(payload, payloadSize).slice()),
@@ -38,18 +53,24 @@ export class ViewerCore {
       },
     };
     const wasi = new Proxy({}, { get: () => () => WASI_NOT_SUPPORTED });
-    this.#exports = new WebAssembly.Instance(module, { env, wasi_snapshot_preview1: wasi }).exports;
+    this.#exports = /** @type {ViewerExports} */ (new WebAssembly.Instance(module, { env, wasi_snapshot_preview1: wasi }).exports);
     this.#exports._initialize();
   }
 
+  /** @param {ViewerOptions} options */
   startViewer(options) {
     this.#callModule('startViewer', JSON.stringify(options));
   }
 
+  /**
+   * @param {string} address
+   * @param {Uint8Array} payload
+   */
   receiveDatagram(address, payload) {
     this.#callModule('receiveDatagram', address, payload);
   }
 
+  /** @param {string} address */
   probeSeeder(address) {
     this.#callModule('probeSeeder', address);
   }
@@ -58,6 +79,12 @@ export class ViewerCore {
     this.#callModule('stopViewer', '');
   }
 
+  /**
+   * @param {Uint8Array} media
+   * @param {number} pid
+   * @param {boolean} startsDecoder
+   * @param {boolean} hidesSeekPoint
+   */
   adaptSegment(media, pid, startsDecoder, hidesSeekPoint) {
     if (!this.#exports) return;
     const pointer = this.#exports.resizeInput(media.length);
@@ -65,6 +92,11 @@ export class ViewerCore {
     this.#exports.adaptSegment(pid, startsDecoder, hidesSeekPoint);
   }
 
+  /**
+   * @param {string} name
+   * @param {string} text
+   * @param {ArrayLike<number>} payload
+   */
   #callModule(name, text, payload = []) {
     if (!this.#exports) return;
     const prefix = encoder.encode(text);

@@ -6,9 +6,12 @@ import { ViewerCore } from './viewer_core.js';
 // Lets the closing requests leave, which free this viewer's grants at once.
 const STOP_DELAY_MS = 100;
 
+/** @type {SessionPool} */
 let sessions;
+/** @type {ViewerCore} */
 let core;
 
+/** @param {{message: string}} error */
 function postError({ message }) {
   postMessage({ type: 'error', message });
 }
@@ -28,7 +31,7 @@ addEventListener('message', ({ data: options }) => {
   });
   core = new ViewerCore(options.module, {
     sendDatagram: (address, payload) => sessions.sendDatagram(address, payload),
-    handleEvent: (event) => postMessage({ ...event, postTime: Date.now() }, [event.record.buffer]),
+    handleEvent: (event) => postMessage({ ...event, postTime: Date.now() }, { transfer: [event.record.buffer] }),
   });
   core.startViewer(options);
 });

@@ -1,0 +1,9 @@
+import js from '@eslint/js';
+import html from 'eslint-plugin-html';
+import globals from 'globals';
+
+export default [
+  js.configs.recommended,
+  { languageOptions: { globals: { ...globals.browser, Hls: 'readonly', mpegts: 'readonly' } } },
+  { files: ['**/*.html'], plugins: { html } },
+];
