@@ -61,7 +61,7 @@ void PublishSession::update_file_reading() {
   if (request.needs_restart) {
     ++restart_count_;
     input_duration_ = {};
-    input_ = std::make_unique<Input>(*input_, read_clock, make_input_handler());
+    input_ = std::make_unique<Input>(*input_, 0, read_clock, make_input_handler());
     return publisher_.get_node().restart_input();
   }
   input_->read_unpaced(input_duration_ + request.unpaced_duration);
@@ -82,7 +82,7 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     });
     input_duration_ += end->duration;
     if (input_->get_kind() == InputKind::kFile) update_file_reading();
-  } else if (const auto* gap = std::get_if<InputGap>(&event)) {
+  } else if (const auto* gap = std::get_if<InputBreak>(&event); gap != nullptr && gap->duration > 0s) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
   } else if (std::holds_alternative<InputLoss>(event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });

@@ -31,12 +31,14 @@ std::unique_ptr<Source> open_network_source(const InputUrl& url, const SourceCon
 // Connects a source to the segmenter, and reports what keeps media from arriving.
 class Input::Reader {
  public:
-  Reader(std::unique_ptr<Source> source, SourceContext context)
+  // The first `preroll_size` bytes of media only prepare the segmenter.
+  Reader(std::unique_ptr<Source> source, SourceContext context, std::uint64_t preroll_size = 0)
       : context_(std::move(context)),
         source_(std::move(source)),
         kind_(source_->get_kind()),
         gate_(kind_ == InputKind::kPipe),
         segmenter_(kind_, [this](InputEvent event) { forward_event(std::move(event)); }),
+        preroll_size_(preroll_size),
         is_reading_(kind_ == InputKind::kNetwork),
         thread_([this](const std::stop_token& stop) { run_thread(stop); }) {}
 
@@ -64,7 +66,7 @@ class Input::Reader {
   }
 
   void wait_until_reading(const std::stop_token& stop) {
-    const bool is_paced = is_reading_ && total_duration_ >= unpaced_duration_.load();
+    const bool is_paced = is_reading_ && preroll_size_ == 0 && total_duration_ >= unpaced_duration_.load();
     while (!is_reading_ && !stop.stop_requested()) std::this_thread::sleep_for(kMaxWait);
     if (!is_paced && kind_ == InputKind::kFile) source_->resume_pacing();
   }
@@ -93,6 +95,7 @@ class Input::Reader {
   }
 
   void forward_run(PacketRun run) {
+    if (run.transport) report_transport(*run.transport);
     run.ingest_time = input_time_ = std::max(input_time_, run.ingest_time);
     // Nothing takes over from a file, so it keeps all of its filler.
     const std::optional<PacketRun> passed =
@@ -112,8 +115,38 @@ class Input::Reader {
     context_.handle_event(InputHold{time});
   }
 
+  void report_transport(const InputTransport& transport) const {
+    if (!transport.is_verified) {
+      context_.log_warning(
+          "input is unverified: plain UDP has no sequence numbers, so some losses, duplicates and reorderings cannot "
+          "be "
+          "detected; use srt:// or rtp://");
+    }
+    context_.handle_event(transport);
+  }
+
+  // Returns whether nothing remains of `event`.
+  bool remove_preroll(InputEvent& event) {
+    if (auto* chunk = std::get_if<MediaChunk>(&event)) {
+      const std::size_t size = std::min<std::uint64_t>(preroll_size_, chunk->media.size());
+      chunk->media.erase(chunk->media.begin(), chunk->media.begin() + static_cast<std::ptrdiff_t>(size));
+      preroll_size_ -= size;
+      has_preroll_ |= size > 0;
+      has_forwarded_media_ |= !chunk->media.empty();
+      return !has_forwarded_media_;
+    }
+    auto* end = std::get_if<SegmentEnd>(&event);
+    if (end == nullptr) return false;
+    if (std::exchange(has_preroll_, false)) end->flags.starts_with_keyframe = end->flags.is_discontinuity = false;
+    if (has_forwarded_media_ || !end->flags.is_end_of_stream) return !has_forwarded_media_;
+    end->duration = {};
+    context_.handle_event(MediaChunk{.ingest_time = input_time_});
+    return false;
+  }
+
   void forward_event(InputEvent event) {
-    if (const auto* gap = std::get_if<InputGap>(&event)) gap_duration_ += gap->duration;
+    if (remove_preroll(event)) return;
+    if (const auto* gap = std::get_if<InputBreak>(&event)) gap_duration_ += gap->duration;
     if (const auto* end = std::get_if<SegmentEnd>(&event)) {
       total_duration_ += end->duration;
       // For viewers, a gap lasts until the next keyframe.
@@ -171,6 +204,9 @@ class Input::Reader {
   TimePoint problem_update_time_ = kDistantPast;
   mutable std::mutex problem_mutex_;
   std::string problem_;
+  std::uint64_t preroll_size_;  // What remains of it.
+  bool has_preroll_ = false;    // In the open segment.
+  bool has_forwarded_media_ = false;
   Duration total_duration_{};  // Of the segments so far.
   std::atomic<Duration> unpaced_duration_{};
   std::atomic<bool> should_drain_backlog_ = false;
@@ -186,10 +222,13 @@ Input::Input(const std::string& location, std::function<TimePoint()> read_clock,
       url ? open_network_source(*url, context) : std::make_unique<PacedSource>(*file_, context), context);
 }
 
-Input::Input(const Input& original, std::function<TimePoint()> read_clock, InputEventHandler handle_event)
+Input::Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
+             InputEventHandler handle_event)
     : file_(original.file_) {
   const SourceContext context{std::move(read_clock), std::move(handle_event)};
-  reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(*file_, context), context);
+  FileSource file = *file_;
+  const std::uint64_t preroll_size = start_offset - file.seek_before(start_offset);
+  reader_ = std::make_unique<Reader>(std::make_unique<PacedSource>(std::move(file), context), context, preroll_size);
 }
 
 Input::~Input() = default;
@@ -201,6 +240,10 @@ void Input::drain_backlog() { reader_->drain_backlog(); }
 void Input::read_unpaced(Duration total_duration) { reader_->read_unpaced(total_duration); }
 
 InputKind Input::get_kind() const { return reader_->get_kind(); }
+
+std::uint64_t Input::get_file_size() const { return file_->get_size(); }
+
+Sha256Digest Input::get_file_fingerprint() const { return file_->compute_fingerprint(); }
 
 std::string Input::get_problem() const { return reader_->get_problem(); }
 

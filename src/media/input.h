@@ -16,8 +16,10 @@ class Input {
   // opened, or is a regular file in another format. Both functions are called on the input's thread; `handle_event`
   // should only queue the event for the publisher's thread.
   Input(const std::string& location, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
-  // Reads the regular file of `original` again from its start, even if its path has been deleted or replaced.
-  Input(const Input& original, std::function<TimePoint()> read_clock, InputEventHandler handle_event);
+  // Reads the regular file of `original` again, even if its path has been deleted or replaced. The first MediaChunk
+  // begins at `start_offset`, which counts the bytes of all MediaChunks. The cuts are those of a read from the start.
+  Input(const Input& original, std::uint64_t start_offset, std::function<TimePoint()> read_clock,
+        InputEventHandler handle_event);
   // Joins the thread, which takes up to 100 ms.
   ~Input();
 
@@ -33,6 +35,9 @@ class Input {
   void read_unpaced(Duration total_duration);
 
   [[nodiscard]] InputKind get_kind() const;
+  // Both require a regular file. The fingerprint covers its size, and its first and last MiB.
+  [[nodiscard]] std::uint64_t get_file_size() const;
+  [[nodiscard]] Sha256Digest get_file_fingerprint() const;
   // Why viewers do not get an intact stream from this input, or an empty string.
   [[nodiscard]] std::string get_problem() const;
 

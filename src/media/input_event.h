@@ -10,6 +10,15 @@ namespace braidcast {
 
 enum class InputKind : std::uint8_t { kFile, kPipe, kNetwork };
 
+// Precedes the first MediaChunk of a network input, and follows each change. A file or pipe has the default values, and
+// no such event.
+struct InputTransport {
+  bool is_verified = true;  // Sequence numbers reveal every loss. False for plain UDP.
+  Duration delay{};         // The negotiated SRT latency. Ingest times include it.
+
+  bool operator==(const InputTransport&) const = default;
+};
+
 // For Publisher::append_media. `media` is empty only if the stream ends while no segment is open.
 struct MediaChunk {
   // When the first byte of `media` reached the machine. Non-decreasing, and seconds old after a pause of the process.
@@ -24,12 +33,22 @@ struct SegmentEnd {
   MediaTimestamp end_timestamp = 0;
 };
 
-// Media that is missing between a SegmentEnd and the next MediaChunk. A stall that loses nothing is no gap.
-struct InputGap {
-  Duration duration{};  // By the stream's timestamps if they continue, otherwise by arrival times.
+// Lies between a SegmentEnd and the next MediaChunk wherever media may be missing. A file has none.
+struct InputBreak {
+  // In ascending order of severity.
+  enum class Kind : std::uint8_t {
+    kSilence,  // No byte of the sender is lost, but it sent no media for over 1 s, or its encoder restarted.
+    kOverlap,  // Another sender appears to continue at the next byte, without proof. A decoder needs no keyframe.
+    kLoss,     // Bytes are lost, or another source follows.
+  };
+
+  Kind kind = Kind::kLoss;
+  Duration min_duration{};
+  Duration duration{};  // The best estimate. It is above 0 for kLoss.
+  Duration max_duration{};
 };
 
-// Packets are missing after the last MediaChunk. An InputGap follows, unless the transport has delivered all that the
+// Packets are missing after the last MediaChunk. An InputBreak follows, unless the transport has delivered all that the
 // sender sent.
 struct InputLoss {};
 
@@ -39,7 +58,8 @@ struct InputHold {
 };
 
 // A FinishedEvent reports only an error. Nothing follows it, or a SegmentEnd with is_end_of_stream.
-using InputEvent = std::variant<MediaChunk, SegmentEnd, InputGap, InputLoss, InputHold, LogEvent, FinishedEvent>;
+using InputEvent =
+    std::variant<InputTransport, MediaChunk, SegmentEnd, InputBreak, InputLoss, InputHold, LogEvent, FinishedEvent>;
 using InputEventHandler = std::function<void(InputEvent)>;
 
 }  // namespace braidcast

@@ -118,7 +118,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     } else if (const auto* end = std::get_if<SegmentEnd>(&event)) {
       segmented.insert(segmented.end(), open_segment.begin(), open_segment.end());
       hub.write_segment({++segment_number, std::make_shared<Bytes>(std::exchange(open_segment, {})), end->flags});
-    } else if (const auto* gap = std::get_if<InputGap>(&event)) {
+    } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
       assert_invariant(open_segment.empty() && gap->duration > 0s, "a gap has a duration and lies between segments");
     }
   });

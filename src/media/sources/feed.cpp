@@ -22,7 +22,8 @@ constexpr Duration kMaxDuplicateDuration = RtpReceiver::kMergeTimeout / 2;
 }  // namespace
 
 Feed::Feed(const SenderMessage& message, const std::optional<RtpPacket>& rtp_packet)
-    : name_(message.sender + (rtp_packet ? " over RTP" : "")) {
+    : name_(message.sender + (rtp_packet ? " over RTP" : "")),
+      transport_{message.is_numbered || rtp_packet, message.delay} {
   if (rtp_packet) rtp_.emplace(message.arrival_time, *rtp_packet);
 }
 

@@ -18,6 +18,7 @@ struct SenderMessage {
   TimePoint arrival_time{};
   Continuity continuity = Continuity::kContinuous;  // kBroken means that the socket overflowed, for all its senders.
   bool is_numbered = false;  // The transport puts messages in order, and marks every loss in `continuity`.
+  Duration delay{};          // See InputTransport.
 };
 
 // One stream that reaches a network input: the datagrams of one sender, or the copies of one RTP stream. Turns them
@@ -48,6 +49,7 @@ class Feed {
   std::size_t take_discarded_size() { return std::exchange(discarded_size_, 0); }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] InputTransport get_transport() const { return transport_; }
   // The arrival time of the oldest message that is not yet in the queue, or kNever.
   [[nodiscard]] TimePoint get_horizon() const { return rtp_ ? rtp_->get_next_arrival_time() : kNever; }
   // See SourceData::held_media_time.
@@ -67,6 +69,7 @@ class Feed {
   void append_data(ByteView data, PacketRun run);
 
   std::string name_;
+  InputTransport transport_;
   std::set<std::pair<std::string, std::uint32_t>>
       senders_;  // Addresses and SSRCs. Copies may differ in both (RFC 7198).
   std::optional<RtpReceiver> rtp_;

@@ -6,8 +6,16 @@
 #include "common/error.h"
 #include "media/descriptor_wait.h"
 #include "media/ts/format_check.h"
+#include "media/ts/packet_framer.h"
 
 namespace braidcast {
+namespace {
+
+constexpr std::size_t kFingerprintSampleSize = 1 << 20;
+// Two segmenters agree within 6 s.
+constexpr std::uint64_t kPrerollSize = 7 * kMaxSegmentSize;
+
+}  // namespace
 
 // O_NONBLOCK lets a named pipe open before its writer does.
 FileSource::FileSource(const std::string& path)
@@ -22,7 +30,8 @@ FileSource::FileSource(const std::string& path)
   if (isatty(file_->get()) != 0) throw UserError("input {} is a terminal; expected a pipe from an encoder", name_);
   if (S_ISREG(status.st_mode)) {
     kind_ = InputKind::kFile;
-    file_offset_ = lseek(file_->get(), 0, SEEK_CUR);
+    file_offset_ = start_offset_ = lseek(file_->get(), 0, SEEK_CUR);
+    size_ = std::max<off_t>(status.st_size - start_offset_, 0);
     Bytes prefix;
     while (!is_format_checked_) prefix = read_data({}).bytes;
     pending_bytes_ = std::move(prefix);
@@ -46,6 +55,34 @@ FileData FileSource::read_data(Duration timeout) {
     is_format_checked_ = true;
   }
   return {.bytes = std::move(bytes), .is_end = size == 0};
+}
+
+Sha256Digest FileSource::compute_fingerprint() const {
+  const std::string size_text = std::to_string(size_);
+  Bytes sample(size_text.begin(), size_text.end());
+  const std::size_t sample_size = std::min<std::uint64_t>(size_, kFingerprintSampleSize);
+  append_bytes(sample, read_range(0, sample_size));
+  append_bytes(sample, read_range(size_ - sample_size, sample_size));
+  return compute_sha256(sample);
+}
+
+std::uint64_t FileSource::seek_before(std::uint64_t media_offset) {
+  if (media_offset <= kPrerollSize) return 0;
+  const std::size_t first_packet_offset = find_sync_candidate(pending_bytes_, 0);
+  // Damage within the file has shifted the packets, so only a read from its start finds the offset.
+  if (!has_sync_bytes(read_range(first_packet_offset + media_offset, kSyncByteCount * kTsPacketSize))) return 0;
+  const std::uint64_t offset = (media_offset - kPrerollSize) / kTsPacketSize * kTsPacketSize;
+  pending_bytes_.clear();
+  file_offset_ = start_offset_ + static_cast<off_t>(first_packet_offset + offset);
+  return offset;
+}
+
+Bytes FileSource::read_range(std::uint64_t offset, std::size_t size) const {
+  Bytes bytes(size);
+  const ssize_t read_size = pread(file_->get(), bytes.data(), size, start_offset_ + static_cast<off_t>(offset));
+  if (read_size < 0) throw UserError("cannot read input {}: {}", name_, format_errno());
+  bytes.resize(read_size);
+  return bytes;
 }
 
 }  // namespace braidcast

@@ -23,10 +23,24 @@ class FileSource {
   // Waits for at most `timeout`. May return no bytes. Throws UserError, as the constructor does.
   FileData read_data(Duration timeout);
 
+  // The rest requires a regular file.
+
+  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  // A digest of the size, and of the first and the last MiB.
+  [[nodiscard]] Sha256Digest compute_fingerprint() const;
+  // Moves to a packet from which a segmenter has found the tables and the cuts by `media_offset`, and returns the
+  // offset of that packet. Both offsets count only the bytes of whole packets. Call it before the first read_data.
+  std::uint64_t seek_before(std::uint64_t media_offset);
+
  private:
+  // `offset` counts from start_offset_. Returns fewer bytes at the end of the file.
+  [[nodiscard]] Bytes read_range(std::uint64_t offset, std::size_t size) const;
+
   std::string name_;
   std::shared_ptr<const FileDescriptor> file_;
   InputKind kind_ = InputKind::kPipe;
+  off_t start_offset_ = 0;
+  std::uint64_t size_ = 0;        // From start_offset_, at construction.
   off_t file_offset_ = 0;         // That of the descriptor does not move, so that standard input can be read again.
   Bytes buffer_ = Bytes(65'536);  // The capacity of a pipe.
   Bytes pending_bytes_;           // Read for the format check, and not yet returned.

@@ -37,6 +37,8 @@ SourceData NetworkSource::read_data(Duration timeout) {
     take_runs();
   }
   trim_standby_feeds();
+  if (!data.runs.empty() && transport_ != feeds_.front().get_transport())
+    data.runs.front().transport = transport_ = feeds_.front().get_transport();
   // The first packets of a restarted RTP sender keep their arrival times too.
   for (const Feed& feed : feeds_) {
     if (&feed == &feeds_.front() || !feed.has_packets()) data.horizon = std::min(data.horizon, feed.get_horizon());

@@ -44,7 +44,8 @@ class NetworkSource : public Source {
   SourceContext context_;
   std::list<Feed> feeds_;  // The first is the current one, if has_current_feed_.
   bool has_current_feed_ = false;
-  TimePoint now_ = kDistantPast;  // All messages up to this time have been received.
+  TimePoint now_ = kDistantPast;             // All messages up to this time have been received.
+  std::optional<InputTransport> transport_;  // As last reported.
   std::string problem_;
   TimePoint problem_time_ = kDistantPast;
   std::map<Problem, WarningLimiter> problem_warning_limiters_;

@@ -121,6 +121,7 @@ class SrtSource : public NetworkSource {
   struct Connection {
     std::optional<std::uint32_t> next_sequence_number;
     SrtArrivalClock arrival_clock;
+    Duration latency{};
     TimePoint activity_time{};          // Of its start or its latest message.
     TimePoint drain_end_time = kNever;  // Set once it is broken.
   };
@@ -314,7 +315,11 @@ class SrtSource : public NetworkSource {
                           .arrival_time = connection.activity_time - age,
                           .is_numbered = true};
     // A caller reconnects to the same address, and the numbers of two connections are unrelated.
-    if (!connection.next_sequence_number) message.continuity = Continuity::kNewSender;
+    if (!connection.next_sequence_number) {
+      message.continuity = Continuity::kNewSender;
+      connection.latency = read_option(socket, SRTO_RCVLATENCY) * 1ms;
+    }
+    message.delay = connection.latency;
     const auto number = static_cast<std::uint32_t>(control.pktseq);
     if (std::exchange(connection.next_sequence_number, (number + 1) & kSequenceNumberMask).value_or(number) != number) {
       message.continuity = last_message_age_ >= kMinBacklogAge ? Continuity::kBroken : Continuity::kAfterLoss;

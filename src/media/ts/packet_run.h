@@ -1,7 +1,6 @@
 #pragma once
 
-#include "common/bytes.h"
-#include "common/time.h"
+#include "media/input_event.h"
 
 namespace braidcast {
 
@@ -22,10 +21,11 @@ struct PacketRun {
   TimePoint ingest_time{};
   Bytes packets;
   Continuity continuity = Continuity::kContinuous;
-  // The rest is for InputLossDetector.
-  bool is_unverified = false;         // No sequence number proves that it follows the previous run.
-  bool starts_within_packet = false;  // Its first packet began in an earlier datagram.
-  bool is_repeated = false;           // Its datagram equals a recent one, as a duplicate or filler data does.
+  // The next three are for InputLossDetector.
+  bool is_unverified = false;               // No sequence number proves that it follows the previous run.
+  bool starts_within_packet = false;        // Its first packet began in an earlier datagram.
+  bool is_repeated = false;                 // Its datagram equals a recent one, as a duplicate or filler data does.
+  std::optional<InputTransport> transport;  // Set where it changes.
 };
 
 }  // namespace braidcast

@@ -116,7 +116,8 @@ void SegmentWriter::report_gap(TimePoint ingest_time, const std::optional<Ingest
     }
   }
   if (std::exchange(interruption_, Interruption::kNone) == Interruption::kLoss || duration > tolerance) {
-    handle_event_(InputGap{std::max(duration, kMinGapDuration)});
+    duration = std::max(duration, kMinGapDuration);
+    handle_event_(InputBreak{.duration = duration, .max_duration = duration + kMaxArrivalJitter});
   }
 }
 

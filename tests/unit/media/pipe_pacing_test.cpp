@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <fstream>
 #include <future>
 
 #include "media/input.h"
@@ -156,13 +157,13 @@ TEST(FillerGateTest, KeepsTheFillerOfASlideShowAndAllFillerOfAPipe) {
   EXPECT_EQ(count_discarded_filler(FillerGate(true), 60s), 0);
 }
 
-// Reads `source`, a path or an Input, to its end, without pacing if it is a file.
-Bytes read_whole_input(const auto& source) {
+// Reads `source`, a path or an Input and an offset, to its end, without pacing if it is a file.
+Bytes read_whole_input(const auto&... source) {
   Bytes media;
   std::promise<void> end;
   // The clock stands still, so paced input would never become due.
   Input input(
-      source, [] { return TimePoint{}; },
+      source..., [] { return TimePoint{}; },
       [&](const InputEvent& event) {
         if (const auto* chunk = std::get_if<MediaChunk>(&event)) append_bytes(media, chunk->media);
         if (const auto* last = std::get_if<SegmentEnd>(&event); last != nullptr && last->flags.is_end_of_stream)
@@ -182,7 +183,23 @@ TEST(UnpacedInputTest, ReadsADeletedFileAgain) {
   const Input original(
       path, [] { return TimePoint{}; }, [](const InputEvent&) {});
   std::filesystem::remove(path);
-  for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(read_whole_input(original) == expected);
+  for (int pass = 0; pass < 2; ++pass) EXPECT_TRUE(read_whole_input(original, 0U) == expected);
+}
+
+TEST(UnpacedInputTest, SeeksToAMediaOffsetAlsoBehindBytesThatFormNoPacket) {
+  const Bytes clip = read_file_bytes(get_sample_path("gop_1s.ts"));
+  Bytes media;
+  while (media.size() < 9 * kMaxSegmentSize) append_bytes(media, clip);
+  for (const std::ptrdiff_t fragment_offset : {std::ptrdiff_t{0}, std::ssize(clip)}) {
+    Bytes content = media;
+    content.insert(content.begin() + fragment_offset, 88, 0);
+    const TemporaryPath file;
+    std::ofstream(file.path).write(reinterpret_cast<const char*>(content.data()), std::ssize(content));
+    const Input original(
+        file.path, [] { return TimePoint{}; }, [](const InputEvent&) {});
+    for (const std::size_t size : {5001 * kTsPacketSize, kTsPacketSize})
+      EXPECT_TRUE(std::ranges::equal(read_whole_input(original, media.size() - size), ByteView(media).last(size)));
+  }
 }
 
 TEST(UnpacedInputTest, DeliversAWholeFileAndTheTrailingFillerOfAPipe) {

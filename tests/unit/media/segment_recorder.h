@@ -37,8 +37,8 @@ struct SegmentRecorder {
       segments.push_back({open_segment.value().ingest_time, now, std::move(open_segment->media), end->flags,
                           end->duration, std::exchange(pending_gap, {})});
       open_segment.reset();
-    } else if (const auto* gap = std::get_if<InputGap>(&event)) {
-      if (open_segment) throw std::logic_error("InputGap inside a segment");
+    } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
+      if (open_segment) throw std::logic_error("InputBreak inside a segment");
       gaps.push_back(gap->duration);
       pending_gap += gap->duration;
     } else if (std::holds_alternative<InputLoss>(event)) {
