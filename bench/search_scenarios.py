@@ -47,7 +47,7 @@ def print_totals(totals: collections.Counter[str]) -> None:
     print(f"skipped {totals['skipped_segments']} of {totals['viewer_segments']} viewer-segments "
           f"({totals['skipped_segments'] / segment_count:.3g}) in {totals['scenarios_with_skips']} scenarios; "
           f"{totals['skipped_segments'] - totals['unpublished_skips']} of those segments were published; "
-          f"players stalled for {totals['stall_ms']} ms in all")
+          f"players stalled for {totals['stall_ms']} ms in all; the bounds of {totals['checked_gaps']} gaps were checked")
     print("per viewer-segment: " + ", ".join(f"{totals[key] / segment_count:.2f} {key}"
                                              for key in ("sends", "packets", "requests")))
 

@@ -15,6 +15,8 @@ SIMULATION_TIMEOUT_S = 300
 NO_REPORT = "no_report"
 # Follows the name of a promise if the checker proves that no protocol could have avoided any of its violations.
 IMPOSSIBLE_SUFFIX = "_impossible"
+# Precedes each kind of continuity defect, which is reported beside the promise that it breaks.
+CONTINUITY_PREFIX = "continuity_"
 REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target"}
 
 
@@ -54,6 +56,7 @@ def extract_totals(report: Table) -> dict[str, int]:
             "unpublished_skips": report["skips_by_reason"].get("never_published", 0),
             "scenarios_with_skips": int(report["skipped_segments"] > 0), "packets": packet_count,
             "stall_ms": round(report["stall_ms"]),
+            "checked_gaps": round(diagnostics.get("continuity", {}).get("checked_gap_count", 0)),
             "sends": round(packet_count / diagnostics.get("mean_burst_packets", 1)),
             "requests": round(diagnostics.get("requests_per_viewer_s", 0) * report["viewer_segments"])}
 
@@ -70,8 +73,11 @@ def simulate_scenario(braidcast: Path, scenario: Table) -> SimulationResult:
         if not report_path.exists():
             return SimulationResult({NO_REPORT: f"exit status {result.returncode}: {result.stderr.strip()}"})
         report = json.loads(report_path.read_text())
-    return SimulationResult(dict(describe_violations(report, first) for first in reversed(report["first_violations"])),
-                            extract_totals(report))
+    violations = dict(describe_violations(report, first) for first in reversed(report["first_violations"]))
+    for kind, count in report["diagnostics"].get("continuity", {}).get("defects", {}).items():
+        if count:
+            violations[CONTINUITY_PREFIX + kind] = str(round(count))
+    return SimulationResult(violations, extract_totals(report))
 
 
 def generate_reductions(scenario: Table) -> Iterator[Table]:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "testbed/check/continuity_check.h"
 #include "testbed/check/diagnostics.h"
 #include "testbed/check/publication_outages.h"
 #include "testbed/check/stream_checks.h"
@@ -217,6 +218,8 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     add_server_diagnostics(timeline, report);
   }
 
+  ContinuityChecker continuity(timeline, report);
+  continuity.check_takeovers();
   RecoveryChecker checker(timeline);
   std::int64_t unknown_segment_count = 0;
   std::vector<MetricSums> groups(config.viewer_groups.size());
@@ -225,8 +228,8 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
   std::map<double, std::int64_t> reassignment_ms;
   for (const ViewerRecord& viewer : records.viewers) {
     const ViewerMedia media(timeline, viewer);
-    media.check_order(report.violations);
-    media.check_gap_reports(report.violations);
+    continuity.check_order(viewer, media);
+    continuity.check_skip_sums(viewer, media);
     const ViewerOutcome outcome = compute_outcome(timeline, viewer, media);
     unknown_segment_count += check_deadlines(timeline, viewer, media, report.violations);
     const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);

@@ -5,6 +5,13 @@
 
 namespace braidcast {
 
+// Played segments of one encoder with no media missing between them.
+struct PlayedSpan {
+  MediaRange media;
+  const StreamSegment* first = nullptr;
+  const StreamSegment* last = nullptr;
+};
+
 class ViewerMedia {
  public:
   // `timeline` and `viewer` must outlive this object.
@@ -16,19 +23,9 @@ class ViewerMedia {
   [[nodiscard]] MediaRange find_first_gap(const MediaRange& range) const { return coverage_.find_first_gap(range); }
   // The report whose duration covers the middle of `gap`, or null.
   [[nodiscard]] const SkipRecord* find_report(const MediaRange& gap) const;
-
-  // `integrity`: no media is repeated or reordered, and playback starts and resumes at a keyframe.
-  void check_order(ViolationLog& violations) const;
-  // `deadline`: the reports between two played segments add up to the media that is missing between them.
-  void check_gap_reports(ViolationLog& violations) const;
+  [[nodiscard]] std::span<const PlayedSpan> get_spans() const { return spans_; }
 
  private:
-  // Played segments of one encoder with no media missing between them.
-  struct PlayedSpan {
-    MediaRange media;
-    const StreamSegment* first = nullptr;
-    const StreamSegment* last = nullptr;
-  };
   struct ReportedMedia {
     MediaRange media;
     const SkipRecord* report = nullptr;

@@ -59,6 +59,8 @@ class PromiseCheckerTest : public testing::Test {
     const SegmentNumber previous_segment = runs.back().first + runs.back().count - 1;
     runs.push_back({kFirstNumber + index + 1, static_cast<std::uint32_t>(kSegmentCount - index - 1)});
     get_viewer().known_segments.push_back({kFirstNumber + index + 1, index * 1s + 1300ms});
+    const Duration gap_duration = 1s * (kFirstNumber + index - previous_segment);
+    get_viewer().gaps.push_back({kFirstNumber + index + 1, gap_duration, gap_duration, previous_segment});
     if (report_delay)
       get_viewer().skips.push_back(
           {kFirstNumber + index, index * 1s + 4s + *report_delay, SkipReason::kIncomplete, 1s, previous_segment});

@@ -1,0 +1,150 @@
+#include "testbed/check/break_analysis.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+namespace braidcast {
+namespace {
+
+// These restate the promises, so that a change of the product's constants cannot weaken the check.
+constexpr Duration kPromisedDatingError = 750ms;
+constexpr Duration kPromisedCopyLag = 12s;
+// The input that a standby needs before a takeover: a published segment, and the lag that it must rule out on both
+// sides.
+constexpr Duration kLockDuration = 4s;
+constexpr Duration kLateCopyLockDuration = 2 * kPromisedCopyLag + kLockDuration;
+
+MediaRange widen_range(MediaRange range, Duration margin) {
+  range.start_time -= margin;
+  range.end_time += margin;
+  return range;
+}
+
+bool overlaps_period(const MediaRange& range, const EncoderPeriod& period) {
+  return range.start_time <= period.get_end_time() && period.start_time <= range.end_time;
+}
+
+int count_input_holes(const PublisherRecord& process, const MediaRange& range) {
+  int count = 0;
+  for (std::size_t index = 1; index < process.input_ranges.size(); ++index) {
+    count += process.input_ranges[index - 1].end_time <= range.end_time &&
+             range.start_time <= process.input_ranges[index].start_time;
+  }
+  return count;
+}
+
+const StreamSegment* find_predecessor(const RunTimeline& timeline, const StreamSegment& first) {
+  const StreamSegment* latest = nullptr;
+  for (const StreamSegment& segment : timeline.find_numbered_segments(0, first.segment)) {
+    if (segment.publish_time <= first.number_time && !segment.media.is_empty() &&
+        (latest == nullptr || segment.media.end_time >= latest->media.end_time)) {
+      latest = &segment;
+    }
+  }
+  return latest;
+}
+
+}  // namespace
+
+BreakAnalysis::BreakAnalysis(const RunTimeline& timeline)
+    : timeline_(timeline),
+      source_(timeline.get_config().source),
+      undeclared_lag_(source_.get_encoder(1) == 0 ? abs(source_.get_feed_delay(1) - source_.get_feed_delay(0)) : 0s) {
+  for (const PublisherRecord& process : timeline.get_records().publishers) {
+    SegmentNumber last_epoch = 0;
+    for (const NumberedSegmentRecord& record : process.segments) {
+      if (record.publish_time == kNoRecordTime || record.media.is_empty()) continue;
+      if (std::exchange(last_epoch, record.epoch) == record.epoch) continue;
+      const StreamSegment* first = timeline.find_numbered_segment(record.segment);
+      Epoch& epoch = epochs_.emplace_back(Epoch{&process, first, find_predecessor(timeline, *first)});
+      epoch.is_provable = can_prove_continuity(epoch);
+    }
+  }
+}
+
+bool BreakAnalysis::can_prove_continuity(const Epoch& epoch) const {
+  if (epoch.predecessor == nullptr || undeclared_lag_ > kPromisedCopyLag) return false;
+  MediaRange required = epoch.predecessor->media;
+  required.start_time =
+      required.end_time - (undeclared_lag_ < kPromisedDatingError ? kLockDuration : kLateCopyLockDuration);
+  return !source_.overlaps_loop(widen_range(required, kPromisedCopyLag)) &&
+         std::ranges::any_of(epoch.process->input_ranges, [&](const MediaRange& input) {
+           return input.encoder == required.encoder && input.start_time <= required.start_time &&
+                  input.end_time > required.end_time;
+         });
+}
+
+std::string BreakAnalysis::find_ambiguity(const MediaRange& range) const {
+  if (undeclared_lag_ > kPromisedCopyLag) {
+    return fmt::format("a copy with an undeclared delay of {} ms equals a clip that is sent again",
+                       undeclared_lag_ / 1ms);
+  }
+  for (const EncoderPeriod& period : source_.get_periods()) {
+    const Duration iteration = period.loop_duration;
+    // Nobody can lock onto a shorter loop, so that is no excuse for silence.
+    if (iteration <= kPromisedDatingError || !overlaps_period(range, period)) continue;
+    const std::int64_t count = (undeclared_lag_ + iteration / 2) / iteration;
+    if (undeclared_lag_ > kPromisedDatingError && abs(undeclared_lag_ - iteration * count) <= kPromisedDatingError) {
+      return fmt::format("an undeclared delay of {} whole iterations of a loop equals no delay", count);
+    }
+  }
+  return {};
+}
+
+BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, const StreamSegment& next) const {
+  // In a split network, the two descend from media that precedes both.
+  MediaRange range{std::min(previous.media.end_time, next.media.start_time),
+                   std::max(previous.media.end_time, next.media.start_time)};
+  const auto is_between = [&](const Epoch& epoch) {
+    return previous.epoch < epoch.first->epoch && epoch.first->epoch <= next.epoch;
+  };
+  for (const Epoch& epoch : epochs_) {
+    if (!is_between(epoch)) continue;
+    range.start_time = std::min({range.start_time, epoch.first->media.start_time,
+                                 epoch.predecessor != nullptr ? epoch.predecessor->media.end_time : 0ns});
+  }
+
+  int unproven_count = 0;
+  int hole_count = 0;
+  for (const Epoch& epoch : epochs_) {
+    if (!is_between(epoch) && epoch.first->epoch != previous.epoch) continue;
+    hole_count += count_input_holes(*epoch.process, range);
+    unproven_count += !epoch.is_provable && (is_between(epoch) || epoch.first->media.start_time > range.start_time);
+  }
+
+  BreakAllowance allowance;
+  const MediaRange vicinity = widen_range(range, kSourceSegmentDuration);
+  bool has_irregular_timestamps = false;
+  for (const EncoderPeriod& period : source_.get_periods()) {
+    if (!overlaps_period(vicinity, period)) continue;
+    has_irregular_timestamps = true;
+    if (period.action == EncoderAction::kStall) allowance.stall_duration += period.duration;
+  }
+  allowance.permits_break = unproven_count + hole_count > 0 || allowance.stall_duration > 0s;
+  allowance.max_width =
+      2 * kGapTolerance + 2 * kPromisedDatingError * (unproven_count + hole_count) + allowance.stall_duration;
+  if (unproven_count == 0) return allowance;
+  // A feed that repeats its bytes or stops its timestamps may be a copy with any permitted lag.
+  allowance.max_width += unproven_count * (has_irregular_timestamps ? kPromisedCopyLag : undeclared_lag_);
+  allowance.permits_estimate = has_irregular_timestamps;
+  if (previous.publisher_index != next.publisher_index || unproven_count > 1)
+    allowance.ambiguity = find_ambiguity(range);
+  return allowance;
+}
+
+std::vector<const StreamSegment*> BreakAnalysis::list_inexact_takeovers() const {
+  std::vector<const StreamSegment*> segments;
+  for (const Epoch& epoch : epochs_) {
+    if (!epoch.is_provable) continue;
+    // Its first segments may have been lost to a later fault.
+    const StreamSegment* start = timeline_.find_numbered_segments(epoch.first->epoch, UINT64_MAX).data();
+    const MediaTime end_time = epoch.predecessor->media.end_time;
+    const Duration age = start->number_time - source_.compute_arrival_time(epoch.process->index, end_time);
+    if (start == epoch.first && start->media.start_time > end_time && age < timeline_.get_config().live_delay * 3 / 5)
+      segments.push_back(start);
+  }
+  return segments;
+}
+
+}  // namespace braidcast
