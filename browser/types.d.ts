@@ -24,6 +24,9 @@ interface ViewerEvent extends Partial<Statistics> {
   segment?: number;
   reason?: string;
   duration_ms?: number;
+  min_duration_ms?: number;
+  max_duration_ms?: number | null;
+  requiredSegmentCount?: number;
 }
 
 type ViewerExports = { memory: WebAssembly.Memory } & Record<string, (...values: (number | boolean)[]) => number>;

@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "media/outputs/browser_feed.h"
 #include "media/outputs/entry_segment.h"
+#include "viewer/gap_accumulator.h"
 #include "viewer/release_gate.h"
 #include "viewer/stream_status.h"
 #include "worker_imports.h"
@@ -77,6 +78,8 @@ class BrowserViewer : private NodeOutput {
       play_segment(*played);
     } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
       post_skip(*skipped);
+    } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+      post_gap(*gap);
     } else if (const auto* log = std::get_if<LogEvent>(&event)) {
       post_json({{"type", "log"}, {"message", log->message}});
     } else if (std::holds_alternative<StreamEndedEvent>(event)) {
@@ -105,14 +108,18 @@ class BrowserViewer : private NodeOutput {
     PlayerSegment segment = make_player_segment(event.segment);
     const std::string digest = format_hex(compute_sha256(*segment.media));
     if (const auto reason = release_gate_.check_segment(read_clock(), event)) {
+      post_gap(make_exact_gap(segment.duration));
       return post_skip({segment.number, *reason, segment.duration});
     }
     status_tracker_.record_play(read_clock());
     has_picture_ = true;
     segment.follows_gap = event.follows_gap || release_gate_.follows_skip();
-    post_json(
-        {{"type", "played"}, {"segment", segment.number}, {"size_bytes", segment.media->size()}, {"sha256", digest}},
-        feed_.make_record(segment));
+    post_json({{"type", "played"},
+               {"segment", segment.number},
+               {"size_bytes", segment.media->size()},
+               {"sha256", digest},
+               {"requiredSegmentCount", release_gate_.get_required_segment_count()}},
+              feed_.make_record(segment));
   }
 
   void post_skip(const SkippedEvent& event) {
@@ -121,6 +128,14 @@ class BrowserViewer : private NodeOutput {
                {"segment", event.segment},
                {"reason", format_skip_reason(event.reason)},
                {"duration_ms", event.duration / 1ms}});
+  }
+
+  // The page's thread can drop segments too, so it adds these up and dispatches the sum.
+  static void post_gap(const GapEvent& event) {
+    const RoundedGap gap = round_gap(event);
+    post_json({{"type", "gap"},
+               {"min_duration_ms", gap.min_duration_ms},
+               {"max_duration_ms", gap.max_duration_ms ? Json(*gap.max_duration_ms) : Json()}});
   }
 
   void post_status(TimePoint now) {

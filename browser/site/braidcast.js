@@ -52,7 +52,9 @@ export class BraidcastPlayer extends EventTarget {
   #finalDescription = null; // Replaces that of the viewer, which is not running.
   #lastSegment = 0;
   #hasReceivedMedia = false;
-  #isSkipping = false; // Since a segment that waited too long for this thread.
+  #playedCountSinceDrop = Infinity; // A segment is dropped if it has waited too long for this thread.
+  /** @type {{ minDurationMs: number, maxDurationMs: number } | null} */
+  #gap = null; // The bounds of the media that is missing since the last played segment.
   #fallbackTime = performance.now() + FALLBACK_TIMEOUT_MS;
   #statusTimer;
 
@@ -107,7 +109,7 @@ export class BraidcastPlayer extends EventTarget {
    * @param {ViewerEvent} event
    * @returns {void}
    */
-  #handleEvent({ type, record, postTime, ...detail }) {
+  #handleEvent({ type, record, postTime, requiredSegmentCount = 0, ...detail }) {
     if (type === 'status') {
       this.#status = /** @type {Statistics} */ (detail);
       this.#hasReceivedMedia ||= detail.senders.some((sender) => sender.receive_rate_kbps > 0);
@@ -117,17 +119,21 @@ export class BraidcastPlayer extends EventTarget {
       if (this.#lastSegment === 0) this.#livePlayer.showPreview(parseRecord(record));
       return;
     }
+    if (type === 'gap') return this.#addGap(detail.min_duration_ms, detail.max_duration_ms ?? Infinity);
     if (type === 'played') {
       const segment = parseRecord(record);
       const isLate = Date.now() - postTime > MAX_EVENT_DELAY_MS;
-      segment.is_break ||= this.#isSkipping;
-      this.#isSkipping = isLate || (this.#isSkipping && !segment.starts_with_keyframe);
-      if (this.#isSkipping) {
+      if (isLate || requiredSegmentCount > this.#playedCountSinceDrop) {
+        this.#playedCountSinceDrop = 0;
+        this.#addGap(segment.duration_ms, segment.duration_ms + 1); // `duration_ms` is rounded down.
         const reason = isLate ? 'late' : 'no_keyframe';
         return this.#handleEvent({ type: 'skipped', segment: detail.segment, reason, duration_ms: segment.duration_ms });
       }
+      segment.is_break ||= this.#playedCountSinceDrop === 0;
+      this.#playedCountSinceDrop += 1;
+      this.#dispatchGap(detail.segment);
       this.#lastSegment = detail.segment;
-      this.#livePlayer.appendSegment(segment);
+      this.#livePlayer?.appendSegment(segment); // A listener may have destroyed the player.
     } else if (type === 'error') {
       const description = describeError(detail.message);
       if (this.#options.hls_url && description.label !== 'No access') {
@@ -139,6 +145,26 @@ export class BraidcastPlayer extends EventTarget {
       this.#finalDescription = description;
     }
     this.dispatchEvent(new CustomEvent(type, { detail }));
+  }
+
+  /**
+   * @param {number} minDurationMs
+   * @param {number} maxDurationMs Infinity if unknown.
+   */
+  #addGap(minDurationMs, maxDurationMs) {
+    this.#gap ??= { minDurationMs: 0, maxDurationMs: 0 };
+    this.#gap.minDurationMs += minDurationMs;
+    this.#gap.maxDurationMs += maxDurationMs;
+  }
+
+  /** @param {number} segment The one that is about to be played. */
+  #dispatchGap(segment) {
+    const gap = this.#gap;
+    this.#gap = null;
+    if (!gap || this.#lastSegment === 0) return;
+    const maxDurationMs = gap.maxDurationMs === Infinity ? null : gap.maxDurationMs;
+    const detail = { segment, min_duration_ms: gap.minDurationMs, max_duration_ms: maxDurationMs };
+    this.dispatchEvent(new CustomEvent('gap', { detail }));
   }
 
   #reportStatus() {

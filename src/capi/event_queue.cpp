@@ -6,11 +6,7 @@
 namespace braidcast {
 namespace {
 
-SkippedRange make_stalled_range(const PlayedEvent& event) {
-  return {event.segment.commit.descriptor.segment, 1, EventQueue::kStalledReason, event.segment.commit.duration};
-}
-
-bool is_played(const ApplicationEvent& event) { return std::holds_alternative<PlayedEvent>(event); }
+bool is_played(const ApplicationEvent& event) { return std::holds_alternative<QueuedSegment>(event); }
 
 }  // namespace
 
@@ -20,7 +16,9 @@ void EventQueue::push_event(const Event& event) {
   if (const auto* played = std::get_if<PlayedEvent>(&event)) {
     push_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
-    push_gap(*skipped);
+    push_skip(*skipped);
+  } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+    gaps_.add_gap(*gap);
   } else if (const auto* log = std::get_if<LogEvent>(&event)) {
     events_.emplace_back(*log);
   } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
@@ -33,17 +31,25 @@ void EventQueue::push_event(const Event& event) {
 void EventQueue::push_segment(PlayedEvent event) {
   last_segment_ = event.segment.commit.descriptor.segment;
   if (const auto oldest = std::ranges::find_if(events_, is_played); oldest != events_.end()) {
-    const bool is_burst = event.deadline - std::get<PlayedEvent>(*oldest).deadline <= kMaxBurstDuration;
+    const bool is_burst = event.deadline - std::get<QueuedSegment>(*oldest).deadline <= kMaxBurstDuration;
     const std::size_t max_count = is_burst ? kMaxBurstSegmentCount : kMaxUnreadSegmentCount;
     if (std::cmp_greater_equal(std::ranges::count_if(events_, is_played), max_count)) skip_unread_events();
   }
-  if (needs_keyframe_ && !event.segment.commit.flags.starts_with_keyframe) return push_skips(make_stalled_range(event));
-  event.follows_gap |= std::exchange(needs_keyframe_, false);
-  events_.emplace_back(std::move(event));
+  if (!keyframe_gate_.can_play(event.segment.commit.flags)) return drop_segment(event);
+  event.follows_gap |= keyframe_gate_.has_break();
+  keyframe_gate_.record_played(event.segment.commit.flags);
+  events_.emplace_back(QueuedSegment{std::move(event), gaps_.take_gap(last_segment_)});
+}
+
+void EventQueue::drop_segment(const PlayedEvent& event) {
+  const Commit& commit = event.segment.commit;
+  keyframe_gate_.record_break();
+  gaps_.add_dropped_media(commit.duration);
+  push_skips({commit.descriptor.segment, 1, kStalledReason, commit.duration});
 }
 
 // An event for a long gap has its last number. The range must not include the number of an earlier event.
-void EventQueue::push_gap(const SkippedEvent& event) {
+void EventQueue::push_skip(const SkippedEvent& event) {
   const std::uint64_t max_count = event.segment > last_segment_ ? event.segment - last_segment_ : 1;
   const auto count = std::min<std::uint64_t>(event.segment_count, max_count);
   last_segment_ = event.segment;
@@ -63,9 +69,9 @@ void EventQueue::push_skips(const SkippedRange& range) {
 // Leaves one range per epoch, and no log message.
 void EventQueue::skip_unread_events() {
   for (const ApplicationEvent& event : std::exchange(events_, {})) {
-    if (const auto* played = std::get_if<PlayedEvent>(&event)) {
-      push_skips(make_stalled_range(*played));
-      needs_keyframe_ = true;
+    if (const auto* played = std::get_if<QueuedSegment>(&event)) {
+      if (played->gap) gaps_.add_gap(*played->gap);
+      drop_segment(*played);
     } else if (const auto* range = std::get_if<SkippedRange>(&event)) {
       push_skips({range->first, range->count, kStalledReason, range->duration});
     }

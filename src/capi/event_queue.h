@@ -5,7 +5,8 @@
 #include <mutex>
 #include <optional>
 
-#include "protocol/events.h"
+#include "viewer/gap_accumulator.h"
+#include "viewer/keyframe_gate.h"
 
 namespace braidcast {
 
@@ -17,7 +18,12 @@ struct SkippedRange {
   Duration duration{};
 };
 
-using ApplicationEvent = std::variant<PlayedEvent, SkippedRange, LogEvent, FinishedEvent>;
+// A gap is part of its segment's event, because that segment can still become a skip.
+struct QueuedSegment : PlayedEvent {
+  std::optional<GapEvent> gap;
+};
+
+using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, FinishedEvent>;
 
 // Passes a viewer's events to the application's thread. An application that stops reading neither blocks the viewer
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.
@@ -36,8 +42,9 @@ class EventQueue {
 
  private:
   void push_segment(PlayedEvent event);
-  void push_gap(const SkippedEvent& event);
+  void push_skip(const SkippedEvent& event);
   void push_skips(const SkippedRange& range);
+  void drop_segment(const PlayedEvent& event);
   void skip_unread_events();
 
   std::mutex mutex_;
@@ -45,7 +52,8 @@ class EventQueue {
   std::deque<ApplicationEvent> events_;
   std::optional<FinishedEvent> finished_;
   SegmentNumber last_segment_ = 0;  // Of the viewer's latest played or skipped event.
-  bool needs_keyframe_ = false;
+  KeyframeGate keyframe_gate_ = KeyframeGate::make_open_gate();
+  GapAccumulator gaps_{/*has_played=*/true};  // Only the translator knows which segment is played first.
 };
 
 }  // namespace braidcast

@@ -12,7 +12,7 @@ std::uint64_t round_to_milliseconds(Duration duration) {
 }  // namespace
 
 BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, const Secret& content_secret) {
-  if (const auto* played = std::get_if<PlayedEvent>(&event)) return translate_segment(*played, content_secret);
+  if (const auto* played = std::get_if<QueuedSegment>(&event)) return translate_segment(*played, content_secret);
   if (const auto* range = std::get_if<SkippedRange>(&event)) {
     return attach_message({.type = BRAIDCAST_EVENT_SKIPPED,
                            .segment = range->first,
@@ -26,14 +26,16 @@ BraidcastEvent EventTranslator::translate_event(const ApplicationEvent& event, c
   return attach_message({.type = error.empty() ? BRAIDCAST_EVENT_END : BRAIDCAST_EVENT_ERROR}, error);
 }
 
-BraidcastEvent EventTranslator::translate_segment(const PlayedEvent& played, const Secret& content_secret) {
+BraidcastEvent EventTranslator::translate_segment(const QueuedSegment& played, const Secret& content_secret) {
   decrypt_segment(played.segment, content_secret, media_);
   const Commit& commit = played.segment.commit;
   BraidcastEvent event{.type = BRAIDCAST_EVENT_SKIPPED,
                        .segment = commit.descriptor.segment,
                        .segment_count = 1,
                        .duration_ms = round_to_milliseconds(commit.duration)};
+  if (played.gap) gaps_.add_gap(*played.gap);
   if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), played)) {
+    gaps_.add_dropped_media(commit.duration);
     return attach_message(event, format_skip_reason(*reason));
   }
   event.type = BRAIDCAST_EVENT_PLAYED;
@@ -42,6 +44,12 @@ BraidcastEvent EventTranslator::translate_segment(const PlayedEvent& played, con
   if (commit.flags.starts_with_keyframe) event.flags |= BRAIDCAST_FLAG_KEYFRAME;
   if (commit.flags.is_discontinuity || played.follows_gap || release_gate_.follows_skip()) {
     event.flags |= BRAIDCAST_FLAG_DISCONTINUITY;
+  }
+  if (const std::optional<GapEvent> gap = gaps_.take_gap(event.segment)) {
+    const RoundedGap rounded_gap = round_gap(*gap);
+    event.flags |= BRAIDCAST_FLAG_GAP;
+    event.min_gap_duration_ms = rounded_gap.min_duration_ms;
+    event.max_gap_duration_ms = rounded_gap.max_duration_ms.value_or(-1);
   }
   return attach_message(event, "");
 }

@@ -16,10 +16,11 @@ class EventTranslator {
   BraidcastEvent translate_event(const ApplicationEvent& event, const Secret& content_secret);
 
  private:
-  BraidcastEvent translate_segment(const PlayedEvent& played, const Secret& content_secret);
+  BraidcastEvent translate_segment(const QueuedSegment& played, const Secret& content_secret);
   BraidcastEvent attach_message(BraidcastEvent event, std::string_view message);
 
   ReleaseGate release_gate_;
+  GapAccumulator gaps_;
   Bytes media_;
   std::string message_;
 };

@@ -6,21 +6,35 @@
 
 namespace braidcast {
 
-void PlaybackReporter::add_queued_segment(const PlayerSegment& segment) {
-  pending_reports_.push_back({segment, read_unix_time()});
+void PlaybackReporter::add_queued_segment(const PlayerSegment& segment, TimePoint deadline) {
+  pending_reports_.push_back({segment, read_unix_time(), "", gaps_after_queue_.take_gap(segment.number), deadline});
   confirm_writes(0);
+}
+
+void PlaybackReporter::record_suspended_write(SegmentNumber segment) {
+  for (Report& report : pending_reports_) {
+    if (report.segment.number != segment || !report.skip_reason.empty()) continue;
+    report.unix_time = read_unix_time();
+    report.lateness = read_clock() - report.deadline;
+  }
 }
 
 void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
   for (; !pending_reports_.empty(); pending_reports_.pop_front()) {
-    const auto& [segment, unix_time, skip_reason] = pending_reports_.front();
+    const auto& [segment, unix_time, skip_reason, gap, deadline, lateness] = pending_reports_.front();
+    if (skip_reason.empty() && segment.number > last_segment && !segment.media->empty()) return;
+    if (gap) gaps_.add_gap(*gap);
     if (!skip_reason.empty()) {
       if (event_log_ != nullptr) event_log_->write_skipped(segment.number, skip_reason, segment.duration, unix_time);
       handle_skip_(segment.number, segment.duration);
       continue;
     }
-    if (segment.number > last_segment && !segment.media->empty()) return;
-    if (event_log_ != nullptr) event_log_->write_played(segment.number, *segment.media, unix_time);
+    if (const std::optional<GapEvent> total_gap = gaps_.take_gap(segment.number)) write_gap(*total_gap, unix_time);
+    if (event_log_ != nullptr) event_log_->write_played(segment.number, *segment.media, unix_time, lateness);
+    if (lateness > 0s) {
+      log_warning("the process was suspended while it wrote segment {}, and continued {} ms after its deadline",
+                  segment.number, lateness / 1ms);
+    }
     const bool follows_skip = last_played_segment_ < last_skipped_segment_ && last_skipped_segment_ < segment.number;
     if (follows_skip || played_count_ == 0) log_info("playing from segment {}", segment.number);
     last_played_segment_ = segment.number;
@@ -33,6 +47,7 @@ void PlaybackReporter::cancel_writes(SegmentNumber last_segment, const std::stri
   for (Report& report : pending_reports_) {
     if (!report.skip_reason.empty()) continue;
     report.skip_reason = reason;
+    report.gap = add_gaps(report.gap, make_exact_gap(report.segment.duration));
     count_skip(report);
   }
   confirm_writes(0);
@@ -44,6 +59,21 @@ void PlaybackReporter::report_skip(SegmentNumber segment, const std::string& rea
   pending_reports_.push_back({skipped_segment, read_unix_time(), reason});
   count_skip(pending_reports_.back(), segment_count);
   confirm_writes(0);
+}
+
+void PlaybackReporter::report_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size) {
+  log_warning("a player lacks {} bytes of segment {}: {}", missing_size, segment, reason);
+  if (event_log_ != nullptr) event_log_->write_undelivered(segment, reason, missing_size);
+}
+
+void PlaybackReporter::write_gap(const GapEvent& gap, Duration unix_time) {
+  ++gap_count_;
+  const auto [min_duration_ms, max_duration_ms] = round_gap(gap);
+  log_warning("{} ms of media are missing before segment {}",
+              max_duration_ms ? fmt::format("{} to {}", min_duration_ms, *max_duration_ms)
+                              : fmt::format("at least {}", min_duration_ms),
+              gap.segment);
+  if (event_log_ != nullptr) event_log_->write_gap(gap, unix_time);
 }
 
 bool PlaybackReporter::has_pending_skip() const {

@@ -5,10 +5,12 @@
 
 #include "media/player_segment.h"
 #include "runtime/logging/event_log.h"
+#include "viewer/gap_accumulator.h"
 
 namespace braidcast {
 
-// Reports each segment of `watch` as played or skipped, once and in order, in the log and the events file.
+// Reports each segment of `watch` as played or skipped, and each gap between two played ones, once and in order, in
+// the log and the events file.
 class PlaybackReporter {
  public:
   using SkipHandler = std::function<void(SegmentNumber, Duration)>;
@@ -17,31 +19,46 @@ class PlaybackReporter {
   PlaybackReporter(EventLog* event_log, SkipHandler handle_skip)
       : event_log_(event_log), handle_skip_(std::move(handle_skip)) {}
 
+  // A gap before the first played segment is reported too, because the output has earlier media.
+  void resume_recording() { gaps_ = GapAccumulator(/*has_played=*/true); }
+  // Its event waits for the next played segment, and includes those that are dropped until then.
+  void add_gap(const GapEvent& gap) { gaps_after_queue_.add_gap(gap); }
   // Records that an output has queued `segment`. Its report, which has the present time, waits for confirm_writes.
-  void add_queued_segment(const PlayerSegment& segment);
+  void add_queued_segment(const PlayerSegment& segment, TimePoint deadline);
+  // The process was suspended during the write of `segment`, so its report gets the present time.
+  void record_suspended_write(SegmentNumber segment);
   // Reports the queued segments up to `last_segment` as played.
   void confirm_writes(SegmentNumber last_segment);
   // Reports the queued segments up to `last_segment` as played, and the others as skipped.
   void cancel_writes(SegmentNumber last_segment, const std::string& reason);
   // Logs and counts the skip at once. Its event waits for the reports of the queued segments.
   void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count);
+  void report_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size);
 
   [[nodiscard]] bool has_pending_skip() const;
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return skipped_count_; }
+  [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
 
  private:
   struct Report {
     PlayerSegment segment;
     Duration unix_time{};
-    std::string skip_reason;  // Empty for a queued segment.
+    std::string skip_reason;      // Empty for a queued segment.
+    std::optional<GapEvent> gap;  // Since the previous queued segment.
+    TimePoint deadline = kNever;
+    Duration lateness{};
   };
 
+  void write_gap(const GapEvent& gap, Duration unix_time);
   void count_skip(const Report& report, int segment_count = 1);
 
   EventLog* event_log_;
   SkipHandler handle_skip_;
   std::deque<Report> pending_reports_;
+  GapAccumulator gaps_;  // Before `pending_reports_`.
+  GapAccumulator gaps_after_queue_{/*has_played=*/true};
+  std::uint64_t gap_count_ = 0;
   std::uint64_t played_count_ = 0;
   std::uint64_t skipped_count_ = 0;
   SegmentNumber last_played_segment_ = 0;

@@ -67,7 +67,10 @@ WatchSession::WatchSession(const WatchConfig& config)
 
 void WatchSession::open_file_output(const std::string& path) {
   const auto handle_write = [this](SegmentNumber segment) {
-    get_loop().post_task([this, segment] { reporter_.confirm_writes(segment); });
+    get_loop().post_task([this, segment] {
+      reporter_.record_suspended_write(file_output_->get_suspended_segment());
+      reporter_.confirm_writes(segment);
+    });
   };
   const auto handle_completion = [this](std::string error) {
     get_loop().post_task([this, error = std::move(error)] {
@@ -105,6 +108,8 @@ void WatchSession::handle_event(const Event& event) {
     play_segment(*played);
   } else if (const auto* skipped = std::get_if<SkippedEvent>(&event)) {
     handle_skip(*skipped);
+  } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+    reporter_.add_gap(*gap);
   } else if (std::holds_alternative<StreamEndedEvent>(event)) {
     end_stream();
     log_info("the stream has ended; waiting for the next one");
@@ -148,7 +153,11 @@ std::string WatchSession::describe_missed_stream() {
 
 void WatchSession::finish_output(const std::string& error) {
   // A slow player must not get a segment that is reported as skipped.
-  if (file_output_) reporter_.cancel_writes(file_output_->cancel_writes(), "write_failed");
+  if (file_output_) {
+    reporter_.cancel_writes(file_output_->cancel_writes(), "write_failed");
+    if (const std::optional<UndeliveredMedia> media = file_output_->take_truncated_segment())
+      reporter_.report_undelivered(media->segment, "truncated", media->size);
+  }
   process_.finish_run(viewer_error_);
   process_.finish_run(error);
 }
@@ -161,6 +170,7 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   if (reported_end_) report_restart_gap(commit, unix_ingest_time);
   reported_end_.reset();
   const auto skip_segment = [&](SkipReason reason) {
+    reporter_.add_gap(make_exact_gap(commit.duration));
     handle_skip({commit.descriptor.segment, reason, commit.duration, 1, commit.descriptor.timeline,
                  commit.descriptor.position, event.deadline});
   };
@@ -190,9 +200,10 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   if (needs_keyframe_) return skip_segment(SkipReason::kNoKeyframe);
   // The events describe the file if there is one, since every gap in it must be reported.
   if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
+    reporter_.add_gap(make_exact_gap(commit.duration));
     return report_skip(segment.number, kStalledReason, commit.duration);
   }
-  reporter_.add_queued_segment(segment);
+  reporter_.add_queued_segment(segment, event.deadline);
   if (!file_output_) reporter_.confirm_writes(segment.number);
   health_.record_play(read_clock());
 }
@@ -273,7 +284,9 @@ void WatchSession::report_missed_end(TimePoint now, const ViewerStatistics& stat
 void WatchSession::drop_stalled_segments(Duration max_lag) {
   if (!file_output_) return;
   const std::optional<SegmentNumber> last_segment = file_output_->drop_stalled_segments(max_lag);
-  if (last_segment) reporter_.cancel_writes(*last_segment, kStalledReason);
+  if (!last_segment) return;
+  reporter_.record_suspended_write(file_output_->get_suspended_segment());
+  reporter_.cancel_writes(*last_segment, kStalledReason);
 }
 
 void WatchSession::begin_shutdown() {
@@ -295,7 +308,11 @@ void WatchSession::update_status() {
   if (reported_end_) report_missed_end(now, statistics);
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
-  if (http_output_) http_output_->update_statistics(statistics, status);
+  if (http_output_) {
+    http_output_->update_statistics(statistics, status);
+    for (const UndeliveredMedia& media : http_output_->take_undelivered_media())
+      reporter_.report_undelivered(media.segment, "identical_players", media.size);
+  }
   // The other states have their own messages.
   if (std::exchange(state_, status.state) != status.state &&
       (state_ == StreamState::kNotStarted || state_ == StreamState::kSourceStopped))
@@ -317,6 +334,8 @@ MonitorSnapshot WatchSession::take_snapshot() {
   }
   snapshot.add_metric("viewer_played_segments_total", reporter_.get_played_count(), "Segments handed to the player");
   snapshot.add_metric("viewer_skipped_segments_total", reporter_.get_skipped_count(), "Segments reported as skipped");
+  snapshot.add_metric("viewer_gaps_total", reporter_.get_gap_count(),
+                      "Played segments before which media may be missing");
   snapshot.add_metric("viewer_delay_seconds", to_seconds(statistics.playout_delay),
                       "From the ingest of the last played segment until its release");
   snapshot.add_metric("viewer_senders", statistics.senders.size(), "Active senders");

@@ -57,6 +57,7 @@ class FileOutput::Writer {
     const std::lock_guard lock(mutex_);
     if (has_finished_ || !drop_segments(max_lag)) return std::nullopt;
     target_->expedite_write();
+    record_suspension();
     return irrevocable_segment_.value_or(last_written_segment_);
   }
 
@@ -80,7 +81,21 @@ class FileOutput::Writer {
     return last_written_segment_;
   }
 
+  [[nodiscard]] SegmentNumber get_suspended_segment() const { return suspended_segment_; }
+
+  std::optional<UndeliveredMedia> take_truncated_segment() {
+    const std::lock_guard lock(mutex_);
+    const std::size_t size = target_->get_truncated_size();
+    const std::optional<SegmentNumber> segment = std::exchange(irrevocable_segment_, std::nullopt);
+    return segment && size > 0 ? std::optional(UndeliveredMedia{*segment, size}) : std::nullopt;
+  }
+
  private:
+  // Requires `mutex_`.
+  void record_suspension() {
+    if (irrevocable_segment_ && target_->was_write_suspended()) suspended_segment_ = *irrevocable_segment_;
+  }
+
   // Requires `mutex_`.
   bool drop_segments(Duration max_lag) {
     if (!queue_.drop_stalled_segments(std::chrono::steady_clock::now(), max_lag)) return false;
@@ -119,6 +134,7 @@ class FileOutput::Writer {
         return error;
       }
     }
+    record_suspension();
     irrevocable_segment_.reset();
     queue_.pop_segment();
     if (std::exchange(is_first_segment_dropped_, false)) {
@@ -136,6 +152,7 @@ class FileOutput::Writer {
   std::optional<Duration> max_lag_;
   std::unique_ptr<OutputTarget> target_;
   PlayerQueue queue_;
+  std::atomic<SegmentNumber> suspended_segment_ = 0;
 
   // Makes each segment's outcome one decision. It is never held while the target blocks.
   std::mutex mutex_;
@@ -170,6 +187,10 @@ std::optional<SegmentNumber> FileOutput::drop_stalled_segments(Duration max_lag)
 void FileOutput::add_reports(SegmentNumber last_segment, const TrailingReports& reports) {
   writer_->add_reports(last_segment, reports);
 }
+
+SegmentNumber FileOutput::get_suspended_segment() const { return writer_->get_suspended_segment(); }
+
+std::optional<UndeliveredMedia> FileOutput::take_truncated_segment() { return writer_->take_truncated_segment(); }
 
 void FileOutput::close_stream() { writer_->get_queue().close_queue(); }
 

@@ -43,6 +43,11 @@ class FileOutput {
   std::optional<SegmentNumber> drop_stalled_segments(Duration max_lag);
   // Lets a restarted viewer know of `reports`, which reach up to `last_segment`. They are saved on the output's thread.
   void add_reports(SegmentNumber last_segment, const TrailingReports& reports);
+  // The last segment whose write was delayed by a suspension of the process, or 0. It is set before handle_write or
+  // drop_stalled_segments names that segment.
+  [[nodiscard]] SegmentNumber get_suspended_segment() const;
+  // After cancel_writes: the segment within which a reader's input ends. It is returned once.
+  std::optional<UndeliveredMedia> take_truncated_segment();
   void close_stream();
   // Drops the queued segments, and returns the last one that was written in full, or 0. It waits up to 1 s for the
   // current write, and no handler is called afterwards.

@@ -133,6 +133,7 @@ class HttpOutput::Server {
   // It waits for the first playlist, because players fail on an error.
   HttpResponse serve_playlist() {
     return {.poll_response = [this, deadline = read_clock() + kFirstPlaylistTimeout]() -> std::optional<HttpResponse> {
+      hls_request_time_ = read_clock();
       if (const std::optional<std::string> text = hub_.format_playlist())
         return make_http_response(kPlaylistType, *text);
       if (read_clock() < deadline && !hub_.is_closed()) return std::nullopt;
@@ -172,6 +173,10 @@ bool HttpOutput::write_segment(const PlayerSegment& segment) {
 void HttpOutput::end_stream() { server_->get_hub().end_stream(); }
 
 bool HttpOutput::has_hls_player() const { return server_->has_hls_player(); }
+
+std::vector<UndeliveredMedia> HttpOutput::take_undelivered_media() {
+  return server_->get_hub().take_undelivered_media();
+}
 
 void HttpOutput::report_skip(SegmentNumber segment, const std::string& reason) {
   server_->get_statistics().record_outcome(segment, reason);

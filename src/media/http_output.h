@@ -45,7 +45,10 @@ class HttpOutput {
   [[nodiscard]] bool write_segment(const PlayerSegment& segment);
   // Ends the responses of continuous players, and the playlist. Another stream may follow.
   void end_stream();
+  // Whether one waits for the first playlist, or has recently made a request.
   [[nodiscard]] bool has_hls_player() const;
+  // As in StreamHub.
+  std::vector<UndeliveredMedia> take_undelivered_media();
 
   // Both feed the page. Update the statistics about every 100 ms.
   void report_skip(SegmentNumber segment, const std::string& reason);

@@ -26,4 +26,10 @@ struct PlayerSegment {
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }
 };
 
+// The last `size` bytes of a segment, which a player has not received.
+struct UndeliveredMedia {
+  SegmentNumber segment = 0;
+  std::size_t size = 0;
+};
+
 }  // namespace braidcast

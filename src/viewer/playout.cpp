@@ -336,13 +336,14 @@ void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
   const bool is_contiguous = reporter_.is_contiguous(commit);
-  if (!keyframe_gate_.can_play(commit.flags, is_contiguous)) return skip_first_entry(now, SkipReason::kNoKeyframe);
+  if (!is_contiguous) keyframe_gate_.record_break();
+  if (!keyframe_gate_.can_play(commit.flags)) return skip_first_entry(now, SkipReason::kNoKeyframe);
   if (reporter_.has_begun() ? reporter_.overlaps_report(entry) : start_selector_.is_premature(now))
     return skip_first_entry(now, SkipReason::kLate);
 
   const bool follows_gap = played_count_ > 0 && (!is_contiguous || reporter_.is_between_streams());
   reporter_.record_played(entry);
-  keyframe_gate_.record_played(commit.flags, is_contiguous);
+  keyframe_gate_.record_played(commit.flags);
   playout_delay_ = now - entry.local_ingest_time;
   output_.emit_event(PlayedEvent{{commit, std::move(entry.parts)}, follows_gap, entry.local_ingest_time + live_delay_});
   ++played_count_;

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <optional>
-
 #include "protocol/events.h"
+#include "viewer/keyframe_gate.h"
 
 namespace braidcast {
 
@@ -12,19 +11,26 @@ class ReleaseGate {
  public:
   // Returns the reason to skip `event`, if there is one. After a skip, playback resumes at a keyframe.
   std::optional<SkipReason> check_segment(TimePoint now, const PlayedEvent& event) {
-    follows_skip_ = is_skipping_;
-    const bool is_late = now > event.deadline;
-    is_skipping_ = is_late || (is_skipping_ && !event.segment.commit.flags.starts_with_keyframe);
-    if (!is_skipping_) return std::nullopt;
-    return is_late ? SkipReason::kLate : SkipReason::kNoKeyframe;
+    const SegmentFlags flags = event.segment.commit.flags;
+    const std::optional<int> required_count = keyframe_gate_.count_required_segments(flags);
+    if (now > event.deadline || !required_count) {
+      keyframe_gate_.record_break();
+      return now > event.deadline ? SkipReason::kLate : SkipReason::kNoKeyframe;
+    }
+    follows_skip_ = keyframe_gate_.has_break();
+    required_segment_count_ = *required_count;
+    keyframe_gate_.record_played(flags);
+    return std::nullopt;
   }
 
-  // Whether it skipped the segment before the one that it checked last.
+  // Both describe the segment that passed last.
   [[nodiscard]] bool follows_skip() const { return follows_skip_; }
+  [[nodiscard]] int get_required_segment_count() const { return required_segment_count_; }
 
  private:
-  bool is_skipping_ = false;
+  KeyframeGate keyframe_gate_ = KeyframeGate::make_open_gate();
   bool follows_skip_ = false;
+  int required_segment_count_ = 0;
 };
 
 }  // namespace braidcast

@@ -49,9 +49,7 @@ def open_socket_pair():
     return [end.detach() for end in socket.socketpair()]
 
 
-@pytest.mark.parametrize("open_descriptors", [os.pipe, pytest.param(open_socket_pair, marks=pytest.mark.xfail(
-    reason="a socket takes a segment in several writes, and SIGSTOP can come between them", strict=False,
-    raises=pytest.fail.Exception))])
+@pytest.mark.parametrize("open_descriptors", [os.pipe, open_socket_pair])
 def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadline(
         deployment, publisher, open_descriptors):
     read_descriptor, write_descriptor = open_descriptors()
@@ -63,17 +61,17 @@ def test_viewer_that_is_suspended_during_a_write_plays_nothing_after_its_deadlin
         viewer.send_signal(signal.SIGSTOP)
         time.sleep(LIVE_DELAY_MS / 1000 + 1)
         timely_size = len(output.read1(1 << 24))
-        resumption_time_ms = time.time() * 1000
+        resumption_time_ms = int(time.time() * 1000)
         viewer.send_signal(signal.SIGCONT)
         executor.submit(output.read)
         try:
             wait_until(lambda: viewer.read_events("played"), "a played event")
         finally:
             viewer.kill()
-    # A `played` event has the time of the deadline check, not that of the write's completion.
     first_event = viewer.read_events("played")[0]
     if first_event["time_ms"] < resumption_time_ms and first_event["size_bytes"] > timely_size:
         pytest.fail(f"only {timely_size} bytes of {first_event} were written by the deadline")
+    assert ("late_ms" in first_event) == (first_event["size_bytes"] > timely_size)
 
 
 def test_stalled_player_costs_reported_skips_and_no_memory(deployment, publisher):

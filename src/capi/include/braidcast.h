@@ -26,8 +26,9 @@ typedef enum BraidcastEventType {
 
 /* Bits of BraidcastEvent.flags. */
 enum {
-  BRAIDCAST_FLAG_KEYFRAME = 1,     /* A decoder can start at this segment. */
-  BRAIDCAST_FLAG_DISCONTINUITY = 2 /* Its timestamps do not continue from the previous played segment. */
+  BRAIDCAST_FLAG_KEYFRAME = 1,      /* A decoder can start at this segment. */
+  BRAIDCAST_FLAG_DISCONTINUITY = 2, /* Its timestamps do not continue from the previous played segment. */
+  BRAIDCAST_FLAG_GAP = 4            /* Media may be missing since the previous played segment. */
 };
 
 /* The library owns it, and may add fields at the end. */
@@ -40,6 +41,9 @@ typedef struct BraidcastEvent {
   size_t media_size;
   const char* message;  /* Never NULL. */
   uint64_t duration_ms; /* Of the media that is played or skipped. */
+  /* With BRAIDCAST_FLAG_GAP, the bounds of all that is missing, skipped segments included. Otherwise both are 0. */
+  int64_t min_gap_duration_ms;
+  int64_t max_gap_duration_ms; /* -1 if unknown. */
 } BraidcastEvent;
 /* NOLINTEND(modernize-use-using) */
 

@@ -28,7 +28,11 @@ class OutputTarget {
   virtual void save_reports(const TrailingReports& /*reports*/) {}
   virtual int close_target() { return 0; }
 
-  // These two may be called from another thread, and do not block.
+  // These may be called from another thread, and do not block.
+  // Whether the process was suspended while the reader lacked bytes of the current or last segment.
+  [[nodiscard]] virtual bool was_write_suspended() const { return false; }
+  // How many bytes the reader lacks of a segment of which it may have some, or 0.
+  [[nodiscard]] virtual std::size_t get_truncated_size() const { return 0; }
   // Lets the current write end without the reader, as far as the kernel permits.
   virtual void expedite_write() {}
   // Ends every wait for the reader.

@@ -5,16 +5,14 @@ namespace braidcast {
 bool PlayerQueue::push_segment(SteadyTime now, PlayerSegment segment) {
   const std::lock_guard lock(mutex_);
   if (segment.media->empty()) return true;
-  segment.follows_gap |= has_gap_;
-  if (is_dropping_) {
-    is_dropping_ = !entries_.empty() || !segment.flags.starts_with_keyframe;
-  } else if (!entries_.empty()) {
-    is_dropping_ = has_lag(now, kMaxLag) || size_ + segment.media->size() > kMaxSize;
+  is_draining_ =
+      !entries_.empty() && (is_draining_ || has_lag(now, kMaxLag) || size_ + segment.media->size() > kMaxSize);
+  if (is_closed_ || is_draining_ || !keyframe_gate_.can_play(segment.flags)) {
+    keyframe_gate_.record_break();
+    return false;
   }
-  const bool is_video_keyframe = segment.flags.starts_with_keyframe && !segment.flags.is_video_paused;
-  has_references_ = !is_dropping_ && (has_references_ || is_video_keyframe);
-  has_gap_ = is_dropping_ || (!has_references_ && !segment.flags.is_video_paused);
-  if (has_gap_ || is_closed_) return false;
+  segment.follows_gap |= keyframe_gate_.has_break();
+  keyframe_gate_.record_played(segment.flags);
   size_ += segment.media->size();
   entries_.push_back({now, std::move(segment)});
   changed_.notify_one();
@@ -26,7 +24,8 @@ bool PlayerQueue::drop_stalled_segments(SteadyTime now, Duration max_lag) {
   if (!has_lag(now, max_lag)) return false;
   entries_.resize(1);
   size_ = entries_.front().segment.media->size();
-  is_dropping_ = true;
+  is_draining_ = true;
+  keyframe_gate_.record_break();
   return true;
 }
 
@@ -51,6 +50,14 @@ void PlayerQueue::pop_segment() {
 std::optional<SteadyTime> PlayerQueue::get_oldest_push_time() const {
   const std::lock_guard lock(mutex_);
   return entries_.empty() ? std::nullopt : std::optional(entries_.front().push_time);
+}
+
+std::vector<UndeliveredMedia> PlayerQueue::list_unread_media() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<UndeliveredMedia> media;
+  media.reserve(entries_.size());
+  for (const Entry& entry : entries_) media.push_back({entry.segment.number, entry.segment.media->size()});
+  return media;
 }
 
 bool PlayerQueue::is_closed() const {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "media/player_segment.h"
+#include "viewer/keyframe_gate.h"
 
 namespace braidcast {
 
@@ -19,7 +20,8 @@ class PlayerQueue {
   static constexpr std::size_t kMaxSize = 4 * kMaxSegmentSize;
 
   // `has_references` means that the player has the pictures before its first segment.
-  explicit PlayerQueue(bool has_references = true) : has_references_(has_references) {}
+  explicit PlayerQueue(bool has_references = true)
+      : keyframe_gate_(has_references ? KeyframeGate::make_open_gate() : KeyframeGate{}) {}
 
   // Returns false if the segment is dropped: from when the player lags by kMaxLag or kMaxSize until it has read
   // everything and a segment starts with a keyframe. Playback thus resumes at the live edge. A player that starts or
@@ -34,6 +36,7 @@ class PlayerQueue {
   void pop_segment();
 
   [[nodiscard]] std::optional<SteadyTime> get_oldest_push_time() const;
+  [[nodiscard]] std::vector<UndeliveredMedia> list_unread_media() const;
   [[nodiscard]] bool is_closed() const;
   [[nodiscard]] bool is_finished() const;  // Closed and empty.
 
@@ -51,9 +54,8 @@ class PlayerQueue {
   std::condition_variable changed_;
   std::deque<Entry> entries_;
   std::size_t size_ = 0;
-  bool has_references_;
-  bool is_dropping_ = false;
-  bool has_gap_ = false;  // The previous segment was dropped.
+  KeyframeGate keyframe_gate_;
+  bool is_draining_ = false;  // The player has lagged, and has yet to read the rest.
   bool is_closed_ = false;
 };
 

@@ -8,12 +8,14 @@
 #include <thread>
 
 #include "media/descriptor_wait.h"
+#include "runtime/loop/clock.h"
 
 namespace braidcast {
 namespace {
 
 // No event tells that a FIFO has a reader, or that a pipe's content fits a smaller size.
 constexpr Duration kPollInterval = 20ms;
+constexpr Duration kMinSuspensionDuration = 25 * kPollInterval;
 constexpr int kDefaultPipeSize = 64 * 1024;
 
 }  // namespace
@@ -26,7 +28,7 @@ ReaderTarget::ReaderTarget(FileDescriptor file, bool awaits_reader)
 }
 
 bool ReaderTarget::wait_until_writable(std::size_t segment_size, Duration timeout) {
-  is_expedited_ = false;
+  is_expedited_ = was_suspended_ = false;
   const bool has_reader = !wait_for_descriptor(file_.get(), POLLERR, 0s);
   awaits_reader_ = awaits_reader_ && !has_reader;
   // A large buffer would hide the reader's lag from the queue.
@@ -39,10 +41,14 @@ bool ReaderTarget::wait_until_writable(std::size_t segment_size, Duration timeou
 
 int ReaderTarget::write_segment(const PlayerSegment& segment) {
   ByteView rest = *segment.media;
+  write_attempt_time_ = read_clock();
   // No signal interrupts a write that fits the pipe, so a suspended or killed viewer leaves a whole segment.
   if (enlarge_pipe(rest.size()))
     rest = rest.subspan(std::max<ssize_t>(write(file_.get(), rest.data(), rest.size()), 0));
   while (!rest.empty()) {
+    truncated_size_ = rest.size() % segment.media->size();
+    was_suspended_ = was_write_suspended();
+    write_attempt_time_ = read_clock();
     const bool is_canceled = is_canceled_;
     if ((is_expedited_ || is_canceled) && !is_buffer_enlarged_) {
       is_buffer_enlarged_ = resize_buffer(buffer_size_ + static_cast<int>(rest.size())) == 0;
@@ -55,7 +61,13 @@ int ReaderTarget::write_segment(const PlayerSegment& segment) {
       return ECANCELED;
     }
   }
+  truncated_size_ = 0;
+  write_attempt_time_ = kNever;
   return wait_for_reader();
+}
+
+bool ReaderTarget::was_write_suspended() const {
+  return read_clock() - write_attempt_time_.load() > kMinSuspensionDuration || was_suspended_;
 }
 
 // A reader may have set the largest size that the kernel permits. Each write leaves up to a page of it unused.

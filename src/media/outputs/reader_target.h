@@ -16,6 +16,8 @@ class ReaderTarget : public OutputTarget {
   int write_segment(const PlayerSegment& segment) override;
   // Waits for the reader of a pipe to take the segment at which it stalled.
   int close_target() override;
+  [[nodiscard]] bool was_write_suspended() const override;
+  [[nodiscard]] std::size_t get_truncated_size() const override { return truncated_size_; }
   void expedite_write() override { is_expedited_ = true; }
   void cancel_waits() override { is_canceled_ = true; }
 
@@ -35,6 +37,9 @@ class ReaderTarget : public OutputTarget {
   int buffer_size_;  // The original one.
   bool is_socket_ = false;
   bool is_buffer_enlarged_ = false;
+  std::atomic<std::size_t> truncated_size_ = 0;
+  std::atomic<TimePoint> write_attempt_time_ = kNever;  // kNever while no bytes are unwritten.
+  std::atomic<bool> was_suspended_ = false;
   std::atomic<bool> is_expedited_ = false;
   std::atomic<bool> is_canceled_ = false;
 };

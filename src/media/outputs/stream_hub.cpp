@@ -113,11 +113,21 @@ bool StreamHub::suspend_player(std::shared_ptr<PlayerQueue> queue, std::string c
     return other.client == client && get_next_media(*other.queue) != get_next_media(*queue);
   };
   // The waits at several breaks must not add up, so the slower player then starts anew.
-  if (now - queue->get_oldest_push_time().value_or(now) > kReconnectAllowance)
+  if (now - queue->get_oldest_push_time().value_or(now) > kReconnectAllowance) {
+    for (const SuspendedPlayer& other : suspended_players_) {
+      if (is_ambiguous(other))
+        std::ranges::copy(other.queue->list_unread_media(), std::back_inserter(undelivered_media_));
+    }
     std::erase_if(suspended_players_, is_ambiguous);
+  }
   if (std::ranges::any_of(suspended_players_, is_ambiguous)) return false;
   suspended_players_.push_back({now, std::move(queue), std::move(client)});
   return true;
+}
+
+std::vector<UndeliveredMedia> StreamHub::take_undelivered_media() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(undelivered_media_, {});
 }
 
 void StreamHub::expire_suspended_players(SteadyTime now) {

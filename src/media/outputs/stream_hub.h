@@ -34,6 +34,8 @@ class StreamHub {
   // Keeps the queue of a player whose response ends at a break, until `client` starts at kRecentBreak.
   // Returns false while an identical client is suspended at another break, since either could reconnect first.
   [[nodiscard]] bool suspend_player(std::shared_ptr<PlayerQueue> queue, std::string client = {});
+  // Returns what suspended players have lost to identical clients since the last call.
+  std::vector<UndeliveredMedia> take_undelivered_media();
 
   std::optional<std::string> format_playlist();
   std::vector<SharedBytes> find_media_segment(std::string_view path);
@@ -65,6 +67,7 @@ class StreamHub {
   mutable std::mutex mutex_;
   std::list<Player> players_;
   std::deque<SuspendedPlayer> suspended_players_;
+  std::vector<UndeliveredMedia> undelivered_media_;
   HlsPlaylist playlist_;
   std::optional<GroupPosition> group_position_;  // Of the latest segment.
   TableCache table_cache_;

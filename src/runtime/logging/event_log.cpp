@@ -7,6 +7,7 @@
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/logging/output_check.h"
+#include "viewer/gap_accumulator.h"
 
 namespace braidcast {
 namespace {
@@ -56,10 +57,11 @@ void EventLog::write_published(const PublishedEvent& event) {
                           to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration)));
 }
 
-void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time) {
-  write_event("played", segment,
-              fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media))),
-              unix_time);
+void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time, Duration lateness) {
+  std::string fields =
+      fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media)));
+  if (lateness > 0s) fields += fmt::format(R"(,"late_ms":{})", to_whole_milliseconds(lateness));
+  write_event("played", segment, fields, unix_time);
 }
 
 void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration, Duration unix_time) {
@@ -67,6 +69,18 @@ void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Dur
               fmt::format(R"(,"reason":"{}","duration_ms":{})", reason,
                           std::chrono::round<std::chrono::milliseconds>(duration).count()),
               unix_time);
+}
+
+void EventLog::write_gap(const GapEvent& event, Duration unix_time) {
+  const RoundedGap gap = round_gap(event);
+  write_event("gap", event.segment,
+              fmt::format(R"(,"min_duration_ms":{},"max_duration_ms":{})", gap.min_duration_ms,
+                          gap.max_duration_ms ? std::to_string(*gap.max_duration_ms) : "null"),
+              unix_time);
+}
+
+void EventLog::write_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size) {
+  write_event("undelivered", segment, fmt::format(R"(,"reason":"{}","missing_bytes":{})", reason, missing_size));
 }
 
 bool EventLog::wait_until_written() {

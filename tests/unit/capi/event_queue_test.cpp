@@ -15,7 +15,7 @@ PlayedEvent make_played_event(SegmentNumber segment, bool starts_with_keyframe) 
 std::vector<std::string> drain_queue(EventQueue& queue) {
   std::vector<std::string> lines;
   while (const std::optional<ApplicationEvent> event = queue.pop_event(0s)) {
-    if (const auto* played = std::get_if<PlayedEvent>(&*event)) {
+    if (const auto* played = std::get_if<QueuedSegment>(&*event)) {
       lines.push_back(fmt::format("played {}{}", played->segment.commit.descriptor.segment,
                                   played->follows_gap ? " after a gap" : ""));
     } else if (const auto* range = std::get_if<SkippedRange>(&*event)) {
@@ -60,6 +60,21 @@ TEST(EventQueueTest, StalledReaderResumesAtAKeyframeAndLearnsOfEverySkip) {
     queue.push_event(event);
   }
   EXPECT_THAT(drain_queue(queue), ElementsAre("player_stalled 0+1000", "played 1000 after a gap", "played 1001"));
+}
+
+TEST(EventQueueTest, GapIncludesTheSegmentsAndGapsThatAStalledReaderMissed) {
+  EventQueue queue;
+  for (SegmentNumber segment = 0; segment < 5; ++segment) {
+    if (segment == 2) queue.push_event(GapEvent{segment, 100ms, 700ms});
+    PlayedEvent event = make_played_event(segment, true);
+    event.segment.commit.duration = 1s;
+    event.deadline = TimePoint{segment * 1s};
+    queue.push_event(event);
+  }
+  EXPECT_EQ(std::get<SkippedRange>(queue.pop_event(0s).value()).duration, 4s);
+  const GapEvent gap = std::get<QueuedSegment>(queue.pop_event(0s).value()).gap.value();
+  EXPECT_EQ(gap.min_duration, 4100ms);
+  EXPECT_EQ(gap.max_duration, 4700ms);
 }
 
 TEST(EventQueueTest, KeepsABurstWithOneDeadlineUpToItsOwnLimit) {

@@ -14,7 +14,7 @@ TEST(EventTranslatorTest, SkipsFromASegmentThatIsReadAfterItsDeadlineUpToAKeyfra
   const auto translate_segment = [&](Duration remaining_time, bool starts_with_keyframe) {
     PlayedEvent played{.segment = sample::seal_segment(media), .deadline = read_clock() + remaining_time};
     played.segment.commit.flags.starts_with_keyframe = starts_with_keyframe;
-    return translator.translate_event(played, derive_content_secret(sample::kPublisherKey));
+    return translator.translate_event(QueuedSegment{played}, derive_content_secret(sample::kPublisherKey));
   };
   EXPECT_EQ(translate_segment(1h, true).flags, BRAIDCAST_FLAG_KEYFRAME);
 
@@ -27,7 +27,9 @@ TEST(EventTranslatorTest, SkipsFromASegmentThatIsReadAfterItsDeadlineUpToAKeyfra
 
   const BraidcastEvent event = translate_segment(1h, true);
   EXPECT_EQ(event.type, BRAIDCAST_EVENT_PLAYED);
-  EXPECT_EQ(event.flags, BRAIDCAST_FLAG_KEYFRAME | BRAIDCAST_FLAG_DISCONTINUITY);
+  EXPECT_EQ(event.flags, BRAIDCAST_FLAG_KEYFRAME | BRAIDCAST_FLAG_DISCONTINUITY | BRAIDCAST_FLAG_GAP);
+  EXPECT_EQ(event.min_gap_duration_ms, 2000);
+  EXPECT_EQ(event.max_gap_duration_ms, 2000);
   EXPECT_EQ(Bytes(event.media, event.media + event.media_size), media);
 }
 

@@ -148,16 +148,19 @@ TEST_F(FileOutputTest, DecidesEveryOutcomeWhileASocketIsStalled) {
   EXPECT_EQ(read_bytes(SIZE_MAX), Bytes{});
 }
 
-// Expected failure: the kernel limits a socket's buffer, so the rest of a segment needs the process or the reader.
-TEST_F(FileOutputTest, KnownIssueStalledSocketGetsPartOfASegmentAtExit) {
+// The kernel limits a socket's buffer, so the rest of a segment needs the process or the reader.
+TEST_F(FileOutputTest, NamesTheBytesThatAStalledSocketLacksAtExit) {
   std::size_t max_buffer_size = 0;
   std::ifstream("/proc/sys/net/core/wmem_max") >> max_buffer_size;
   open_socket();
   const PlayerSegment segment = make_numbered_segment(7, 2 * max_buffer_size / kTsPacketSize + 8000);
   EXPECT_TRUE(output->write_segment(segment));
   ASSERT_TRUE(wait_for_descriptor(reader.get(), POLLIN, 60s));
+  EXPECT_EQ(output->cancel_writes(), 0);
+  const UndeliveredMedia truncated = output->take_truncated_segment().value();
   output.reset();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_bytes(SIZE_MAX).size() % segment.media->size(), 0), "");
+  EXPECT_EQ(truncated.segment, 7);
+  EXPECT_EQ(read_bytes(SIZE_MAX).size() + truncated.size, segment.media->size());
 }
 
 TEST_F(FileOutputTest, BeginsNoSegmentThatIsOlderThanTheMaxLag) {

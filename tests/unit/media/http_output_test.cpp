@@ -76,6 +76,17 @@ class HttpOutputTest : public testing::Test {
   StreamBuilder builder;
 };
 
+TEST_F(HttpOutputTest, PlayerThatWaitsForTheFirstPlaylistIsNotIdle) {
+  std::future<std::string> response = std::async(
+      std::launch::async, [this] { return send_request("GET /stream.m3u8 HTTP/1.0\r\nHost: localhost\r\n\r\n"); });
+  while (!output->has_hls_player()) std::this_thread::sleep_for(1ms);
+  ASSERT_EQ(response.wait_for(3200ms), std::future_status::timeout);  // Exceeds the idle timeout.
+  EXPECT_TRUE(output->write_segment(make_segment(StreamBuilder().build_second(0s, true))));
+  output->end_stream();
+  EXPECT_THAT(response.get(), HasSubstr("#EXT-X-ENDLIST"));
+  EXPECT_TRUE(output->has_hls_player());
+}
+
 TEST_F(HttpOutputTest, StreamsToSeveralPlayersAndEndsOneAtADiscontinuity) {
   auto player = start_player("/stream.ts");
   auto page_player = start_player("/stream.ts?until=discontinuity");

@@ -191,8 +191,8 @@ TEST_F(StreamHubTest, ASlowPlayerDelaysAnIdenticalOneByAtMostOneSecond) {
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[2]);
 }
 
-// Expected failure: with equal requests, the slower player either delays the other without a bound or loses media.
-TEST_F(StreamHubTest, KnownIssueSlowerOfTwoIdenticalPlayersMissesASegment) {
+// With equal requests, the slower player either delays the other without a bound or loses media.
+TEST_F(StreamHubTest, NamesTheSegmentsThatTheSlowerOfTwoIdenticalPlayersMisses) {
   constexpr auto kStart = StreamHub::StartPoint::kRecentBreak;
   const auto slow_queue = hub.add_player(kStart);
   const auto fast_queue = hub.add_player(kStart);
@@ -202,8 +202,11 @@ TEST_F(StreamHubTest, KnownIssueSlowerOfTwoIdenticalPlayersMissesASegment) {
   fast_queue->pop_segment();
   EXPECT_TRUE(hub.suspend_player(fast_queue));
   EXPECT_EQ(drain_queue(*hub.add_player(kStart)), written_media[1]);
-  const Bytes expected = join_bytes({written_media[0], written_media[1]});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(drain_queue(*hub.add_player(kStart)) == expected), "expected");
+  EXPECT_EQ(drain_queue(*hub.add_player(kStart)), Bytes{});
+  const std::vector<UndeliveredMedia> missed = hub.take_undelivered_media();
+  ASSERT_EQ(missed.size(), 2);
+  EXPECT_EQ(missed[0].size, written_media[0].size());
+  EXPECT_TRUE(hub.take_undelivered_media().empty());
 }
 
 TEST_F(StreamHubTest, PutsTheTablesBeforeAKeyframeThatLacksThem) {

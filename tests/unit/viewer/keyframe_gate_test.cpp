@@ -10,14 +10,15 @@ TEST(KeyframeGateTest, VideoContinuesAfterAPauseOnlyForAViewerThatHasItsReferenc
   const SegmentFlags audio{.starts_with_keyframe = true, .is_video_paused = true};
   for (const bool is_contiguous : {false, true}) {
     KeyframeGate gate;
-    gate.record_played(keyframe, false);
-    EXPECT_TRUE(gate.can_play(audio, is_contiguous));
-    gate.record_played(audio, is_contiguous);
-    EXPECT_TRUE(gate.can_play({.is_video_paused = true}, true));
-    gate.record_played(audio, true);
-    EXPECT_EQ(gate.can_play({}, true), is_contiguous);
-    gate.record_played(keyframe, is_contiguous);
-    EXPECT_TRUE(gate.can_play({}, true));
+    gate.record_played(keyframe);
+    if (!is_contiguous) gate.record_break();
+    EXPECT_TRUE(gate.can_play(audio));
+    gate.record_played(audio);
+    EXPECT_TRUE(gate.can_play({.is_video_paused = true}));
+    gate.record_played(audio);
+    EXPECT_EQ(gate.count_required_segments({}), is_contiguous ? std::optional(3) : std::nullopt);
+    gate.record_played(keyframe);
+    EXPECT_EQ(gate.count_required_segments({}), 1);
   }
 }
 

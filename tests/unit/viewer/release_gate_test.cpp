@@ -20,5 +20,15 @@ TEST(ReleaseGateTest, SkipsFromASegmentThatBecameLateUpToAKeyframe) {
   EXPECT_FALSE(gate.follows_skip());
 }
 
+TEST(ReleaseGateTest, KeyframeOfTheAudioDoesNotResumeTheVideoAfterASkip) {
+  ReleaseGate gate;
+  const auto check_segment = [&](Duration lateness, SegmentFlags flags) {
+    return gate.check_segment(TimePoint{lateness}, {.segment = {Commit{.flags = flags}}, .deadline = {}});
+  };
+  EXPECT_EQ(check_segment(1ms, {.starts_with_keyframe = true}), SkipReason::kLate);
+  EXPECT_EQ(check_segment(0ms, {.starts_with_keyframe = true, .is_video_paused = true}), std::nullopt);
+  EXPECT_EQ(check_segment(0ms, {}), SkipReason::kNoKeyframe);
+}
+
 }  // namespace
 }  // namespace braidcast
