@@ -144,7 +144,7 @@ struct Heartbeat {
 
 // A seeder knows one member from each bucket of the directory, and so every member of a pool up to this size.
 inline constexpr int kDirectoryBucketCount = 128;
-inline constexpr int kMaxDirectoryChangeCount = 8;  // A relayed reply with this many fits one datagram.
+inline constexpr int kMaxDirectoryChangeCount = 7;  // A relayed reply with this many fits one datagram.
 
 struct DirectoryChange {
   std::uint8_t bucket_index = 0;

@@ -2,6 +2,8 @@
 // content secret, so seeders learn only whether two digests are equal.
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/part.h"
 
 namespace braidcast {
@@ -19,6 +21,13 @@ inline MediaDigest compute_segment_digest(const MacKey& key, ByteView media) {
     digest = append_part_digest(digest, compute_mac(key, media.first(kPartMediaSize)));
   }
   return append_part_digest(digest, compute_mac(key, media));
+}
+
+// Lets a standby find the start of a segment in its input without hashing a whole segment at each offset. The size
+// exceeds that of the tables which precede a frame.
+inline constexpr std::size_t kHeadSize = 1536;
+inline std::uint32_t compute_head_digest(const MacKey& key, ByteView media) {
+  return static_cast<std::uint32_t>(compute_mac(key, media.first(std::min(media.size(), kHeadSize))));
 }
 
 }  // namespace braidcast

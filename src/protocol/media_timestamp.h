@@ -1,12 +1,8 @@
 #pragma once
 
-#include "protocol/records.h"
+#include "protocol/continuity.h"
 
 namespace braidcast {
-
-// The longest time by which a live feed may trail or lead the stream and still count as a copy of its feed. It exceeds
-// the longest SRT latency. The same bytes that arrive later are a clip that is sent again.
-inline constexpr Duration kMaxCopyLag = 12s;
 
 // Returns `later` - `earlier` modulo 2^32, sign-extended.
 inline Duration subtract_media_timestamps(MediaTimestamp later, MediaTimestamp earlier) {

@@ -76,7 +76,7 @@ struct ServerLoad {
 // The utilization up to which a server commits rates to playing viewers.
 inline constexpr double kMaxGrantedUtilization = 0.96;
 
-inline constexpr int kMaxWelcomeMemberCount = 10;
+inline constexpr int kMaxWelcomeMemberCount = 9;
 inline constexpr Duration kWelcomeLifetime = 30s;
 inline constexpr Duration kMaxRetryDelay = 4s;
 inline constexpr Duration kMaxHelloAge = 3s;  // An older Hello is not answered.

@@ -14,6 +14,7 @@ struct SegmentFlags {
   bool is_discontinuity = false;      // Timestamps do not continue from the previous segment.
   bool is_end_of_stream = false;
   bool is_video_paused = false;  // Its keyframe is that of another stream, so it is no start for the video.
+  bool is_unverified = false;    // Its transport cannot show every loss, as with plain UDP.
 
   bool operator==(const SegmentFlags&) const = default;
 };
@@ -22,6 +23,35 @@ inline constexpr Duration kMaxCommitDuration{UINT32_MAX};
 
 // The low 32 bits of a 90 kHz decoding timestamp. 0 stands for none.
 using MediaTimestamp = std::uint32_t;
+
+// Names a run: a sequence of published bytes without a known hole. A loss, a new sender or an unproven takeover begins
+// another. 0 stands for none.
+using RunId = std::uint64_t;
+// Derives from the name that an operator has given to a broadcast. 0 stands for none.
+using BroadcastId = std::uint32_t;
+
+// The source media that is missing between two bytes.
+struct Gap {
+  Duration duration{};  // The best estimate, which is within the bounds.
+  Duration min_duration{};
+  std::optional<Duration> max_duration;  // Absent if unknown.
+
+  bool operator==(const Gap&) const = default;
+};
+
+// Sums the uncertainty of all gaps before a segment, so that the difference of two bounds what lies between them.
+struct PositionError {
+  Duration max_excess{};  // By how much the estimates may exceed the truth.
+  Duration max_deficit{};
+  std::uint16_t unbounded_count = 0;  // The gaps without a maximum, modulo 2^16.
+
+  void add_gap(const Gap& gap) {
+    max_excess += gap.duration - gap.min_duration;
+    max_deficit += gap.max_duration.value_or(gap.duration) - gap.duration;
+    if (!gap.max_duration) ++unbounded_count;
+  }
+  bool operator==(const PositionError&) const = default;
+};
 
 // States that the ingest of a segment has begun. It may never be published.
 struct IngestRecord {
@@ -53,10 +83,19 @@ struct Commit {
   MediaDigest previous_digest = 0;  // Of the segment whose bytes it continues, or 0.
   SegmentFlags flags;
   GroupPosition group;
-  MediaTimestamp end_timestamp = 0;  // From which a restarted publisher measures the media that it has missed.
+  MediaTimestamp end_timestamp = 0;  // Estimates a gap, and never proves continuity.
   StreamHistory history;
+  RunId run = 0;
+  RunId previous_run = 0;    // From which `run` branched off, on the same timeline.
+  std::uint64_t offset = 0;  // Of its first byte in the run. That of a file's run counts from the file's start.
+  PositionError position_error;
+  Duration ingest_delay{};             // Its ingest time minus its broadcast time. May be negative.
+  std::uint32_t head_digest = 0;       // See media_digest.h.
+  std::uint64_t file_fingerprint = 0;  // 0 for live input.
+  BroadcastId broadcast_id = 0;
   Signature signature{};
 
+  [[nodiscard]] std::uint64_t get_end_offset() const { return offset + media_size; }
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
   // Whether its first byte follows the last of `previous`.
   [[nodiscard]] bool continues_segment(const Commit& previous) const {

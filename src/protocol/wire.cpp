@@ -80,6 +80,20 @@ void WireWriter::write_commit(const Commit& commit) {
     write_short_duration(*this, commit.history.input_origin);
     write_short_duration(*this, commit.history.ended_offset);
   }
+  write_u64(commit.run);
+  write_u64(commit.previous_run);
+  write_u64(commit.offset);
+  write_u32(static_cast<std::uint32_t>(commit.ingest_delay.count()));
+  write_u32(commit.head_digest);
+  const bool has_error = commit.position_error != PositionError{};
+  write_u8(pack_flags(commit.flags.is_unverified, has_error, commit.file_fingerprint != 0, commit.broadcast_id != 0));
+  if (has_error) {
+    write_short_duration(*this, commit.position_error.max_excess);
+    write_short_duration(*this, commit.position_error.max_deficit);
+    write_u16(commit.position_error.unbounded_count);
+  }
+  if (commit.file_fingerprint != 0) write_u64(commit.file_fingerprint);
+  if (commit.broadcast_id != 0) write_u32(commit.broadcast_id);
   write_bytes(commit.signature);
 }
 
@@ -103,6 +117,20 @@ Commit WireReader::read_commit() {
                       read_short_duration(*this)};
   }
   require_condition(has_history == (commit.history != StreamHistory{}));
+  commit.run = read_u64();
+  commit.previous_run = read_u64();
+  commit.offset = read_u64();
+  commit.ingest_delay = Duration{static_cast<std::int32_t>(read_u32())};
+  commit.head_digest = read_u32();
+  bool has_error = false;
+  bool is_file = false;
+  bool is_named = false;
+  read_flags(commit.flags.is_unverified, has_error, is_file, is_named);
+  if (has_error) commit.position_error = {read_short_duration(*this), read_short_duration(*this), read_u16()};
+  if (is_file) commit.file_fingerprint = read_u64();
+  if (is_named) commit.broadcast_id = read_u32();
+  require_condition(has_error == (commit.position_error != PositionError{}) &&
+                    is_file == (commit.file_fingerprint != 0) && is_named == (commit.broadcast_id != 0));
   commit.signature = read_array<sizeof(Signature)>();
   return commit;
 }

@@ -18,7 +18,7 @@ static_assert(std::endian::native == std::endian::little, "integers are copied i
 inline constexpr std::size_t kMacSize = 8;
 inline constexpr std::size_t kClaimsSize = 17;
 inline constexpr std::size_t kEndpointSize = 18;
-inline constexpr std::size_t kCommitSize = 193;  // With its history.
+inline constexpr std::size_t kCommitSize = 256;  // With all optional fields.
 inline constexpr std::size_t kMemberRecordSize = 94;
 
 // The largest magnitude of a decoded time, about 9,000 years, so that sums and differences of times cannot overflow.

@@ -7,8 +7,6 @@
 namespace braidcast {
 namespace {
 
-// Below half a frame, the clocks cannot tell which of two cuts came first.
-constexpr Duration kCutTolerance = 10ms;
 // Viewers report a change of encoder, and do not take its first segment for a copy of the predecessor's open one.
 constexpr Duration kMinSwitchGap = 1ms;
 // With the default live delay, viewers play the last segment after this time.

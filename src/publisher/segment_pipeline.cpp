@@ -100,6 +100,20 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
   // The segment before it may have been discarded.
   if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
+  Commit& commit = pending.commit;
+  if (previous_commit_) commit.position_error = previous_commit_->position_error;
+  if (commit.previous_digest != 0) {
+    commit.run = previous_commit_->run;
+    commit.previous_run = previous_commit_->previous_run;
+    commit.offset = previous_commit_->get_end_offset();
+  } else {
+    commit.run = commit.descriptor.segment;
+    if (previous_commit_ && previous_commit_->descriptor.timeline == commit.descriptor.timeline) {
+      commit.previous_run = previous_commit_->run;
+      const Duration gap = commit.descriptor.position - previous_commit_->get_end_position();
+      commit.position_error.add_gap({gap, std::max<Duration>(gap - kDatingTolerance, 0s), gap + kDatingTolerance});
+    }
+  }
   pending.commit.group = compute_group_position(previous_commit_, pending.commit, min_discontinuity_count_);
   pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
   pending.commit.history.input_origin = input_origin_;

@@ -1,0 +1,131 @@
+#include "protocol/continuity.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+using Kind = Transition::Kind;
+
+// The range of the true distance between two positions. `min_duration` is negative if their order is uncertain.
+Gap add_error(Duration distance, const PositionError& error) {
+  return {distance, distance - error.max_excess,
+          error.unbounded_count == 0 ? std::optional(distance + error.max_deficit) : std::nullopt};
+}
+
+// The error of the gaps that only one of the two commits follows. Requires that they do not both have such gaps.
+PositionError subtract_errors(const Commit& first, const Commit& second) {
+  const PositionError& left = first.position_error;
+  const PositionError& right = second.position_error;
+  return {abs(left.max_excess - right.max_excess), abs(left.max_deficit - right.max_deficit),
+          left.unbounded_count != right.unbounded_count};
+}
+
+Transition make_gap(Gap gap, bool continues_bytes = false) {
+  gap.duration = std::max<Duration>(gap.duration, 0s);
+  gap.min_duration = std::max<Duration>(gap.min_duration, 0s);
+  if (gap.max_duration) gap.max_duration = std::max(*gap.max_duration, gap.duration);
+  return {Kind::kGap, gap, continues_bytes};
+}
+
+bool has_chained_digests(const Commit& played, const Commit& candidate) {
+  return candidate.previous_digest != 0 && candidate.previous_digest == played.digest;
+}
+
+Transition classify_within_run(const Commit& played, const Commit& candidate) {
+  if (candidate.offset < played.get_end_offset()) return {Kind::kDuplicate};
+  const PositionError error = subtract_errors(played, candidate);
+  if (candidate.offset > played.get_end_offset())
+    return make_gap(add_error(candidate.descriptor.position - played.get_end_position(), error));
+  // The feeds of the two sides of a split network have diverged.
+  if (!has_chained_digests(played, candidate) && played.media_size > 0) return make_gap({});
+  return error == PositionError{} ? Transition{.continues_bytes = true} : make_gap(add_error(0s, error), true);
+}
+
+// All of the next stream is new, so only the rest of the played one and any streams in between are missing.
+Transition classify_after_end(const Commit& played, const Commit& candidate) {
+  const std::optional<Duration> ended_duration = measure_ended_streams(played, candidate);
+  const Duration position = candidate.descriptor.position;
+  if (!ended_duration && !played.flags.is_end_of_stream) return make_gap({position});
+  const Gap gap = ended_duration ? add_error(*ended_duration - played.get_end_position() + position,
+                                             subtract_errors(played, candidate))
+                                 : add_error(position, candidate.position_error);
+  return gap.max_duration == 0s ? Transition{} : make_gap(gap);
+}
+
+Transition classify_by_clocks(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
+  // The time at which a file is read says nothing about its content.
+  if (!ingest_step || played.file_fingerprint != 0 || candidate.file_fingerprint != 0)
+    return make_gap({ingest_step.value_or(0s) - played.duration});
+  const Duration interval = *ingest_step - candidate.ingest_delay + played.ingest_delay - played.duration;
+  const bool continues_bytes = has_chained_digests(played, candidate);
+  const std::optional<Gap> gap =
+      measure_unproven_gap(interval, compute_timestamp_step(played, candidate.end_timestamp, candidate.duration));
+  return gap ? make_gap(*gap, continues_bytes) : Transition{Kind::kPossibleRepeat};
+}
+
+Transition classify_within_timeline(const Commit& played, const Commit& candidate,
+                                    std::optional<Duration> ingest_step) {
+  Duration distance = candidate.descriptor.position - played.get_end_position();
+  const bool continues_bytes = has_chained_digests(played, candidate) && abs(distance) < kCutTolerance;
+  if (continues_bytes) distance = 0s;
+  const PositionError error = subtract_errors(played, candidate);
+  if (candidate.descriptor.epoch == played.descriptor.epoch || candidate.previous_run == played.run) {
+    const Gap gap = add_error(distance, error);
+    if (gap.min_duration >= 0s) return make_gap(gap, continues_bytes);
+    return {gap.max_duration.value_or(0s) < 0s ? Kind::kDuplicate : Kind::kPossibleRepeat};
+  }
+  // Each may follow gaps that the other does not. An excess of the played position shortens the distance.
+  const bool is_return = played.previous_run == candidate.run;
+  const PositionError played_error = is_return ? error : played.position_error;
+  const PositionError candidate_error = is_return ? PositionError{} : candidate.position_error;
+  Gap gap =
+      add_error(distance, {candidate_error.max_excess + played_error.max_deficit,
+                           candidate_error.max_deficit + played_error.max_excess, candidate_error.unbounded_count});
+  if (played_error.unbounded_count > 0) gap.min_duration = -kCutTolerance;
+  const Transition by_clocks = classify_by_clocks(played, candidate, ingest_step);
+  if (distance < 0s || (gap.min_duration < 0s && !by_clocks.is_playable())) return {Kind::kPossibleRepeat};
+  if (by_clocks.gap.min_duration <= distance && by_clocks.gap.max_duration >= distance) {
+    gap.min_duration = std::max(gap.min_duration, by_clocks.gap.min_duration);
+    gap.max_duration = std::min(gap.max_duration.value_or(Duration::max()), by_clocks.gap.max_duration.value());
+  }
+  return make_gap(gap, continues_bytes);
+}
+
+}  // namespace
+
+Transition classify_transition(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
+  const SegmentNumber timeline = played.descriptor.timeline;
+  const bool is_same_timeline = candidate.descriptor.timeline == timeline;
+  // A timeline that began before the end may be the other side's copy of the stream, in a split network.
+  const bool follows_end = played.flags.is_end_of_stream &&
+                           (!ingest_step || *ingest_step - candidate.descriptor.position > played.ingest_duration);
+  if (!is_same_timeline && (follows_end || candidate.history.ended_timeline >= timeline))
+    return classify_after_end(played, candidate);
+  if (candidate.run == played.run) return classify_within_run(played, candidate);
+  if (is_same_timeline) return classify_within_timeline(played, candidate, ingest_step);
+  const bool is_other_broadcast =
+      played.broadcast_id != 0 && candidate.broadcast_id != 0 && played.broadcast_id != candidate.broadcast_id;
+  return is_other_broadcast ? make_gap({candidate.descriptor.position})
+                            : classify_by_clocks(played, candidate, ingest_step);
+}
+
+std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step, Duration tolerance) {
+  const Duration lag = timestamp_step ? abs(interval - *timestamp_step) : Duration::max();
+  // Timestamps that agree with the clocks give the order within the tolerance.
+  if (interval < tolerance && (lag > kDatingTolerance || tolerance > kDatingTolerance)) return std::nullopt;
+  if (lag > kMaxCopyLag + kDatingTolerance) return Gap{interval, interval - tolerance, interval + tolerance};
+  // It may be a copy with an undeclared delay, so the bounds cover both measurements.
+  if (timestamp_step < -kCutTolerance) return std::nullopt;
+  const Duration step = timestamp_step < kCutTolerance ? 0s : timestamp_step.value();
+  return Gap{step, std::clamp<Duration>(interval - tolerance, 0s, step), std::max(interval + tolerance, step)};
+}
+
+std::optional<Duration> compute_timestamp_step(const Commit& earlier, MediaTimestamp end_timestamp, Duration duration) {
+  if (earlier.end_timestamp == 0 || end_timestamp == 0) return std::nullopt;
+  const std::chrono::duration<std::int32_t, std::ratio<1, 90'000>> ticks(
+      static_cast<std::int32_t>(end_timestamp - earlier.end_timestamp));
+  return std::chrono::round<Duration>(ticks) - duration;
+}
+
+}  // namespace braidcast

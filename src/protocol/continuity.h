@@ -1,0 +1,44 @@
+// Decides whether a segment may follow another, and what is missing between them. Bytes are identified by run and
+// offset alone. Positions, clocks and timestamps only measure gaps, or show that media might repeat.
+#pragma once
+
+#include "protocol/records.h"
+
+namespace braidcast {
+
+// Two publishers date the same media within this time, once each has subtracted its feed's delay.
+inline constexpr Duration kDatingTolerance = 750ms;
+// The longest undeclared delay between two copies of a feed that does not loop. It exceeds the longest SRT latency.
+inline constexpr Duration kMaxCopyLag = 12s;
+// Segments without a frame shift positions by a millisecond each. This is below half a frame.
+inline constexpr Duration kCutTolerance = 5ms;
+
+struct Transition {
+  enum class Kind : std::uint8_t {
+    kContinuation,    // Proven to be the next byte, or the first of the next stream. Play it.
+    kGap,             // Play it after a GapEvent, even if the estimate is 0.
+    kDuplicate,       // Its first byte precedes the end of the played segment. Drop it.
+    kPossibleRepeat,  // Drop it. The gap before the next played segment covers it.
+  };
+
+  Kind kind = Kind::kContinuation;
+  Gap gap;                       // For kGap.
+  bool continues_bytes = false;  // A decoder can go on without a keyframe.
+
+  [[nodiscard]] bool is_playable() const { return kind == Kind::kContinuation || kind == Kind::kGap; }
+  bool operator==(const Transition&) const = default;
+};
+
+// `ingest_step` is the ingest time of `candidate` minus that of `played` on one clock, if both can be dated. It matters
+// only if no signed record relates the two, as after a restart of all servers or across a split network.
+Transition classify_transition(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
+
+// Measures the gap between two points of live media that no common bytes relate. `interval` is the difference of their
+// broadcast times, with an error of up to `tolerance`. Returns std::nullopt if the second may precede the first.
+std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step,
+                                        Duration tolerance = kDatingTolerance);
+
+// The time by the timestamps from the end of `earlier` to the start of a segment, if both have one.
+std::optional<Duration> compute_timestamp_step(const Commit& earlier, MediaTimestamp end_timestamp, Duration duration);
+
+}  // namespace braidcast
