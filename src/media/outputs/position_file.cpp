@@ -128,8 +128,8 @@ std::optional<PositionFile::Record> PositionFile::read_record() {
 void PositionFile::write_record(const Record& record, ByteView pending_media) {
   if (!recording_.is_open()) return;
   // One write of a fixed size replaces the record, so a killed process leaves a whole one.
-  std::string text = fmt::format("{} {:20} {:20} {:20} {:20} {:20} {:d} {:20} {:20} {}", kSignature, record.end.segment,
-                                 record.end.timeline, record.end.position / 1us, record.end.unix_time / 1us,
+  std::string text = fmt::format("{} {} {} {} {} {} {:d} {} {} {}", kSignature, record.end.segment, record.end.timeline,
+                                 record.end.position / 1us, record.end.unix_time / 1us,
                                  record.end.reports.skipped_duration / 1us, record.end.reports.has_stream_ended,
                                  record.size, record.pending_size, compute_fingerprint(record.size, pending_media));
   text = fmt::format("{:{}}\n", text + ' ' + format_commit(record.end.commit), kRecordSize - 1);

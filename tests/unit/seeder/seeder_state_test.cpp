@@ -151,7 +151,7 @@ TEST_F(MemberTableTest, StaysFullWhileANewPublisherSendsOnePageASecond) {
   for (const std::uint64_t directory_id : {1, 2}) {
     for (std::uint8_t index = 0; index < kDirectoryBucketCount; now += 1s) {
       DirectoryUpdate update{.version = {directory_id, index}};
-      for (; update.changes.size() < kMaxDirectoryChangeCount; ++index)
+      for (; update.changes.size() < kMaxDirectoryChangeCount && index < kDirectoryBucketCount; ++index)
         update.changes.push_back({index, make_member(index + 1)});
       table_.apply_update(now, update);
       table_.expire_provisional_members(now);
