@@ -14,13 +14,14 @@ option(BRAIDCAST_BENCH "Build the benchmark tools even without the tests; the co
 include(CTest)
 include(cmake/DebianSource.cmake)
 include(cmake/Modules.cmake)
+include(cmake/ViewerCore.cmake)
 find_package(absl REQUIRED)
 find_package(fmt REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 
 # In dependency order: a module links only to modules before it.
-foreach(module common protocol fetch serve replicate publisher seeder viewer media webtransport runtime capi testbed cli)
+foreach(module ${VIEWER_CORE_MODULES} serve replicate publisher seeder media webtransport runtime capi testbed cli)
   add_subdirectory(src/${module})
 endforeach()
 

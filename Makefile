@@ -12,7 +12,7 @@ export JOBS
 # The timeout only ends a hung test. The longest simulations take 10 minutes under AddressSanitizer on a busy machine.
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1800
 
-.PHONY: build browser demo package test lint test-asan test-tsan test-audit fuzz clean
+.PHONY: build browser windows-example demo package test lint test-asan test-tsan test-audit fuzz clean
 .PHONY: dependencies compile-release compile-asan compile-tsan compile-fuzz
 
 build:
@@ -24,6 +24,10 @@ browser:
 	scripts/install_packages.sh build browser
 	cmake -G Ninja -S browser -B build-browser --log-level=WARNING
 	cmake --build build-browser --parallel $(JOBS)
+
+windows-example: dependencies
+	cmake -G Ninja -S examples/windows -B build-windows --log-level=WARNING
+	cmake --build build-windows --parallel $(JOBS)
 
 demo: build browser
 	scripts/install_packages.sh demo
@@ -38,7 +42,7 @@ test: compile-release browser
 	/usr/bin/python3 -m pytest tests/e2e -m 'not exclusive' --numprocesses $(E2E_JOBS) --durations 10
 	/usr/bin/python3 -m pytest tests/e2e -m exclusive
 
-lint: compile-release browser
+lint: compile-release browser windows-example
 	scripts/lint.sh
 
 test-asan: compile-asan
@@ -57,7 +61,7 @@ fuzz: compile-fuzz
 	FUZZ_SECONDS=$(FUZZ_SECONDS) ctest --parallel $(JOBS) --output-on-failure --no-tests=error --test-dir build-fuzz
 
 clean:
-	rm -rf build build-browser build-asan build-tsan build-fuzz
+	rm -rf build build-browser build-windows build-asan build-tsan build-fuzz
 
 dependencies:
 	scripts/install_packages.sh

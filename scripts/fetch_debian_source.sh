@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: fetch_debian_source.sh SUITE PACKAGE OUTPUT_DIRECTORY
+# Usage: fetch_debian_source.sh SUITE PACKAGE OUTPUT_DIRECTORY [UPSTREAM_VERSION]
 # Unpacks a Debian source package, with Debian's patches, into OUTPUT_DIRECTORY/PACKAGE. It uses this machine's mirror
 # and checks the archive's signature, needs no root, and leaves the system's apt configuration unchanged.
 set -euo pipefail
@@ -15,7 +15,13 @@ options=(-qq -o "Dir::Etc::SourceList=$state/sources.list" -o "Dir::Etc::SourceP
          -o "Dir::State::Lists=$state/lists" -o "Dir::Cache=$state/cache" -o "APT::Sandbox::User=$(id -un)")
 apt-get "${options[@]}" update
 
+version=
+if [[ $# -eq 4 ]]; then
+  version=$(apt-cache "${options[@]}" showsrc --only-source "$package" | sed -n "s/^Version: \($4-.*\)/\1/p" | sort -V | tail -1)
+  : "${version:?$suite has no version $4 of $package}"
+fi
+
 download_directory=$(mktemp --directory --tmpdir="$state")
-(cd "$download_directory" && apt-get "${options[@]}" source --only-source "$package")
+(cd "$download_directory" && apt-get "${options[@]}" source --only-source "$package${version:+=$version}")
 mv "$download_directory/$package"-*/ "$3/$package"
 rm -r "$download_directory"

@@ -15,8 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
-BUILD_DIRECTORY = REPOSITORY / "build"
-BROWSER_BUILD_DIRECTORY = REPOSITORY / "build-browser"
+CROSS_BUILD_DIRECTORIES = {"browser": "build-browser", "portable": "build-browser", "examples/windows": "build-windows"}
 CACHE_DIRECTORY = Path.home() / ".cache" / "braidcast" / "clang-tidy"
 CLANG_TIDY = "clang-tidy-16"
 
@@ -27,7 +26,7 @@ def hash_file(path: Path) -> bytes:
 
 
 def get_build_directory(source: Path) -> Path:
-    return BROWSER_BUILD_DIRECTORY if source.is_relative_to(REPOSITORY / "browser") else BUILD_DIRECTORY
+    return REPOSITORY / CROSS_BUILD_DIRECTORIES.get(str(source.parent.relative_to(REPOSITORY)), "build")
 
 
 def compute_cache_key(source: Path, command: str, version: bytes) -> str:
@@ -61,8 +60,9 @@ def check_source(commands: dict[Path, str], version: bytes, source: Path) -> boo
 
 def run_checks(sources: list[Path]) -> int:
     CACHE_DIRECTORY.mkdir(parents=True, exist_ok=True)
-    entries = [entry for directory in (BROWSER_BUILD_DIRECTORY, BUILD_DIRECTORY)
-               for entry in json.loads((directory / "compile_commands.json").read_text())]
+    entries = [entry for directory in set(map(get_build_directory, sources))
+               for entry in json.loads((directory / "compile_commands.json").read_text())
+               if get_build_directory(Path(entry["file"]).resolve()) == directory]
     commands = {Path(entry["file"]).resolve(): entry["command"] for entry in entries}
     version = subprocess.run([CLANG_TIDY, "--version"], check=True, capture_output=True).stdout
     with ThreadPoolExecutor(int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))) as executor:

@@ -9,6 +9,7 @@
 #include "runtime/logging/output_check.h"
 #include "runtime/loop/core_count.h"
 #include "runtime/loop/signal_watcher.h"
+#include "runtime/transport/browser_tunnels.h"
 #include "runtime/viewer/viewer_pool.h"
 #include "testbed/check/promise_checker.h"
 #include "testbed/check/viewer_recorder.h"

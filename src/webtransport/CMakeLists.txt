@@ -1,7 +1,8 @@
 pkg_check_modules(webtransport_libraries REQUIRED IMPORTED_TARGET GLOBAL gnutls libnghttp3)
 
 # Debian 12 has only ngtcp2 0.12, and no binary package has the private headers that ngtcp2_internals.c needs.
-fetch_debian_source(trixie ngtcp2)
+# The upstream version is pinned, and Debian's security fixes to it still apply.
+fetch_debian_source(trixie ngtcp2 1.11.0)
 file(GLOB ngtcp2_sources ${ngtcp2_DIRECTORY}/lib/*.c)
 add_library(ngtcp2 STATIC ${ngtcp2_sources} ${ngtcp2_DIRECTORY}/crypto/shared.c
             ${ngtcp2_DIRECTORY}/crypto/gnutls/gnutls.c ngtcp2_internals.c)

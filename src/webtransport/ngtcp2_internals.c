@@ -3,6 +3,8 @@
 #include "ngtcp2_conn.h"
 #include "ngtcp2_vec.h"
 
+_Static_assert(NGTCP2_VERSION_NUM == 0x010b00, "this file writes to the private structures of ngtcp2 1.11.0");
+
 // Above what a viewer requests during the longest outage that its connection survives.
 enum { kWindowBytes = 16 << 20 };
 

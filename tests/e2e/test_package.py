@@ -1,6 +1,7 @@
 """The Debian package, unpacked outside the checkout, runs the main job."""
 import configparser
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -65,6 +66,14 @@ def test_installation_reloads_the_units_and_restarts_no_service(prefix, tmp_path
         (control_directory / name).chmod(0o755)
     script = 'mount -t tmpfs tmpfs /run && mkdir -p /run/systemd/system && PATH="$PWD" ./postinst configure 0.1.0'
     assert run_checked(*unshare, "sh", "-c", script, cwd=control_directory) == "ldconfig\nsystemctl daemon-reload\n"
+
+
+def test_library_contains_no_server_code():
+    library_path = BRAIDCAST.parent / "src/capi/libbraidcast.so"
+    class_names = set(re.findall(r" [TtWw] braidcast::(\w+)::", run_checked("nm", "--demangle", library_path)))
+    assert "Viewer" in class_names
+    assert not class_names & {"Publisher", "Seeder", "SegmentSealer", "SendScheduler", "Server", "WebTransportServer"}
+    assert not re.findall("gnutls|nghttp3|prometheus|sqlite", run_checked("readelf", "--dynamic", library_path))
 
 
 def test_services_and_library_deliver_the_stream(deployment, prefix, sample_path, tmp_path):

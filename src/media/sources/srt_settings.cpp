@@ -3,12 +3,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
-#include <httplib.h>
 
 #include <algorithm>
 #include <set>
 
 #include "common/error.h"
+#include "runtime/http/http_message.h"
 
 namespace braidcast {
 namespace {
@@ -31,8 +31,7 @@ bool SrtSettings::accepts_stream_id(const std::string& caller_stream_id) const {
     return std::ranges::includes(split_pairs(text), split_pairs(stream_id));
   };
   // Some callers send the value from their URL without decoding it.
-  return stream_id.empty() || is_match(caller_stream_id) ||
-         is_match(httplib::detail::decode_url(caller_stream_id, false));
+  return stream_id.empty() || is_match(caller_stream_id) || is_match(decode_percent_encoding(caller_stream_id));
 }
 
 SrtSettings parse_srt_settings(const InputUrl& url) {
@@ -48,7 +47,7 @@ SrtSettings parse_srt_settings(const InputUrl& url) {
   }
   SrtSettings settings{.is_listener = mode == "listener",
                        .passphrase = url.find_option("passphrase").value_or(""),
-                       .stream_id = httplib::detail::decode_url(url.find_option("streamid").value_or(""), false)};
+                       .stream_id = decode_percent_encoding(url.find_option("streamid").value_or(""))};
   if (settings.stream_id.size() > kMaxStreamIdSize) {
     throw UserError("input {} has a streamid of {} bytes; expected at most {}", url.display_name,
                     settings.stream_id.size(), kMaxStreamIdSize);

@@ -2,7 +2,6 @@
 
 #include "runtime/udp/receive_batch.h"
 #include "runtime/udp/send_batch.h"
-#include "serve/server.h"
 
 namespace braidcast {
 namespace {
@@ -77,8 +76,8 @@ void NodeHost::attach_tunnel(const TunnelFactory& make_tunnel) {
   tunnel_ = std::make_unique<TunnelHost>(*this, make_tunnel, std::bind_front(&NodeHost::deliver_datagram, this));
 }
 
-void NodeHost::attach_server(const Server& server) {
-  server_ = &server;
+void NodeHost::set_server_hooks(ServerHooks hooks) {
+  server_ = std::move(hooks);
   // An emulated link has exact timeouts of its own, and a small socket buffer cannot hold a long batch.
   adapts_poll_interval_ = !decorator_ && socket_->read_buffer_size() >= kServerBufferSize;
 }
@@ -139,7 +138,7 @@ void NodeHost::receive_datagrams(const ViewerQueue* queue, int max_count) {
     TimePoint now;
     const std::uint8_t* previous_end = nullptr;
     const auto datagrams = batches.receive.receive_datagrams(queue ? queue->socket : *socket_, max_count);
-    if (server_ != nullptr) server_->prefetch_connections(datagrams);
+    if (server_) server_->prefetch_connections(datagrams);
     for (const Datagram& datagram : datagrams) {
       ++statistics_.received_datagram_count;
       // The datagrams of one coalesced message are adjacent, and arrived together.

@@ -13,7 +13,6 @@
 namespace braidcast {
 
 class NodeHost;
-class Server;
 
 // Called from within the node, so it must not call or destroy the node; it may post a task that does.
 using EventHandler = std::function<void(const Event&)>;
@@ -47,7 +46,11 @@ class NodeHost : public NodeOutput {
   // The tunnel gets the QUIC packets that arrive, and the bursts for its peers.
   void attach_tunnel(const TunnelFactory& make_tunnel);
   // `server` is that of the node. It gets to prefetch, and sets the poll interval of the loop.
-  void attach_server(const Server& server);
+  template <typename Server>
+  void attach_server(const Server& server) {
+    set_server_hooks({std::bind_front(&Server::prefetch_connections, &server),
+                      std::bind_front(&Server::get_next_exact_timeout, &server)});
+  }
 
   // Runs `call`, which gives the node an input other than a datagram, then sends its output and updates its timer.
   void call_node(const std::function<void(TimePoint now)>& call);
@@ -73,6 +76,13 @@ class NodeHost : public NodeOutput {
   struct Batches;
   static Batches& get_thread_batches();
 
+  // Indirect, so that a viewer links no server.
+  struct ServerHooks {
+    std::function<void(std::span<const Datagram>)> prefetch_connections;
+    std::function<TimePoint()> get_next_exact_timeout;
+  };
+  void set_server_hooks(ServerHooks hooks);
+
   // A receive queue other than `socket_`, which is the control queue.
   struct ViewerQueue {
     ViewerQueue(NodeHost& host, const UdpSocket& control_socket, const ReceiveQueueLimits& limits);
@@ -97,7 +107,7 @@ class NodeHost : public NodeOutput {
   std::unique_ptr<TunnelHost> tunnel_;
   std::unique_ptr<NodeDecorator> decorator_;
   Node* node_ = nullptr;  // The decorator, if there is one.
-  const Server* server_ = nullptr;
+  std::optional<ServerHooks> server_;
   bool adapts_poll_interval_ = false;
   bool is_shutting_down_ = false;
   TimePoint drain_time_ = kDistantPast;  // When the socket was last read until it was empty.

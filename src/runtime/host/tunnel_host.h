@@ -6,8 +6,6 @@
 namespace braidcast {
 
 class NodeHost;
-class Server;
-struct SeederKey;
 
 using TunnelFactory = std::function<std::unique_ptr<Tunnel>(TunnelOutput&)>;
 
@@ -35,10 +33,5 @@ class TunnelHost : private TunnelOutput {
   TimePoint receive_time_;
   TimePoint tunnel_time_;
 };
-
-// Lets browsers reach `server` on the port of `host`.
-void accept_browsers(NodeHost& host, Server& server, const SeederKey& key, DataRate upload_cap);
-// Makes a viewer reach its seeders as a browser does.
-std::unique_ptr<Tunnel> make_client_tunnel(TunnelOutput& output);
 
 }  // namespace braidcast

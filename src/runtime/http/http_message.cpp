@@ -7,6 +7,7 @@
 // Debian has no build of Boost.URL, so this file compiles it.
 #include <boost/url/src.hpp>
 #include <filesystem>
+#include <regex>
 
 namespace braidcast {
 
@@ -63,6 +64,11 @@ std::optional<HttpUrl> parse_http_url(std::string_view text) {
   text.remove_prefix(authority.size());
   return HttpUrl{scheme, std::string(absl::StripSuffix(authority, scheme == "http" ? ":80" : ":443")),
                  std::string(text.empty() ? "/" : text)};
+}
+
+std::string decode_percent_encoding(const std::string& text) {
+  static const std::regex kLiteralPercentPattern("%(?![0-9A-Fa-f]{2})");
+  return boost::urls::pct_string_view(std::regex_replace(text, kLiteralPercentPattern, "%25")).decode();
 }
 
 }  // namespace braidcast

@@ -56,4 +56,7 @@ struct HttpUrl {
 // Returns std::nullopt unless `text` is an absolute http or https URL.
 std::optional<HttpUrl> parse_http_url(std::string_view text);
 
+// A "%" that no two hex digits follow stands for itself.
+std::string decode_percent_encoding(const std::string& text);
+
 }  // namespace braidcast

@@ -4,6 +4,7 @@
 
 #include "runtime/host/tunnel_host.h"
 #include "runtime/seeder/core_monitor.h"
+#include "runtime/transport/browser_tunnels.h"
 #include "runtime/udp/socket_steering.h"
 
 namespace braidcast {

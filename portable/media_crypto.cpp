@@ -1,4 +1,4 @@
-// Replaces src/protocol/media_crypto.cpp. OpenSSL has no build for this target, and a browser's own cryptography is
+// Replaces src/protocol/media_crypto.cpp. OpenSSL has no build for WebAssembly, and a browser's own cryptography is
 // asynchronous, so it cannot verify a packet within the call that receives it.
 #include <mbedtls/aes.h>
 #include <mbedtls/sha256.h>
