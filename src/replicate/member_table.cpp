@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -87,6 +89,7 @@ void MemberTable::rebuild_members(TimePoint now) {
   for (const MemberRecord& member : *members_) {
     if (!endpoints.contains(member.endpoint)) append_unlisted_member(now, member);
   }
+  BRAIDCAST_ASSERT(unlisted_members_.size() <= kMaxUnlistedMemberCount);
   members_ = std::make_shared<const std::vector<MemberRecord>>(std::move(members));
 }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
 #include "fetch/path.h"
 
 namespace braidcast {
@@ -86,6 +87,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
   }
   for (const auto& [endpoint, exclusion] : removals) remove_peer(now, endpoint, exclusion);
   update_reservations(now, demand);
+  BRAIDCAST_ASSERT(fetcher_.get_paths().size() == peers_.size() + (origin_ ? 1 : 0));
   if (!needs_peers) return;
 
   rotate_peer(now, demand);

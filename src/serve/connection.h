@@ -8,6 +8,7 @@
 #include "serve/report_totals.h"
 #include "serve/shedding_order.h"
 #include "serve/sliding_window_counter.h"
+#include "serve/stream_table.h"
 
 namespace braidcast {
 
@@ -23,6 +24,7 @@ struct alignas(kCacheLineSize) Connection {
   bool needs_exact_timing = false;                     // Its newest request had a RequestTiming.
   JobPriority job_priority = JobPriority::kSpareCopy;  // As JobSchedule::priority.
   std::uint8_t viewer_limit = 0;
+  StreamIndex stream_index = 0;
   ReportTotals report_totals;
   std::uint32_t status_sequence = 0;
   std::uint32_t corruption_report_sequence = 0;

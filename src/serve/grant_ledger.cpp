@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/assert.h"
 #include "protocol/messages.h"
 
 namespace braidcast {
@@ -48,14 +49,13 @@ void GrantLedger::update_grant(TimePoint now, const GrantRequest& request, Grant
     rate = std::max(rate - std::min(excess_rate, rate * fraction), std::min(rate, kMinPartialRate));
     grant.reduction_time = now;
   }
-  rate = std::min(request.desired_rate,
-                  rate + std::max(get_available_rate(request.role, request.is_playing), request.displaced_rate));
+  if (request.can_grow) rate += std::max(get_available_rate(request.role, request.is_playing), request.displaced_rate);
+  rate = std::min(request.desired_rate, rate);
   set_committed_rate(request.role, round_rate(rate), grant);
   grant.burst_rate = round_rate(compute_burst_rate(request.role, grant.committed_rate));
 }
 
 DataRate GrantLedger::get_available_rate(Claims::Role role, bool is_playing) const {
-  if (!is_accepting_) return {};
   DataRate rate;
   if (role == Claims::Role::kSeeder) {
     rate = capacity_ * kSeederUtilization - committed_rate_;
@@ -85,6 +85,7 @@ void GrantLedger::set_committed_rate(Claims::Role role, DataRate rate, Grant& gr
   committed_rate_ += rate - grant.committed_rate;
   if (role == Claims::Role::kSeeder) seeder_committed_rate_ += rate - grant.committed_rate;
   grant.committed_rate = rate;
+  BRAIDCAST_ASSERT(DataRate{} <= seeder_committed_rate_ && seeder_committed_rate_ <= committed_rate_);
 }
 
 DataRate GrantLedger::compute_burst_rate(Claims::Role role, DataRate committed_rate) const {

@@ -28,6 +28,7 @@ struct GrantRequest {
   DataRate desired_rate;
   bool is_playing = false;
   DataRate displaced_rate;  // Just taken from other clients for this one.
+  bool can_grow = true;     // False while the client's stream accepts no one.
 };
 
 // Limits viewers only, because replication has priority.
@@ -51,9 +52,6 @@ class GrantLedger {
     capacity_ = capacity;
     total_capacity_ = std::max(capacity, total_capacity);
   }
-  // While false, no grant grows.
-  void set_accepting(bool is_accepting) { is_accepting_ = is_accepting; }
-  [[nodiscard]] bool is_accepting() const { return is_accepting_; }
   void set_cpu_limit(const CpuLimit& limit) { cpu_limit_ = limit; }
   // Whether the CPU is scarcer than the capacity in bytes, which a backlog's many small messages can cause too.
   [[nodiscard]] bool is_cpu_bound() const {
@@ -84,7 +82,6 @@ class GrantLedger {
   [[nodiscard]] DataRate compute_burst_rate(Claims::Role role, DataRate committed_rate) const;
 
   bool accepts_viewers_;
-  bool is_accepting_ = true;
   bool is_shedding_ = false;
   CpuLimit cpu_limit_;
   DataRate capacity_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -78,6 +80,9 @@ void ReplicaStore::evict_segments(TimePoint now) {
     if (entry.is_stored()) output_.emit_event(EvictedEvent{segment});
     return true;
   });
+  BRAIDCAST_ASSERT(stored_count_ == std::ranges::count_if(entries_, [&](const auto& item) {
+                     return window_.has_all_parts(item.first) && item.second.is_stored();
+                   }));
   while (newest_expired_segments_.size() > kMaxEpochCount)
     newest_expired_segments_.erase(newest_expired_segments_.begin());
   while (expired_uncommitted_segments_.size() > kMaxExpiredUncommittedCount)

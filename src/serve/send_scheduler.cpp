@@ -64,41 +64,56 @@ bool starts_epoch(SegmentNumber segment, SegmentNumber previous_segment) {
 }  // namespace
 
 void SendScheduler::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
-  const auto previous = std::exchange(content_, std::move(content));
-  if (content_->members && !content_->members->empty()) {
-    first_member_time_ = std::min(first_member_time_, now);
+  const StreamIndex stream_index = streams_.add_stream(content->stream);
+  ServedStream& stream = streams_[stream_index];
+  retain_sent_content(stream);
+  const auto previous = std::exchange(stream.content, std::move(content));
+  if (const auto& members = stream.content->members; members && !members->empty()) {
+    stream.first_member_time = std::min(stream.first_member_time, now);
     // The members that a seeder learns at its start are not new.
-    if (now - first_member_time_ > kNewMemberDuration && content_->members->size() > previous->members->size())
-      growth_time_ = now;
+    if (now - stream.first_member_time > kNewMemberDuration && members->size() > previous->members->size())
+      stream.growth_time = now;
   }
-  const SegmentWindow& window = content_->window;
-  const Edge previous_edge = std::exchange(edge_, window.get_edge());
-  const Commit* previous_commit = std::exchange(newest_commit_, window.get_newest_commit());
+  const SegmentWindow& window = stream.content->window;
+  const Edge edge = window.get_edge();
+  const Edge previous_edge = std::exchange(stream.edge, edge);
+  const Commit* previous_commit = std::exchange(stream.newest_commit, window.get_newest_commit());
 
-  if (!window.shares_all_entries(previous->window)) {
-    const SegmentNumber previous_held_segment = holdings_.published.get_newest_segment();
-    holdings_ = window.get_holdings();
-    const bool has_news = edge_.segment != previous_edge.segment || edge_.part_index != previous_edge.part_index ||
-                          get_segment(newest_commit_) != get_segment(previous_commit);
-    // After a takeover, all jobs wait for numbers that will not come, so no burst would tell the viewers. They learn of
-    // a published segment once it is complete, because their Statuses would delay its way through the pool.
-    const bool is_takeover =
-        (starts_epoch(edge_.segment, previous_edge.segment) && get_segment(newest_commit_) <= previous_edge.segment) ||
-        starts_epoch(holdings_.published.get_newest_segment(), previous_held_segment);
-    Duration interval = !is_takeover && is_successors_backlog(window, edge_) ? kBacklogAnnouncementInterval : 0ms;
-    if (is_cpu_bound_) interval = kMinAnnouncementInterval;
-    request_statuses(now, is_takeover ? timers_ : subscribers_, has_news || is_takeover ? interval : Duration::max());
-    scratch_entries_.assign(waiting_.get_entries().begin(), waiting_.get_entries().end());
-    prefetch_connections(scratch_entries_);
-    for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);
-  }
-  if (content_->is_draining && !previous->is_draining) request_statuses(now, timers_, 0ms);
+  if (window.shares_all_entries(previous->window)) return;
+  const SegmentNumber previous_held_segment = stream.holdings.published.get_newest_segment();
+  stream.holdings = window.get_holdings();
+  const bool has_news = edge.segment != previous_edge.segment || edge.part_index != previous_edge.part_index ||
+                        get_segment(stream.newest_commit) != get_segment(previous_commit);
+  // After a takeover, all jobs wait for numbers that will not come, so no burst would tell the viewers. They learn of
+  // a published segment once it is complete, because their Statuses would delay its way through the pool.
+  const bool is_takeover = (starts_epoch(edge.segment, previous_edge.segment) &&
+                            get_segment(stream.newest_commit) <= previous_edge.segment) ||
+                           starts_epoch(stream.holdings.published.get_newest_segment(), previous_held_segment);
+  Duration interval = !is_takeover && is_successors_backlog(window, edge) ? kBacklogAnnouncementInterval : 0ms;
+  if (is_cpu_bound_) interval = kMinAnnouncementInterval;
+  request_statuses(now, is_takeover ? timers_ : stream.subscribers, stream_index,
+                   has_news || is_takeover ? interval : Duration::max());
+  scratch_entries_.assign(stream.waiting_connections.get_entries().begin(),
+                          stream.waiting_connections.get_entries().end());
+  prefetch_connections(scratch_entries_);
+  for (const IndexedHeap::Entry& entry : scratch_entries_) schedule_connection(now, entry.index);
 }
 
-void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence) {
+void SendScheduler::remove_stream(StreamIndex stream_index) {
+  retain_sent_content(streams_[stream_index]);
+  streams_.remove_stream(stream_index);
+}
+
+void SendScheduler::retain_sent_content(ServedStream& stream) {
+  if (std::exchange(stream.has_sent_burst, false)) sent_contents_.push_back(stream.content);
+}
+
+void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connections,
+                                     std::optional<StreamIndex> stream_index, Duration min_viewer_silence) {
   scratch_entries_.assign(connections.get_entries().begin(), connections.get_entries().end());
   for (const IndexedHeap::Entry& entry : scratch_entries_) {
     Connection& connection = connections_[entry.index];
+    if (stream_index && connection.stream_index != *stream_index) continue;
     if (connection.role == Claims::Role::kViewer && now - connection.status_time < min_viewer_silence) continue;
     connection.needs_status = true;
     schedule_connection(now, entry.index);
@@ -107,7 +122,9 @@ void SendScheduler::request_statuses(TimePoint now, const IndexedHeap& connectio
 
 void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   Connection& connection = connections_[index];
-  const JobSchedule schedule = connection.jobs.update_jobs(now, content_->window, statistics_.expired_job_count);
+  BRAIDCAST_ASSERT(connection.id != 0);
+  ServedStream& stream = streams_[connection.stream_index];
+  const JobSchedule schedule = connection.jobs.update_jobs(now, stream.content->window, statistics_.expired_job_count);
   TimePoint timer = std::min(schedule.next_due_time, connection.get_expiry_time());
   TimePoint priority = kNever;
   bool can_send_status = false;
@@ -133,7 +150,7 @@ void SendScheduler::schedule_connection(TimePoint now, std::uint32_t index) {
   timers_.set_time(index, timer);
   exact_timers_.set_time(index, connection.needs_exact_timing ? schedule.next_due_time : kNever);
   ready_.set_time(index, priority);
-  waiting_.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
+  stream.waiting_connections.set_time(index, schedule.is_waiting_for_content ? TimePoint{} : kNever);
   if (can_send_status == statuses_.has_index(index)) return;
   // A viewer's urgent Statuses are the one with its first grant, the one that ends it, and one after a long silence.
   const bool is_urgent = connection.role == Claims::Role::kSeeder || connection.status_sequence == 0 ||
@@ -195,11 +212,13 @@ ReplicationBacklog SendScheduler::get_replication_backlog(TimePoint now) const {
 }
 
 void SendScheduler::set_announcements(std::uint32_t index, bool needs_announcements) {
-  subscribers_.set_time(index, needs_announcements ? TimePoint{} : kNever);
+  streams_[connections_[index].stream_index].subscribers.set_time(index, needs_announcements ? TimePoint{} : kNever);
 }
 
 void SendScheduler::remove_connection(std::uint32_t index) {
-  for (IndexedHeap* heap : {&timers_, &exact_timers_, &ready_, &statuses_, &waiting_, &subscribers_})
+  ServedStream& stream = streams_[connections_[index].stream_index];
+  for (IndexedHeap* heap :
+       {&timers_, &exact_timers_, &ready_, &statuses_, &stream.waiting_connections, &stream.subscribers})
     heap->remove_index(index);
 }
 
@@ -211,9 +230,13 @@ std::optional<std::uint32_t> SendScheduler::find_elapsed_timer(TimePoint now) co
 void SendScheduler::prefetch_connections(std::span<const IndexedHeap::Entry> entries) const {
   for (const IndexedHeap::Entry& entry : entries) {
     prefetch_memory(&connections_[entry.index], sizeof(Connection));
-    for (const IndexedHeap* heap : {&timers_, &ready_, &waiting_}) heap->prefetch_position(entry.index);
+    for (const IndexedHeap* heap : {&timers_, &ready_}) heap->prefetch_position(entry.index);
   }
-  for (const IndexedHeap::Entry& entry : entries) connections_[entry.index].jobs.prefetch_jobs();
+  for (const IndexedHeap::Entry& entry : entries) {
+    const Connection& connection = connections_[entry.index];
+    connection.jobs.prefetch_jobs();
+    streams_[connection.stream_index].waiting_connections.prefetch_position(entry.index);
+  }
 }
 
 void SendScheduler::prefetch_first_connections(const IndexedHeap& heap, TimePoint max_time, int max_count) {
@@ -226,7 +249,7 @@ void SendScheduler::prefetch_elapsed_timers(TimePoint now) {
 }
 
 void SendScheduler::send_due_messages(TimePoint now) {
-  if (sent_content_ != content_) sent_content_ = content_;
+  sent_contents_.clear();
   output_.flush_owner_messages(now);
   // Bursts go first while the rate suffices, because their Statuses make lone ones unnecessary.
   if (is_rate_limited()) send_control_messages(now);
@@ -274,13 +297,17 @@ void SendScheduler::send_bursts(TimePoint now) {
     Connection& connection = connections_[index];
     const int max_packet_count = static_cast<int>(
         std::min<double>(output_.get_max_burst_packet_count(), get_allowance(now, connection) / kMaxIpPacketSize));
-    const BurstPlan plan = connection.jobs.plan_burst(now, content_->window, max_packet_count, load_.is_cpu_limited);
+    ServedStream& stream = streams_[connection.stream_index];
+    const BurstPlan plan =
+        connection.jobs.plan_burst(now, stream.content->window, max_packet_count, load_.is_cpu_limited);
     burst_time_ = output_.get_burst_time(plan.packet_count);
     if (burst_time_ > now) {
       cpu_backlog_time_ = now - late_call_time_ < kLateCallWindow ? std::min(backlog_time, now) : kNever;
       return;
     }
+    BRAIDCAST_ASSERT(plan.packet_count <= kMaxBurstPacketCount);
     const DataSize size = send_burst(now, connection, plan);
+    stream.has_sent_burst = true;
     ++burst_count;
     if (connection.role == Claims::Role::kViewer) {
       const bool is_new = now < get_established_time(connection);
@@ -352,31 +379,34 @@ Duration SendScheduler::compute_backlog(TimePoint now, const Connection& connect
 }
 
 void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& status) const {
-  if (edge_.segment == 0 || connection.known_segment - edge_.segment <= kMaxImpliedSegmentCount) return;
+  const ServedStream& stream = streams_[connection.stream_index];
+  const Edge& edge = stream.edge;
+  if (edge.segment == 0 || connection.known_segment - edge.segment <= kMaxImpliedSegmentCount) return;
   // A viewer that is paced by announcements needs each new part.
-  const bool is_new = edge_.segment != connection.proven_edge.segment ||
-                      (edge_.part_index != connection.proven_edge.part_index && connection.needs_status);
+  const bool is_new = edge.segment != connection.proven_edge.segment ||
+                      (edge.part_index != connection.proven_edge.part_index && connection.needs_status);
   if (!is_new && now - connection.proof_time < kProofInterval) {
     status.edge = {};
     status.omits_edge = true;
     return;
   }
-  const Manifest& manifest = content_->window.find_part(edge_.segment, edge_.part_index)->get_manifest();
+  const Manifest& manifest = stream.content->window.find_part(edge.segment, edge.part_index)->get_manifest();
   status.ingest_record = {manifest.descriptor, manifest.ingest_signature};
-  connection.proven_edge = edge_;
+  connection.proven_edge = edge;
   connection.proof_time = now;
 }
 
 ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, const BurstPlan& plan,
                                       MessageBuffer& buffer) const {
+  const ServedStream& stream = streams_[connection.stream_index];
   Status status{.sequence = ++connection.status_sequence,
                 .send_time_us = static_cast<std::uint32_t>(now.time_since_epoch().count()),
                 .request_sequence = connection.requests.get_highest(),
                 .request_mask = connection.requests.get_mask(),
                 .request_age = now - connection.request_time,
                 .backlog = compute_backlog(now, connection),
-                .clock = content_->read_clock(now),
-                .edge = edge_,
+                .clock = stream.content->read_clock(now),
+                .edge = stream.edge,
                 .committed_rate = connection.grant.committed_rate,
                 .burst_rate = connection.grant.burst_rate,
                 .load = load_,
@@ -385,16 +415,17 @@ ByteView SendScheduler::encode_status(TimePoint now, Connection& connection, con
                 .sent_jobs = connection.jobs.get_sent_jobs()};
   status.load.is_saturated = is_saturated(now) || (is_cpu_bound_ && status.backlog > kSaturationDuration);
   status.load.is_cpu_limited |= is_cpu_bound_ && status.load.is_saturated;
-  status.has_new_members = now - growth_time_ < kNewMemberDuration;
+  status.has_new_members = now - stream.growth_time < kNewMemberDuration;
   const Commit* commit = plan.commit;
-  if (commit == nullptr && get_segment(newest_commit_) > connection.newest_sent_commit) commit = newest_commit_;
+  if (commit == nullptr && get_segment(stream.newest_commit) > connection.newest_sent_commit)
+    commit = stream.newest_commit;
   if (commit != nullptr) status.commit = *commit;
   connection.newest_sent_commit = std::max(connection.newest_sent_commit, get_segment(commit));
   if (connection.role == Claims::Role::kSeeder) {
-    status.holdings = holdings_;
+    status.holdings = stream.holdings;
   } else {
     prove_edge(now, connection, status);
-    status.corruption_flags = content_->corruption_flags;
+    status.corruption_flags = stream.content->corruption_flags;
   }
   connection.needs_status = false;
   connection.status_time = now;

@@ -10,19 +10,22 @@
 #include "common/indexed_heap.h"
 #include "serve/connection.h"
 #include "serve/paced_output.h"
-#include "serve/server_content.h"
 #include "serve/server_statistics.h"
+#include "serve/stream_table.h"
 
 namespace braidcast {
 
 // Connections are identified by their index in `connections`. The constructor's arguments must outlive the scheduler.
 class SendScheduler {
  public:
-  SendScheduler(std::vector<Connection>& connections, PacedOutput& output, ServerStatistics& statistics)
-      : connections_(connections), output_(output), statistics_(statistics) {}
+  SendScheduler(std::vector<Connection>& connections, StreamTable& streams, PacedOutput& output,
+                ServerStatistics& statistics)
+      : connections_(connections), streams_(streams), output_(output), statistics_(statistics) {}
 
   void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
-  [[nodiscard]] const ServerContent& get_content() const { return *content_; }
+  // Requires that the stream has no connection.
+  void remove_stream(StreamIndex stream_index);
+  void request_all_statuses(TimePoint now) { request_statuses(now, timers_, std::nullopt, 0ms); }
   // `capacity` is that of all servers that share the upload cap.
   void set_capacity(TimePoint now, DataRate capacity);
   // Must follow a rise of the output's limit that should take effect before the next timeout.
@@ -74,7 +77,9 @@ class SendScheduler {
   // What may still be sent to the client in the current second, apart from one Status.
   [[nodiscard]] static DataSize get_allowance(TimePoint now, Connection& connection);
   void prefetch_first_connections(const IndexedHeap& heap, TimePoint max_time, int max_count);
-  void request_statuses(TimePoint now, const IndexedHeap& connections, Duration min_viewer_silence);
+  void request_statuses(TimePoint now, const IndexedHeap& connections, std::optional<StreamIndex> stream_index,
+                        Duration min_viewer_silence);
+  void retain_sent_content(ServedStream& stream);
   // Returns the connection's position in `ready_`, and lowers `timer` to when that changes.
   TimePoint compute_priority(TimePoint now, const Connection& connection, TimePoint deadline, TimePoint& timer) const;
   void send_bursts(TimePoint now);
@@ -90,16 +95,12 @@ class SendScheduler {
   ByteView encode_status(TimePoint now, Connection& connection, const BurstPlan& plan, MessageBuffer& buffer) const;
 
   std::vector<Connection>& connections_;
+  StreamTable& streams_;
   PacedOutput& output_;
   ServerStatistics& statistics_;
 
-  std::shared_ptr<const ServerContent> content_ = std::make_shared<ServerContent>();
-  TimePoint first_member_time_ = kNever;
-  TimePoint growth_time_ = kDistantPast;               // When the number of members last rose.
-  std::shared_ptr<const ServerContent> sent_content_;  // Keeps the parts of the latest bursts alive for the driver.
-  Edge edge_;
-  const Commit* newest_commit_ = nullptr;
-  Holdings holdings_;
+  // Replaced content that keeps the parts of the latest bursts alive for the driver.
+  std::vector<std::shared_ptr<const ServerContent>> sent_contents_;
   ServerLoad load_;
   bool is_cpu_bound_ = false;
   bool is_batch_short_ = false;
@@ -112,8 +113,6 @@ class SendScheduler {
   IndexedHeap exact_timers_;  // Those that need exact timing, by their next job.
   IndexedHeap ready_;         // Those with a due job, by priority.
   IndexedHeap statuses_;      // Those that need a Status: the urgent ones, then the oldest.
-  IndexedHeap waiting_;       // Those with a job that waits for content.
-  IndexedHeap subscribers_;   // Those that need announcements.
   std::vector<IndexedHeap::Entry> scratch_entries_;
   TimePoint burst_time_ = kNever;            // When send_bursts can next make progress.
   TimePoint rate_limit_time_ = kNever;       // Since when due bursts have been waiting for the rate limit.

@@ -41,21 +41,36 @@ Server::Server(const ServerConfig& config, NodeOutput& output)
       member_sampler_(derive_random_seed(config.entropy, "server member sample")),
       ledger_(config.accepts_viewers),
       output_(output),
-      scheduler_(connections_, output_, statistics_) {
+      scheduler_(connections_, streams_, output_, statistics_) {
   if (upload_cap_ < kMinUploadRate) {
     throw UserError("the upload cap is {} Mbit/s; expected at least {} Mbit/s", upload_cap_.to_mbps(),
                     kMinUploadRate.to_mbps());
   }
+  streams_.add_stream(kDefaultStream);
   update_limits(kDistantPast);
 }
 
+void Server::set_host_state(TimePoint now, const HostState& state) {
+  const HostState previous = std::exchange(host_state_, state);
+  if (state.uplink_fraction < previous.uplink_fraction * kSignificantRateRatio) estimator_.restart_estimate(now);
+  estimator_.set_loss_verified(state.may_drop_packets);
+  if (state.denials != previous.denials) close_denied_connections(now);
+  if (state.is_draining && !previous.is_draining) scheduler_.request_all_statuses(now);
+  update_limits(now);
+}
+
 void Server::set_content(TimePoint now, std::shared_ptr<const ServerContent> content) {
-  if (content->uplink_fraction < scheduler_.get_content().uplink_fraction * kSignificantRateRatio)
-    estimator_.restart_estimate(now);
-  estimator_.set_loss_verified(content->may_drop_packets);
-  if (content->denials != scheduler_.get_content().denials) close_denied_connections(now, content->denials);
   scheduler_.set_content(now, std::move(content));
   update_limits(now);
+}
+
+void Server::remove_stream(TimePoint now, StreamNumber stream) {
+  const std::optional<StreamIndex> stream_index = streams_.find_index(stream);
+  if (!stream_index) return;
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (connections_[index].id != 0 && connections_[index].stream_index == *stream_index) close_connection(now, index);
+  }
+  scheduler_.remove_stream(*stream_index);
 }
 
 void Server::set_upload_budget(TimePoint now, const UploadBudget& budget) {
@@ -134,7 +149,8 @@ void Server::process_timeouts(TimePoint now) {
       scheduler_.schedule_connection(now, *index);
     }
   }
-  viewer_reporter_.send_due_reports(now, connections_, scheduler_.get_content(), output_);
+  if (const ServerContent* content = find_content(kDefaultStream))
+    viewer_reporter_.send_due_reports(now, connections_, *content, output_);
   scheduler_.set_load(get_load(now));
   cpu_.add_delay(scheduler_.get_cpu_backlog_duration(now));
   scheduler_.send_due_messages(now);
@@ -154,14 +170,15 @@ ServerStatistics Server::get_statistics() const {
   statistics.committed_rate = ledger_.get_committed_rate();
   statistics.usable_capacity = ledger_.get_capacity();
   statistics.cpu_utilization = cpu_.get_utilization();
-  if (can_open_connection({})) statistics.available_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
+  if (can_open_connection({}) && streams_.has_accepting_stream() && !host_state_.is_draining)
+    statistics.available_rate = ledger_.get_available_rate(Claims::Role::kViewer, false);
   if (const auto index = shedding_order_.find_first_connection()) {
     const std::uint64_t token_id = connections_[*index].session.token_id;
     const int connection_count = shedding_order_.count_connections(token_id);
     if (connection_count >= kMinBusyTokenConnectionCount) statistics.busiest_token = {connection_count, token_id};
   }
   statistics.excess_loss = estimator_.get_reported_loss();
-  statistics.has_probe_loss = scheduler_.get_content().may_drop_packets;
+  statistics.has_probe_loss = host_state_.may_drop_packets;
   statistics.sent_size = output_.get_sent_size();
   return statistics;
 }
@@ -217,8 +234,11 @@ void Server::receive_request(TimePoint now, const Datagram& datagram) {
 std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagram& datagram, const Request& request) {
   if (!request.opening || request.sequence == 0) return std::nullopt;
   const Claims& claims = request.opening->claims;
-  if (!can_open_connection(claims) && !can_displace(claims)) return std::nullopt;
-  if (scheduler_.get_content().denials.find_reason(claims)) return std::nullopt;
+  const std::optional<StreamIndex> stream_index = streams_.find_index(kDefaultStream);
+  if (!stream_index) return std::nullopt;
+  const ServerContent& content = *streams_[*stream_index].content;
+  if (!can_open_connection(claims) && !(is_accepting(content) && can_displace(claims))) return std::nullopt;
+  if (host_state_.denials.find_reason(claims)) return std::nullopt;
   const auto key = authenticator_.verify_opening(now, datagram, request.connection_id, *request.opening);
   if (!key) return std::nullopt;
   if (!can_open_connection(claims)) shed_connection(now);
@@ -230,7 +250,9 @@ std::optional<std::uint32_t> Server::open_connection(TimePoint now, const Datagr
   const std::uint32_t index = free_indexes_.back();
   free_indexes_.pop_back();
   Connection& connection = connections_[index];
+  BRAIDCAST_ASSERT(connection.id == 0);
   connection.id = request.connection_id;
+  connection.stream_index = *stream_index;
   connection.key = *key;
   connection.endpoint = datagram.source;
   connection.role = claims.role;
@@ -295,9 +317,13 @@ void Server::close_connection(TimePoint now, std::uint32_t index) {
   --(connection.role == Claims::Role::kSeeder ? statistics_.seeder_count : statistics_.viewer_count);
   connection = Connection();
   free_indexes_.push_back(index);
+  BRAIDCAST_ASSERT(connection_indexes_.size() + free_indexes_.size() == connections_.size());
+  BRAIDCAST_ASSERT(std::ssize(connection_indexes_) == statistics_.seeder_count + statistics_.viewer_count);
+  BRAIDCAST_ASSERT(!connection_indexes_.empty() || ledger_.get_committed_rate() == DataRate{});
 }
 
-void Server::close_denied_connections(TimePoint now, const Denials& denials) {
+void Server::close_denied_connections(TimePoint now) {
+  const Denials& denials = host_state_.denials;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (connections_[index].id == 0 || !denials.find_reason(connections_[index].get_claims())) continue;
     close_connection(now, index);
@@ -314,20 +340,18 @@ void Server::detect_stall(TimePoint now) {
 }
 
 void Server::update_estimates(TimePoint now) {
-  const DataRate link_rate = upload_budget_.grant_rate * scheduler_.get_content().uplink_fraction;
+  const DataRate link_rate = upload_budget_.grant_rate * host_state_.uplink_fraction;
   if (estimator_.update_estimate(now, output_.get_sent_size(), link_rate)) update_limits(now);
 }
 
 void Server::update_limits(TimePoint now) {
-  const ServerContent& content = scheduler_.get_content();
   const auto get_usable_rate = [&](DataRate rate) {
-    return std::max(kMinUploadRate, rate * content.uplink_fraction * estimator_.get_capacity_fraction());
+    return std::max(kMinUploadRate, rate * host_state_.uplink_fraction * estimator_.get_capacity_fraction());
   };
   const DataRate capacity = get_usable_rate(upload_budget_.grant_rate);
   output_.set_limit(now, get_usable_rate(upload_budget_.send_rate), capacity);
   ledger_.set_capacity(capacity, get_usable_rate(upload_cap_));
   scheduler_.set_capacity(now, get_usable_rate(upload_cap_));
-  ledger_.set_accepting(content.is_accepting && !content.is_draining);
 }
 
 }  // namespace braidcast

@@ -19,14 +19,21 @@
 namespace braidcast {
 
 // Answers handshakes and requests within the upload cap. The publisher and the seeder each own one.
-class Server {
+// Each connection is for one stream. All streams share the grants, the scheduler and the CPU estimate.
+class Server final : public ContentSink {
  public:
   // Throws UserError if the upload cap is below kMinUploadRate.
   Server(const ServerConfig& config, NodeOutput& output);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
 
-  void set_content(TimePoint now, std::shared_ptr<const ServerContent> content);
+  void set_host_state(TimePoint now, const HostState& state) override;
+  void set_content(TimePoint now, std::shared_ptr<const ServerContent> content) override;
+  // Closes the stream's connections.
+  void remove_stream(TimePoint now, StreamNumber stream) override;
+  [[nodiscard]] const HostState& get_host_state() const { return host_state_; }
+  [[nodiscard]] const ServerContent* find_content(StreamNumber stream) const { return streams_.find_content(stream); }
+
   // For one of several servers that share an upload cap. It is the whole cap by default.
   void set_upload_budget(TimePoint now, const UploadBudget& budget);
   [[nodiscard]] ReplicationBacklog get_replication_backlog(TimePoint now) const {
@@ -80,13 +87,17 @@ class Server {
   bool migrate_connection(TimePoint now, const Endpoint& source, const Request& request, Connection& connection);
   void apply_newest_request(TimePoint now, const Request& request, std::uint32_t index);
   void close_connection(TimePoint now, std::uint32_t index);
-  void close_denied_connections(TimePoint now, const Denials& denials);
+  void close_denied_connections(TimePoint now);
   void detect_stall(TimePoint now);
   void update_estimates(TimePoint now);
   void update_limits(TimePoint now);
 
   // These are in server_admission.cpp.
   void receive_hello(TimePoint now, const Datagram& datagram);
+  // Whether the grants of a stream's clients may grow.
+  [[nodiscard]] bool is_accepting(const ServerContent& content) const {
+    return content.is_accepting && !host_state_.is_draining;
+  }
   [[nodiscard]] DataRate compute_offer(const Hello& hello) const;
   void record_offer(TimePoint now, const Hello& hello, Duration hello_age);
   Duration assign_retry_delay(TimePoint now, bool is_playing, double retries_per_second);
@@ -104,11 +115,13 @@ class Server {
   ProcessId process_id_;
   DataRate upload_cap_;
   UploadBudget upload_budget_;
+  HostState host_state_;
+  StreamTable streams_;
   ServerStatistics statistics_;
   Authenticator authenticator_;
   ViewerReporter viewer_reporter_;
   MemberSampler member_sampler_;
-  CapacityEstimator estimator_;  // Of what the link loses below the content's `uplink_fraction`.
+  CapacityEstimator estimator_;  // Of what the link loses below the host's `uplink_fraction`.
   CorruptionMonitor corruption_monitor_;
   GrantLedger ledger_;
   PacedOutput output_;

@@ -85,9 +85,10 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (hello_age > kMinQueuedHelloAge && hello_filter_.has_welcome_after(arrival_time, datagram.source)) return;
   const auto hello = decode_message<Hello>(datagram.payload);
   if (!hello || !output_.can_queue_handshake_reply()) return;
-  const DataRate available_rate = compute_offer(*hello);
+  const ServerContent& content = *find_content(kDefaultStream);
+  const DataRate available_rate = is_accepting(content) ? compute_offer(*hello) : DataRate{};
   const bool is_viewer = hello->claims.role == Claims::Role::kViewer && (!hello->is_survey || hello->claims.is_issued);
-  const bool is_refusal = is_viewer && available_rate == DataRate{} && ledger_.is_accepting();
+  const bool is_refusal = is_viewer && available_rate == DataRate{} && is_accepting(content);
   // Waiting viewers must not use up the answers for those that play. Both back off if they get none.
   EventBudget& refusal_budget = refusal_budgets_[hello->is_playing ? 1 : 0];
   const bool is_budgeted = is_viewer && ledger_.is_cpu_bound() &&
@@ -96,18 +97,17 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
 
   MessageBuffer buffer;
   auto result = authenticator_.verify_hello(now, datagram, *hello);
-  const auto denial = scheduler_.get_content().denials.find_reason(hello->claims);
+  const auto denial = host_state_.denials.find_reason(hello->claims);
   if (denial && std::holds_alternative<MacKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
     output_.send_unauthenticated_reply(now, datagram.source, encode_message(Refusal{hello->nonce, *reason}, buffer));
     return;
   }
 
-  const ServerContent& content = scheduler_.get_content();
   statistics_.viewer_hello_count += is_viewer ? 1 : 0;
   statistics_.refused_hello_count += is_viewer && available_rate == DataRate{} ? 1 : 0;
   // A viewer also waits after an outage of its own link, or while the seeders start.
-  if (is_viewer && hello->is_waiting && ledger_.is_accepting() && is_below_stream_rate(available_rate, content.window))
+  if (is_viewer && hello->is_waiting && is_accepting(content) && is_below_stream_rate(available_rate, content.window))
     ++statistics_.refused_retry_count;
   // A survey's sample is in list order, so removing its last member would hide the same seeder every time.
   const bool has_media_rate = hello->is_survey && hello->member_count > 2;
@@ -150,7 +150,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
 }
 
 bool Server::verify_epoch_report(TimePoint now, const Datagram& datagram, const EpochReport& epoch_report) const {
-  return epoch_report.recipient == process_id_ && !scheduler_.get_content().denials.find_reason(epoch_report.claims) &&
+  return epoch_report.recipient == process_id_ && !host_state_.denials.find_reason(epoch_report.claims) &&
          std::holds_alternative<MacKey>(authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}));
 }
 
@@ -187,14 +187,13 @@ Duration Server::assign_retry_delay(TimePoint now, bool is_playing, double retri
 }
 
 bool Server::can_displace(const Claims& claims) const {
-  return claims.role == Claims::Role::kViewer && ledger_.is_accepting() &&
-         shedding_order_.can_displace(claims.token_id);
+  return claims.role == Claims::Role::kViewer && shedding_order_.can_displace(claims.token_id);
 }
 
 // A lack of CPU time has its own shedding, which leaves room for the backlog.
 bool Server::can_displace_later_session(const Connection& connection) const {
   const std::optional<std::uint32_t> index = shedding_order_.find_first_connection();
-  return connection.role == Claims::Role::kViewer && ledger_.is_accepting() && !ledger_.is_cpu_bound() && index &&
+  return connection.role == Claims::Role::kViewer && !ledger_.is_cpu_bound() && index &&
          connections_[*index].session.start_time > connection.session.start_time;
 }
 
@@ -209,9 +208,10 @@ void Server::update_grant(TimePoint now, const Request& request, Connection& con
   // A new viewer calls itself playing once its first senders suffice, and would then fill the CPU's reserve.
   const bool is_playing = request.is_playing && !(ledger_.is_cpu_bound() && connection.session.is_new(now));
   GrantRequest grant_request{connection.role, request.desired_rate, is_playing};
+  grant_request.can_grow = is_accepting(*streams_[connection.stream_index].content);
   const DataRate missing_rate = std::min(request.desired_rate, kMaxDisplacedRate) - previous_rate;
   const DataRate available_rate = ledger_.get_available_rate(connection.role, is_playing);
-  if (missing_rate > available_rate) {
+  if (grant_request.can_grow && missing_rate > available_rate) {
     const DataRate total_rate = ledger_.get_committed_rate();
     const DataRate required_rate = std::min(request.required_rate - previous_rate, missing_rate);
     const auto has_precedence = [&] {
@@ -265,8 +265,8 @@ ServerLoad Server::get_load(TimePoint now) const {
   const double utilization = std::max(ledger_.get_utilization(), cpu_.get_core_utilization());
   return {.utilization = std::min(static_cast<float>(utilization), max_utilization),
           .excess_loss = static_cast<float>(estimator_.get_excess_loss()),
-          .is_draining = scheduler_.get_content().is_draining,
-          .capacity_fraction = static_cast<float>(scheduler_.get_content().uplink_fraction),
+          .is_draining = host_state_.is_draining,
+          .capacity_fraction = static_cast<float>(host_state_.uplink_fraction),
           .is_corrupting = corruption_monitor_.is_corrupting(now),
           .is_cpu_limited =
               cpu_.get_utilization() > kCpuLimitedUtilization || (ledger_.is_cpu_bound() && cpu_.has_recent_delay())};

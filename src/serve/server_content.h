@@ -1,27 +1,46 @@
 #pragma once
 
+#include "protocol/identifiers.h"
 #include "serve/denials.h"
 #include "serve/segment_window.h"
 
 namespace braidcast {
 
-// What the owning role offers. Immutable once passed to a server, so that threads can share it.
+// The state of the owning process, which applies to all of its streams.
+struct HostState {
+  bool is_draining = false;
+  double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
+  bool may_drop_packets = true;  // False while all probes over the link arrive.
+  Denials denials;
+
+  bool operator==(const HostState&) const = default;
+};
+
+// What the owning role offers of one stream. Immutable once passed to a server, so that threads can share it.
 struct ServerContent {
+  StreamNumber stream = kDefaultStream;
   SegmentWindow window;
   std::shared_ptr<const std::vector<MemberRecord>> members;
   SegmentNumber clock_epoch = 0;
   Duration clock_offset{};   // Stream time minus the node's time.
   bool is_accepting = true;  // False while catching up or stale: new connections get no committed rate.
-  bool is_draining = false;
-  double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
-  bool may_drop_packets = true;  // False while all probes over the link arrive.
   CorruptionFlags corruption_flags;
-  Denials denials;
   bool has_open_stream = false;  // As in a Welcome.
 
   [[nodiscard]] ClockReading read_clock(TimePoint now) const {
     return {clock_epoch, StreamTime{clock_epoch != 0 ? now.time_since_epoch() + clock_offset : Duration{}}};
   }
+};
+
+// Receives each change of what a process serves.
+class ContentSink {
+ public:
+  virtual ~ContentSink() = default;
+
+  virtual void set_host_state(TimePoint now, const HostState& state) = 0;
+  // Adds the stream of `content`, or replaces its content.
+  virtual void set_content(TimePoint now, std::shared_ptr<const ServerContent> content) = 0;
+  virtual void remove_stream(TimePoint now, StreamNumber stream) = 0;
 };
 
 }  // namespace braidcast

@@ -1,5 +1,7 @@
 #include "serve/shedding_order.h"
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -30,6 +32,7 @@ void SheddingOrder::change_usage(std::uint64_t token_id, const Change& change) {
   } else {
     ranks_.insert(compute_rank(usage));
   }
+  BRAIDCAST_ASSERT(ranks_.size() == tokens_.size());
 }
 
 void SheddingOrder::add_connection(const ViewerSession& session, std::uint32_t index) {

@@ -108,7 +108,7 @@ void SeederAddressUpdater::set_configured_endpoint(const std::vector<Endpoint>& 
 
 void SeederAddressUpdater::update_advertisement() {
   const auto [endpoint, explanation] = choose_advertisement(inputs_);
-  seeder_.get_publisher_client().set_advertised_endpoint(endpoint);
+  seeder_.set_advertised_endpoint(endpoint);
   if (explanation && explanation->message != logged_message_) host_.emit_event(*explanation);
   logged_message_ = explanation ? explanation->message : "";
 }

@@ -94,7 +94,7 @@ class ServingThreads::BudgetTimer {
   SocketStatistics socket_statistics_;
 };
 
-class ServingThreads::Worker {
+class ServingThreads::Worker : public ContentSink {
  public:
   Worker(const SocketConfig& socket, const ServerNodeConfig& config, BudgetPool& pool, int index)
       : host_(loop_, {.socket = socket, .has_receive_queues = true}, config),
@@ -105,20 +105,26 @@ class ServingThreads::Worker {
   }
   Worker(const Worker&) = delete;
   Worker& operator=(const Worker&) = delete;
-  ~Worker() {
+  ~Worker() override {
     loop_.request_stop();
     thread_.join();
   }
 
-  void post_content(std::shared_ptr<const ServerContent> content) {
-    loop_.post_task([this, content = std::move(content)] {
-      host_.call_node([&](TimePoint now) { host_.get_node().server.set_content(now, content); });
-    });
+  void set_host_state(TimePoint /*now*/, const HostState& state) override { post_call(&Server::set_host_state, state); }
+  void set_content(TimePoint /*now*/, std::shared_ptr<const ServerContent> content) override {
+    post_call(&Server::set_content, std::move(content));
   }
+  void remove_stream(TimePoint /*now*/, StreamNumber stream) override { post_call(&Server::remove_stream, stream); }
 
   BudgetTimer& get_budget_timer() { return budget_timer_; }
 
  private:
+  void post_call(auto method, auto argument) {
+    loop_.post_task([this, method, argument = std::move(argument)] {
+      host_.call_node([&](TimePoint now) { std::invoke(method, host_.get_node().server, now, argument); });
+    });
+  }
+
   EventLoop loop_{kBusyPollInterval};
   HostedNode<ServerNode> host_;
   BudgetTimer budget_timer_;
@@ -155,28 +161,23 @@ ServingThreads::ServingThreads(NodeHost& host, SocketConfig socket, Seeder& seed
                               .process_id = seeder.get_server().get_process_id()};
     workers_.push_back(
         std::make_unique<Worker>(socket, ServerNodeConfig{server, post_corruption_report}, pool_, index));
+    seeder.add_content_sink(*workers_.back());
   }
   attach_steering_program(*host.get_socket(), thread_count);
-  distribute_content();
 }
 
 ServingThreads::~ServingThreads() = default;
 
 void ServingThreads::receive_datagram(TimePoint now, const Datagram& datagram) {
   seeder_.receive_datagram(now, datagram);
-  distribute_content();
 }
 
 void ServingThreads::process_timeouts(TimePoint now) {
   seeder_.process_timeouts(now);
-  distribute_content();
   update_replication_backlog(now);
 }
 
-void ServingThreads::begin_shutdown(TimePoint now) {
-  seeder_.begin_shutdown(now);
-  distribute_content();
-}
+void ServingThreads::begin_shutdown(TimePoint now) { seeder_.begin_shutdown(now); }
 
 SocketStatistics ServingThreads::get_socket_statistics() const {
   SocketStatistics total = budget_timer_->get_socket_statistics();
@@ -187,12 +188,6 @@ SocketStatistics ServingThreads::get_socket_statistics() const {
     total.send_error_count += part.send_error_count;
   }
   return total;
-}
-
-void ServingThreads::distribute_content() {
-  if (content_ == seeder_.get_content()) return;
-  content_ = seeder_.get_content();
-  for (const auto& worker : workers_) worker->post_content(content_);
 }
 
 // Waiting for the periodic renewals would take a tenth of the time in which three holders must be restored.

@@ -39,12 +39,10 @@ class ServingThreads : public NodeDecorator {
   class BudgetTimer;
   class Worker;
 
-  void distribute_content();
   void update_replication_backlog(TimePoint now);
 
   Seeder& seeder_;
   BudgetPool pool_;
-  std::shared_ptr<const ServerContent> content_;
   std::unique_ptr<BudgetTimer> budget_timer_;
   std::vector<std::unique_ptr<Worker>> workers_;
 };

@@ -109,19 +109,19 @@ TEST_F(SeederTest, OnlyThePublishersSignatureAdvancesTheEpoch) {
 
 TEST_F(SeederTest, TakesNoViewersAfterAPauseUntilAPublisherAnswers) {
   answer_heartbeat();
-  EXPECT_TRUE(seeder_.get_content()->is_accepting);
+  EXPECT_TRUE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
   now_ += 5s;
   advance_time(500ms);
-  EXPECT_FALSE(seeder_.get_content()->is_accepting);
+  EXPECT_FALSE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
   answer_heartbeat();
-  EXPECT_TRUE(seeder_.get_content()->is_accepting);
+  EXPECT_TRUE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
 }
 
 TEST_F(SeederTest, TakesNoViewersWhileItLacksThePublishedEdge) {
   answer_heartbeat();
   deliver_message(Notice{.commit = sample::seal_segment({}).commit}, control_key_);
   advance_time(2s);
-  EXPECT_FALSE(seeder_.get_content()->is_accepting);
+  EXPECT_FALSE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
 }
 
 TEST_F(SeederTest, TakesViewersWithoutThePreviousEpochsLastSegmentAfterASecond) {
@@ -130,15 +130,15 @@ TEST_F(SeederTest, TakesViewersWithoutThePreviousEpochsLastSegmentAfterASecond) 
   sign_record(record, derive_signer(sample::kPublisherKey));
   deliver_message(Notice{record, commit}, control_key_);
   answer_heartbeat(record.epoch);
-  EXPECT_FALSE(seeder_.get_content()->is_accepting);
+  EXPECT_FALSE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
   for (int count = 0; count < 3; ++count) answer_heartbeat(record.epoch);
-  EXPECT_TRUE(seeder_.get_content()->is_accepting);
+  EXPECT_TRUE(seeder_.get_server().find_content(kDefaultStream)->is_accepting);
 }
 
 TEST_F(SeederTest, DrainsBeforeItLeaves) {
   answer_heartbeat();
   seeder_.begin_shutdown(now_);
-  EXPECT_TRUE(seeder_.get_content()->is_draining);
+  EXPECT_TRUE(seeder_.get_server().get_host_state().is_draining);
   EXPECT_TRUE(wait_for_heartbeat().is_draining);
   EXPECT_THAT(output_.get_events<FinishedEvent>(), IsEmpty());
   advance_time(2s);

@@ -244,8 +244,7 @@ TEST_F(ServerJobsTest, SignalsDrainingAndKeepsServing) {
   add_all_parts();
   TestClient client = connect_client();
   send_request(client, {.jobs = {client.make_job(0, 0xF, 100ms)}});
-  content.is_draining = true;
-  publish_content();
+  server.set_host_state(now, {.is_draining = true});
   advance_time();
   EXPECT_TRUE(get_messages<Status>(client).at(0).load.is_draining);
   advance_time(100ms);

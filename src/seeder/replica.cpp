@@ -1,0 +1,283 @@
+#include "seeder/replica.h"
+
+#include <algorithm>
+
+#include "common/assert.h"
+#include "fetch/path.h"
+
+namespace braidcast {
+namespace {
+
+// The time without the newest published segment after which a seeder takes no new viewers.
+constexpr Duration kStaleTimeout = 1500ms;
+// The served clock offset includes the drift of this long, and is then renewed.
+constexpr Duration kClockLifetime = 1s;
+constexpr Duration kRegistrationTimeout = 3s;
+// A takeover has completed by then, so that viewers cannot keep the sides of a split network from publishing.
+constexpr Duration kMinReportedEpochAge = 2s;
+
+}  // namespace
+
+Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& output)
+    : server_(server),
+      fetcher_output_(output),
+      verifier_(config.key.publisher_public_key, config.signature_cache),
+      control_key_(derive_control_key(config.key)),
+      fetcher_({.credential = derive_credential(config.key, {.role = Claims::Role::kSeeder}),
+                .verifier = verifier_,
+                .entropy = derive_secret(config.entropy, "fetcher")},
+               fetcher_output_, *this),
+      members_(verifier_),
+      store_(output),
+      publisher_client_(
+          {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap}, position_,
+          members_, output),
+      monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
+      selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
+      delivery_counter_(control_key_, config.upload_cap, config.publishers, output),
+      content_(std::make_shared<const ServerContent>(ServerContent{.stream = config.stream, .is_accepting = false})) {}
+
+ReplicaStatistics Replica::get_statistics(TimePoint now) const {
+  return {.is_registered = now > kDistantPast && now - publisher_client_.get_registration_time() < kRegistrationTimeout,
+          .is_fed = publisher_client_.is_origin_responsive(now),
+          .is_accepting = is_accepting_,
+          // Peers that have nothing newer suggest a failed publisher, and bootstrap records must outlast that.
+          .is_cut_off = is_cut_off(now) && (!monitor_.has_contacts() || store_.get_stored_count() == 0),
+          .epoch = position_.epoch,
+          .stored_segment_count = store_.get_stored_count(),
+          .member_count = static_cast<int>(members_.get_members()->size()),
+          .peer_count = selector_.get_peer_count()};
+}
+
+bool Replica::receive_datagram(TimePoint now, const Datagram& datagram) {
+  delivery_counter_.count_datagram(datagram);
+  if (is_control_message(datagram.payload)) return receive_control_message(now, datagram);
+  const auto type = static_cast<MessageType>(datagram.payload[0]);
+  if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
+  fetcher_.receive_datagram(now, datagram);
+  const Path* path = type == MessageType::kStatus ? fetcher_.find_path(datagram.source) : nullptr;
+  if (path != nullptr && path->get_status().clock.epoch > position_.epoch) publisher_client_.request_epoch_record(now);
+  // While it catches up, any announcement may bring new work.
+  has_changes_ |= type == MessageType::kStatus && (!is_accepting_ || replicator_.get_newest_missing_segment() != 0);
+  return true;
+}
+
+void Replica::process_timeouts(TimePoint now) {
+  if (now >= next_update_time_) {
+    next_update_time_ = now + kSeederUpdateInterval;
+    store_.evict_segments(now);
+    has_changes_ = are_sources_due_ = true;
+  }
+  if (now >= publisher_client_.get_next_timeout() && publisher_client_.process_timeouts(now))
+    selector_.poll_origin(now);
+  while (const auto publisher = publisher_client_.take_silent_publisher()) fetcher_.send_probe(now, *publisher, 0);
+  if (now >= get_monitor_timeout()) monitor_.process_timeouts(now);
+  has_changes_ |= now >= replicator_.get_next_timeout();
+  // The fetcher's requests follow the plans, so it waits for the changes to be applied.
+  if (!has_changes_ && now >= fetcher_.get_next_timeout()) fetcher_.process_timeouts(now);
+}
+
+TimePoint Replica::get_next_timeout() const {
+  return std::min({next_update_time_, fetcher_.get_next_timeout(), publisher_client_.get_next_timeout(),
+                   get_monitor_timeout(), replicator_.get_next_timeout()});
+}
+
+// A seeder that is about to exit must not count as a holder.
+TimePoint Replica::get_monitor_timeout() const { return is_draining_ ? kNever : monitor_.get_next_timeout(); }
+
+void Replica::restart_catch_up(TimePoint now) {
+  resume_time_ = now;
+  current_time_ = kDistantPast;
+  is_accepting_ = false;
+}
+
+void Replica::begin_drain(TimePoint now) {
+  is_draining_ = true;
+  publisher_client_.report_draining(now);
+}
+
+void Replica::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
+  delivery_counter_.set_publishers(publishers);
+  publisher_client_.set_publishers(now, publishers);
+}
+
+void Replica::set_upload_rate(DataRate upload_rate) {
+  publisher_client_.set_upload_cap(upload_rate);
+  monitor_.set_upload_cap(upload_rate);
+}
+
+void Replica::FetcherOutput::emit_event(Event event) {
+  if (std::holds_alternative<LogEvent>(event) || std::holds_alternative<FinishedEvent>(event)) {
+    output_.emit_event(std::move(event));
+  }
+}
+
+void Replica::handle_part(TimePoint now, const PartPointer& part) {
+  const SegmentDescriptor& descriptor = part->get_manifest().descriptor;
+  position_.observe_ingest_record({descriptor, part->get_manifest().ingest_signature});
+  if (store_.add_part(now, part)) {
+    completed_segments_.push_back(descriptor.segment);
+    if (is_announced(fetcher_.get_paths(), descriptor.segment)) store_.mark_announced(descriptor.segment);
+  }
+  contact_time_ = now;
+  replicator_.record_part(now, descriptor.segment);
+  has_changes_ = true;
+}
+
+void Replica::handle_commit(TimePoint now, const Commit& commit) {
+  position_.observe_commit(commit);
+  clock_.add_commit(now, commit);
+  const SegmentNumber epoch = commit.descriptor.epoch;
+  // The word of peers alone must not evict a segment early.
+  const bool has_own_reading = publisher_client_.get_clock().get_offset(now, epoch).has_value();
+  store_.add_commit(now, commit, has_own_reading ? get_clock_offset(now, epoch) : std::nullopt);
+  has_changes_ = true;
+}
+
+void Replica::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
+  if (reason == Refusal::Reason::kUnsupportedVersion) publisher_client_.receive_version_refusal(now, source);
+}
+
+bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
+  if (const auto reply = authenticate_control_message<HeartbeatReply>(datagram.payload, control_key_)) {
+    receive_records(now, reply->epoch_record, reply->newest_commit);
+    if (publisher_client_.receive_reply(now, datagram.source, *reply)) {
+      // The Welcome follows the registration, and opens the connection a round trip sooner.
+      publisher_client_.process_timeouts(now);
+      fetcher_.send_probe(now, datagram.source, 0);
+    }
+    if (const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now)) {
+      store_.retain_pending_segments(now, active_publisher_reply->first_pending_segment);
+    }
+    if (reply->is_registered) monitor_.set_own_endpoint(publisher_client_.get_member_endpoint());
+    has_changes_ = are_sources_due_ = true;
+  } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {
+    receive_records(now, notice->epoch_record, notice->commit);
+  } else if (const auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
+    publisher_client_.receive_relay(now, datagram.source, *relay);
+  } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
+    if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
+    receive_inventory(now, *inventory, datagram.payload.size());
+  } else if (const auto query = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
+    delivery_counter_.answer_query(now, datagram, *query, publisher_client_.get_origin(now) == datagram.source);
+  } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
+    publisher_client_.receive_refusal(now, *refusal);
+  } else if (const auto epoch_report = decode_control_message<EpochReport>(datagram.payload)) {
+    if (position_.needs_epoch_report(now, *epoch_report) && server_.verify_epoch_report(now, datagram, *epoch_report) &&
+        position_.accept_epoch_report(now, *epoch_report, verifier_)) {
+      publisher_client_.mark_epoch_stopped();
+      has_changes_ = true;
+    }
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void Replica::receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size) {
+  if (is_draining_) return;
+  const auto members = members_.get_members();
+  const InventoryResult result = monitor_.receive_inventory(now, inventory, size);
+  // The Welcome follows the answer to the challenge, and opens the connection a round trip sooner.
+  if (result == InventoryResult::kUnverifiedReplicationRequest) fetcher_.send_probe(now, inventory.sender, 0);
+  const bool is_replication_request = result == InventoryResult::kReplicationRequest;
+  if (is_replication_request || members != members_.get_members()) has_changes_ = are_sources_due_ = true;
+  // The holder is reachable again, whatever the connection's retries have shown.
+  const Path* path = fetcher_.find_path(inventory.sender);
+  if (is_replication_request && path != nullptr && path->get_silence(now) > kSeederPauseThreshold / 4)
+    fetcher_.poll_sender(now, inventory.sender);
+}
+
+void Replica::receive_records(TimePoint now, const std::optional<EpochRecord>& record,
+                              const std::optional<Commit>& commit) {
+  if (record && record->epoch > position_.epoch && verify_record(*record, verifier_)) {
+    position_.observe_epoch_record(*record);
+    has_changes_ = true;
+  }
+  if (commit && commit->descriptor.segment > position_.get_newest_commit_segment() &&
+      verify_record(*commit, verifier_)) {
+    handle_commit(now, *commit);
+  }
+}
+
+void Replica::update_replication(TimePoint now, DataRate upload_rate) {
+  has_changes_ = false;
+  BRAIDCAST_ASSERT(position_.epoch >= applied_epoch_);
+  if (const SegmentNumber epoch = std::exchange(applied_epoch_, position_.epoch); epoch != position_.epoch) {
+    if (epoch != 0) position_.next_epoch_report_time = now + kMinReportedEpochAge;
+    replicator_.handle_new_epoch(now);
+    publisher_client_.handle_new_epoch(now);
+  }
+  for (const SegmentNumber segment : completed_segments_) publisher_client_.acknowledge_segment(now, segment);
+  completed_segments_.clear();
+  const PublisherView publishers{publisher_client_.get_origin(now), publisher_client_.is_origin_responsive(now),
+                                 publisher_client_.get_active_publisher_reply(now),
+                                 publisher_client_.find_former_publisher(now)};
+  if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, publishers, get_own_endpoint());
+  replicator_.update_plans(now, publishers, upload_rate, server_.has_spare_cpu());
+}
+
+void Replica::update_admission_state(TimePoint now, bool has_revocations) {
+  const SegmentNumber newest_segment = position_.get_newest_commit_segment();
+  // A second of contact with peers has shown whatever they hold.
+  const bool has_asked_peers = now - resume_time_ > kSeederPauseThreshold && newest_segment != 0;
+  const bool is_informed = publisher_client_.get_registration_time() >= resume_time_ || has_asked_peers;
+  // The segments before the newest are on their way, and a viewer's job waits for its part.
+  const SegmentNumber missing_segment = replicator_.get_newest_missing_segment();
+  if (is_informed && store_.is_settled(newest_segment) && missing_segment <= newest_segment) current_time_ = now;
+  // The previous epoch's last segment may be scarce or lost, and viewers need senders before the new one's first
+  // commit.
+  if (has_asked_peers && newest_segment < position_.epoch && publisher_client_.is_origin_responsive(now))
+    current_time_ = now;
+  // Between streams no publisher is needed, and any server would tell of the next one.
+  const bool is_stream_running = position_.epoch != 0 && !position_.has_stream_ended();
+  const bool is_registered = now - publisher_client_.get_registration_time() < kStaleTimeout;
+  const bool has_peer = monitor_.has_contacts() || is_registered;
+  const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
+  if (active_publisher_reply != nullptr)
+    had_active_publisher_input_ = active_publisher_reply->activity != PublisherActivity::kIdle;
+  // In a pause of the input, a standby takes over only when the input returns.
+  if (active_publisher_reply != nullptr || (!is_stream_running && has_peer) ||
+      (is_registered && !had_active_publisher_input_))
+    contact_time_ = now;
+  // What it holds stays available when the only publisher fails.
+  const bool is_exhausted = is_cut_off(now) && is_stream_running && store_.get_stored_count() == 0;
+  is_accepting_ = now - current_time_ < kStaleTimeout && has_revocations && !is_exhausted;
+}
+
+bool Replica::is_cut_off(TimePoint now) const { return now - contact_time_ > kRegistrationTimeout; }
+
+bool Replica::update_content(TimePoint now, bool renews_clock) {
+  const std::optional<Duration> offset = get_clock_offset(now, position_.epoch);
+  const SegmentNumber clock_epoch = offset ? position_.epoch : 0;
+  const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now);
+  const CorruptionFlags corruption_flags =
+      active_publisher_reply != nullptr ? active_publisher_reply->corruption_flags : CorruptionFlags{};
+  if (!renews_clock && now < clock_expiry_time_ && content_->corruption_flags == corruption_flags &&
+      content_->clock_epoch == clock_epoch && content_->window.shares_all_entries(store_.get_window()) &&
+      content_->members == members_.get_members() && content_->is_accepting == is_accepting_) {
+    return false;
+  }
+  clock_expiry_time_ = now + kClockLifetime;
+  const Duration drift = scale_duration(kClockLifetime + kSeederUpdateInterval, StreamClockBound::kMaxDrift);
+  const bool has_open_stream = position_.newest_commit && !position_.newest_commit->flags.is_end_of_stream;
+  content_ = std::make_shared<const ServerContent>(ServerContent{.stream = get_stream(),
+                                                                 .window = store_.get_window(),
+                                                                 .members = members_.get_members(),
+                                                                 .clock_epoch = clock_epoch,
+                                                                 .clock_offset = offset.value_or(Duration{}) + drift,
+                                                                 .is_accepting = is_accepting_,
+                                                                 .corruption_flags = corruption_flags,
+                                                                 .has_open_stream = has_open_stream});
+  return true;
+}
+
+Endpoint Replica::get_own_endpoint() const {
+  return monitor_.get_own_endpoint().value_or(publisher_client_.get_member_endpoint());
+}
+
+std::optional<Duration> Replica::get_clock_offset(TimePoint now, SegmentNumber epoch) const {
+  return clock_.select_offset(now, epoch, publisher_client_.get_clock(), fetcher_.get_clock());
+}
+
+}  // namespace braidcast

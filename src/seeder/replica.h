@@ -1,0 +1,127 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "replicate/replicator.h"
+#include "seeder/delivery_counter.h"
+#include "seeder/publisher_client.h"
+#include "serve/server.h"
+
+namespace braidcast {
+
+// The resolution of sender replacement and eviction. Parts, acknowledgements and commits do not wait for it.
+inline constexpr Duration kSeederUpdateInterval = 100ms;
+// A gap this long between calls means that the process was paused, and that what it knows is old.
+inline constexpr Duration kSeederPauseThreshold = 1s;
+
+struct ReplicaConfig {
+  StreamNumber stream = kDefaultStream;
+  SeederKey key;  // That of the stream.
+  Secret entropy{};
+  std::vector<Endpoint> publishers;
+  Endpoint advertised_endpoint;
+  DataRate upload_cap;
+  SignatureCache* signature_cache = nullptr;
+};
+
+struct ReplicaStatistics {
+  bool is_registered = false;  // A publisher accepted a heartbeat within the last few seconds.
+  bool is_fed = false;         // It fetches from the publisher.
+  bool is_accepting = false;   // It has caught up.
+  bool is_cut_off = false;     // It hears no active publisher, and no peer that has segments.
+  SegmentNumber epoch = 0;
+  int stored_segment_count = 0;
+  int member_count = 0;
+  int peer_count = 0;  // The seeders that it fetches from.
+};
+
+// A seeder's copy of one stream. It registers with the stream's publishers, replicates the window from them or from
+// peers, and restores the holders of its segments.
+class Replica : private FetchObserver {
+ public:
+  // `server` serves the replica's content, and `output` sends within its upload cap. Both must outlive the replica.
+  Replica(const ReplicaConfig& config, const Server& server, NodeOutput& output);
+
+  // Returns false for a control message that is not an authentic one of this stream.
+  bool receive_datagram(TimePoint now, const Datagram& datagram);
+  // Call it, and apply the changes, until get_next_timeout is later than `now`.
+  void process_timeouts(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  // After an input that has changed the replica, call update_replication, update_admission_state and update_content.
+  [[nodiscard]] bool has_changes() const { return has_changes_; }
+  void mark_changed() { has_changes_ = true; }
+  // `upload_rate` is what the seeder can send.
+  void update_replication(TimePoint now, DataRate upload_rate);
+  // `has_revocations` is whether the seeder has caught up with the pool's revocations.
+  void update_admission_state(TimePoint now, bool has_revocations);
+  // Returns whether get_content has changed.
+  bool update_content(TimePoint now, bool renews_clock);
+  [[nodiscard]] const std::shared_ptr<const ServerContent>& get_content() const { return content_; }
+
+  // For the start of the replica, and the end of a pause of the process.
+  void restart_catch_up(TimePoint now);
+  void begin_drain(TimePoint now);
+  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
+  void set_upload_rate(DataRate upload_rate);
+
+  [[nodiscard]] StreamNumber get_stream() const { return content_->stream; }
+  [[nodiscard]] ReplicaStatistics get_statistics(TimePoint now) const;
+  [[nodiscard]] const std::vector<MemberRecord>& get_members() const { return *members_.get_members(); }
+  [[nodiscard]] Endpoint get_own_endpoint() const;
+  [[nodiscard]] PublisherClient& get_publisher_client() { return publisher_client_; }
+
+ private:
+  // Discards the fetcher's events that describe a viewer's senders.
+  class FetcherOutput : public NodeOutput {
+   public:
+    explicit FetcherOutput(NodeOutput& output) : output_(output) {}
+    void send_burst(const Burst& burst) override { output_.send_burst(burst); }
+    void emit_event(Event event) override;
+
+   private:
+    NodeOutput& output_;
+  };
+
+  void handle_part(TimePoint now, const PartPointer& part) override;
+  void handle_commit(TimePoint now, const Commit& commit) override;
+  void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
+  bool receive_control_message(TimePoint now, const Datagram& datagram);
+  void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
+  void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
+  [[nodiscard]] bool is_cut_off(TimePoint now) const;
+  [[nodiscard]] TimePoint get_monitor_timeout() const;
+  [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const;
+
+  const Server& server_;
+  FetcherOutput fetcher_output_;
+  Verifier verifier_;
+  MacKey control_key_;
+  ReplicaFetcher fetcher_;
+  StreamPosition position_;
+  MemberTable members_;
+  ReplicaStore store_;
+  PublisherClient publisher_client_;
+  ServedClock clock_;
+  HolderMonitor monitor_;
+  SourceSelector selector_;
+  DeliveryCounter delivery_counter_;
+  Replicator replicator_{position_, store_, members_, monitor_, selector_, fetcher_};
+  std::shared_ptr<const ServerContent> content_;
+
+  TimePoint next_update_time_ = kDistantPast;
+  TimePoint clock_expiry_time_ = kDistantPast;  // Of the offset in `content_`.
+  TimePoint resume_time_{};                     // When the replica started, or last continued after a pause.
+  TimePoint current_time_ = kDistantPast;       // When it last held the newest published segments.
+  TimePoint contact_time_ = kDistantPast;       // When it would last have learned of a new segment.
+  bool had_active_publisher_input_ = false;     // By its latest reply.
+  SegmentNumber applied_epoch_ = 0;
+  std::vector<SegmentNumber> completed_segments_;  // Not yet acknowledged.
+  bool has_changes_ = false;
+  bool are_sources_due_ = false;  // Parts and commits do not change the choice of senders.
+  bool is_accepting_ = false;
+  bool is_draining_ = false;
+};
+
+}  // namespace braidcast
