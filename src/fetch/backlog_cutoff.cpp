@@ -48,7 +48,8 @@ constexpr double kMinKeptFraction = 0.7;
 double compute_stored_fraction(const FetchState& state, const Download& download) {
   int stored_count = 0;
   for (const PartDownload& part : download.get_parts()) stored_count += std::popcount(part.get_stored_mask());
-  const int packet_count = download.has_end() ? download.get_packet_count() : state.profile.get_mean_packet_count();
+  const int packet_count =
+      download.has_end() ? download.get_packet_count() : state.subscription.profile.get_mean_packet_count();
   return static_cast<double>(stored_count) / std::max(packet_count, 1);
 }
 
@@ -59,9 +60,9 @@ Duration compute_extra_delay(const Download& download) {
 
 // The duration of the media that has been ingested and has not arrived.
 Duration compute_lag(TimePoint now, const FetchState& state) {
-  const Duration duration = state.profile.get_segment_duration();
+  const Duration duration = state.subscription.profile.get_segment_duration();
   Duration total_lag{};
-  for (const Download& download : state.downloads) {
+  for (const Download& download : state.subscription.downloads) {
     if (download.has_all_parts()) continue;
     const Duration lag = std::min(now - download.ingest_time, duration) -
                          scale_duration(duration, compute_stored_fraction(state, download));
@@ -84,9 +85,10 @@ bool has_pool_restarted(const FetchState& state) {
 }  // namespace
 
 void BacklogCutoff::update_cutoff(TimePoint now, const FetchState& state, TimePoint last_packet_time) {
-  if (!state.has_played || state.paths.empty()) return;
+  if (!state.subscription.has_played || state.paths.empty()) return;
   if (!std::ranges::all_of(state.paths, &Path::has_connection)) reset_time_ = std::min(reset_time_, now);
-  const Duration extra_delay = state.downloads.empty() ? 0ms : compute_extra_delay(state.downloads.front());
+  const Duration extra_delay =
+      state.subscription.downloads.empty() ? 0ms : compute_extra_delay(state.subscription.downloads.front());
   const double delay_ratio = 1 + to_seconds(extra_delay) / to_seconds(kReferenceLiveDelay);
   // A second fault before the first has drained gets its own cutoff and timeout.
   const auto is_silent = [&](const auto& path) { return path->get_silence(now) > kMinFaultSilence; };

@@ -17,17 +17,17 @@ constexpr Duration kMaxTurnInterval = 550ms;
 bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, const Commit* newest_commit,
                             Paths& paths) {
   const SegmentNumber epoch = descriptor.epoch;
-  if (epoch <= state_.newest_epoch) return true;
+  if (epoch <= state_.subscription.newest_epoch) return true;
   const bool is_first_record = higher_epoch_time_ == kNever;
   higher_epoch_time_ = std::min(higher_epoch_time_, now);
   // A higher epoch that has only media which is published already may have lost its feed or its seeders.
   const bool is_outdated = newest_commit != nullptr && descriptor.timeline == newest_commit->descriptor.timeline &&
                            descriptor.position <= newest_commit->descriptor.position &&
                            descriptor.previous_epoch_last_segment < newest_commit->descriptor.segment;
-  const bool is_admitted =
-      state_.newest_epoch == 0 || newest_commit == nullptr || !should_keep_epoch(now, descriptor, is_outdated);
+  const bool is_admitted = state_.subscription.newest_epoch == 0 || newest_commit == nullptr ||
+                           !should_keep_epoch(now, descriptor, is_outdated);
   for (auto& path : paths) {
-    if (state_.newest_epoch == 0 || !path->is_open()) continue;
+    if (state_.subscription.newest_epoch == 0 || !path->is_open()) continue;
     const bool is_behind = path->get_status().clock.epoch < epoch;
     if (is_behind && (is_first_record || is_admitted)) path->get_liveness().schedule_poll();
     // It may have failed with its publisher's site, and nothing was due from it since.
@@ -41,18 +41,19 @@ bool EpochGate::admit_epoch(TimePoint now, const SegmentDescriptor& descriptor, 
 
 void EpochGate::classify_sender(TimePoint now, Path& path, Paths& paths) {
   const SegmentNumber epoch = path.get_status().clock.epoch;
-  if (epoch == state_.newest_epoch && now - higher_epoch_time_ > kEpochSpreadDuration)
+  if (epoch == state_.subscription.newest_epoch && now - higher_epoch_time_ > kEpochSpreadDuration)
     remaining_senders_.set(path.get_id());
   if (is_other_side(epoch)) path.set_lagging(true);
   if (remaining_senders_.none()) return;
   // Their jobs wait for numbers that they will not get, so no further Status comes from them.
   for (auto& other : paths) {
-    if (other->get_status().clock.epoch > state_.newest_epoch) other->set_lagging(true);
+    if (other->get_status().clock.epoch > state_.subscription.newest_epoch) other->set_lagging(true);
   }
 }
 
 bool EpochGate::is_other_side(SegmentNumber epoch) const {
-  return epoch > state_.newest_epoch ? remaining_senders_.any() : epoch != 0 && epoch < state_.newest_epoch;
+  return epoch > state_.subscription.newest_epoch ? remaining_senders_.any()
+                                                  : epoch != 0 && epoch < state_.subscription.newest_epoch;
 }
 
 bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& higher_record, bool is_outdated) const {
@@ -61,16 +62,18 @@ bool EpochGate::should_keep_epoch(TimePoint now, const SegmentDescriptor& higher
   bool is_old_side_heard = false;
   for (const auto& path : state_.paths) {
     const SegmentNumber epoch = path->get_status().clock.epoch;
-    if (epoch > state_.newest_epoch && remaining_senders_[path->get_id()]) return false;  // The split has healed.
-    remaining_count += epoch == state_.newest_epoch && !path->is_suspected();
+    if (epoch > state_.subscription.newest_epoch && remaining_senders_[path->get_id()])
+      return false;  // The split has healed.
+    remaining_count += epoch == state_.subscription.newest_epoch && !path->is_suspected();
     // A replacement may be on the other side too, if its Welcome preceded the split.
-    advanced_count += epoch > state_.newest_epoch && path->get_creation_time() < higher_epoch_time_;
-    is_old_side_heard |= epoch == state_.newest_epoch && path->get_silence(now) < kMaxTurnInterval;
+    advanced_count += epoch > state_.subscription.newest_epoch && path->get_creation_time() < higher_epoch_time_;
+    is_old_side_heard |= epoch == state_.subscription.newest_epoch && path->get_silence(now) < kMaxTurnInterval;
   }
   if (!is_old_side_heard && remaining_senders_.none()) return false;  // Its seeders have failed with their publisher.
   // A commit that the higher epoch does not know shows a split and not a failure, and a move would discard fetched
   // packets.
-  if (advanced_count > 0 && state_.newest_segment > higher_record.previous_epoch_last_segment) --advanced_count;
+  if (advanced_count > 0 && state_.subscription.newest_segment > higher_record.previous_epoch_last_segment)
+    --advanced_count;
   return remaining_count > (now - higher_epoch_time_ < kDecisionDuration && !is_outdated ? advanced_count : 0);
 }
 

@@ -1,123 +1,29 @@
 #include "fetch/fetch_state.h"
 
 #include <algorithm>
-#include <bit>
-#include <functional>
-
-#include "fetch/pool_delay.h"
 
 namespace braidcast {
 namespace {
 
-constexpr Duration kMaxExcessRtt = 350ms;  // Over the median of the senders.
-constexpr Duration kMaxExcessMargin = 150ms;
-constexpr double kPriorPacketCount = 150;
 constexpr double kMaxRequestRatio = 1.4;  // More than this is a failover, not a lasting demand.
-// Allows for jitter and for the time that the answer takes to cross the home link.
-constexpr Duration kAnswerMargin = 20ms;
-
-// The upper median. Requires a path.
-template <typename Projection>
-Duration compute_median(const Paths& paths, Projection projection) {
-  absl::InlinedVector<Duration, 12> values;
-  for (const auto& path : paths) values.push_back(std::invoke(projection, *path));
-  std::ranges::sort(values);
-  return values[values.size() / 2];
-}
-
-Duration compute_median_margin(const Paths& paths) {
-  return compute_median(paths, [](const Path& path) { return path.get_estimates().get_timeout_margin(); });
-}
-
-// Lower is better. A path of a worse class gets jobs only while better ones are scarce.
-int classify_path(const Path& path, Duration max_rtt, Duration max_margin) {
-  if (!path.has_connection() || path.is_suspected() || path.get_reputation().is_corrupt() || path.is_lagging() ||
-      path.get_usable_rate() <= DataRate{}) {
-    return 4;
-  }
-  if (path.get_liveness().has_lost_request()) return 3;
-
-  if (path.is_retiring() || path.get_status().load.is_draining) return 2;
-  if (path.get_rtt() > max_rtt || path.get_estimates().get_timeout_margin() > max_margin) return 2;
-  return path.is_open() ? 0 : 1;
-}
 
 }  // namespace
 
-void FetchState::set_senders(const PathList& usable_paths) {
-  senders = usable_paths;
-  if (senders.empty()) return;
-  const auto [nearest, farthest] = std::ranges::minmax(senders, {}, &Path::get_rtt);
-  rtt = farthest->get_rtt();
-  shortest_rtt = nearest->get_rtt();
-  timeout_margin = compute_median_margin(paths);
-  round_duration = rtt + timeout_margin;
-}
-
-void select_healthy_senders(FetchState& state) {
-  PathList senders;
-  for (const auto& path : state.paths) {
-    if (classify_path(*path, Duration::max(), Duration::max()) == 0) senders.push_back(path.get());
-  }
-  state.set_senders(senders);
-}
-
-void select_usable_senders(FetchState& state) {
-  state.pool_delay = compute_pool_delay(state.paths);
-  if (state.paths.empty()) return state.senders.clear();
-  // The time budgets are for all senders, so one that is distant or overloaded must not be able to stretch them.
-  const Duration max_margin = 2 * compute_median_margin(state.paths) + kMaxExcessMargin;
-  state.max_rtt = compute_median(state.paths, &Path::get_rtt) + kMaxExcessRtt;
-  const DataRate stream_rate = state.profile.get_rate();
-  PathList senders;
-  DataRate usable_rate;
-  DataRate granted_rate;
-  for (int path_class = 0; path_class < 4; ++path_class) {
-    if (usable_rate > stream_rate * 1.5 && (path_class == 3 || (senders.size() >= 3 && granted_rate > stream_rate)))
-      break;
-    for (const auto& path : state.paths) {
-      if (classify_path(*path, state.max_rtt, max_margin) != path_class) continue;
-      senders.push_back(path.get());
-      usable_rate += path->get_usable_rate();
-      granted_rate += path->get_assured_rate();
-    }
-  }
-  state.set_senders(senders);
-  if (!senders.empty() && 2 * std::ranges::count_if(state.paths, &Path::is_near_capacity) >= std::ssize(state.paths))
-    state.round_duration = state.rtt + std::min(state.timeout_margin, kRepairMargin);
-}
-
-int FetchState::compute_round_count(TimePoint now, TimePoint deadline) const {
-  const Duration slack = std::min<Duration>(deadline - now, 60s) - rtt - kAnswerMargin;
-  return slack < 0ms ? 0 : 1 + static_cast<int>(slack / std::max<Duration>(round_duration, 1ms));
-}
-
-bool FetchState::is_pool_saturated() const {
-  return 2 * std::ranges::count_if(senders, &Path::is_saturated) >= std::max<std::ptrdiff_t>(std::ssize(senders), 1);
-}
-
-double FetchState::estimate_loss(const Path& path) const {
-  const PathEstimates& estimates = path.get_estimates();
-  const double recent_loss = estimates.get_recent_loss().get_loss();
-  if (!policy.pooled_loss) return recent_loss;
-  const double loss = estimates.get_long_term_loss().get_loss(link.get_loss(), kPriorPacketCount);
-  // The long memory hides a jump in loss, so the recent ratio counts as far as it exceeds its own noise.
-  return std::max(loss, recent_loss - 2 * estimates.get_recent_loss().get_standard_error(recent_loss));
-}
-
 void FetchState::record_outcome(TimePoint now, const Download& download) {
-  has_skipped_last = !download.has_all_parts();
-  if (download.first_request_time == kNever || !has_played || !download.has_commit()) return;
+  subscription.has_skipped_last = !download.has_all_parts();
+  if (download.first_request_time == kNever || !subscription.has_played || !download.has_commit()) return;
   const bool is_complete = download.has_all_parts();
   // The failure of a fetch that began late says nothing about congestion.
-  if (!is_complete && download.first_request_time - download.ingest_time > 2 * profile.get_segment_duration()) return;
+  if (!is_complete &&
+      download.first_request_time - download.ingest_time > 2 * subscription.profile.get_segment_duration())
+    return;
   // Senders that report their queues limit the rate by themselves, and release it sooner than the circuit breaker.
   const bool has_full_sender = std::ranges::any_of(paths, &Path::is_near_capacity);
   link.add_segment(now, is_complete, has_full_sender ? 0ms : timeout_margin);
   const double download_ratio = std::max(static_cast<double>(download.sent_count) / download.get_packet_count(), 1.0);
   // Requests that a backlog causes are no demand: reserving for them would take the grants that other viewers lack.
-  const double max_ratio = is_pool_saturated() ? request_ratio : kMaxRequestRatio;
-  if (is_complete) request_ratio += (std::min(download_ratio, max_ratio) - request_ratio) / 8;
+  const double max_ratio = is_pool_saturated() ? subscription.request_ratio : kMaxRequestRatio;
+  if (is_complete) subscription.request_ratio += (std::min(download_ratio, max_ratio) - subscription.request_ratio) / 8;
 }
 
 }  // namespace braidcast

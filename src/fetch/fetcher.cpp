@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -54,8 +56,8 @@ void Fetcher::open_connection(TimePoint now, Path& path, const ConnectionOffer& 
   }
   jobs_.release_jobs(path);
   path.open_connection(now, offer, credential_);
-  clock_.add_reading(offer.hello_time + offer.rtt, offer.endpoint, offer.clock, offer.hello_time, 0ms,
-                     offer.process_id);
+  state_.subscription.clock.add_reading(offer.hello_time + offer.rtt, offer.endpoint, offer.clock, offer.hello_time,
+                                        0ms, offer.process_id);
   schedule_timeout(now);
 }
 
@@ -82,13 +84,15 @@ void Fetcher::send_probe(TimePoint now, const Endpoint& endpoint, int member_cou
   handshaker_.send_hello(now, endpoint, member_count, is_playing());
 }
 
-const Download* Fetcher::find_segment(SegmentNumber segment) const { return find_download(state_.downloads, segment); }
+const Download* Fetcher::find_segment(SegmentNumber segment) const {
+  return find_download(state_.subscription.downloads, segment);
+}
 
 void Fetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint deadline) {
-  auto download = std::ranges::lower_bound(state_.downloads, segment, {}, &Download::get_segment);
-  if (download == state_.downloads.end() || download->get_segment() != segment) {
-    download = state_.downloads.emplace(download, segment);
-    for (const Commit& commit : recent_commits_) {
+  auto download = std::ranges::lower_bound(state_.subscription.downloads, segment, {}, &Download::get_segment);
+  if (download == state_.subscription.downloads.end() || download->get_segment() != segment) {
+    download = state_.subscription.downloads.emplace(download, segment);
+    for (const Commit& commit : state_.subscription.recent_commits) {
       if (commit.descriptor.segment == segment) download->apply_commit(now, commit);
     }
     schedule_timeout(now);
@@ -102,7 +106,8 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   const Download* download = find_segment(segment);
   if (download == nullptr) return;
   if (jobs_.drop_jobs(now, segment, get_job_monitor())) schedule_timeout(now);
-  state_.downloads.erase(state_.downloads.begin() + (download - state_.downloads.data()));
+  state_.subscription.downloads.erase(state_.subscription.downloads.begin() +
+                                      (download - state_.subscription.downloads.data()));
 }
 
 void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
@@ -139,7 +144,7 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
   const PacketReceiver::Result result = packet_receiver_.receive_packet(now, path, datagram);
   schedule_timeout(result.timeout);
   if (result.manifest != nullptr) {
-    state_.newest_segment = std::max(state_.newest_segment, result.manifest->header.segment);
+    state_.subscription.newest_segment = std::max(state_.subscription.newest_segment, result.manifest->header.segment);
     observer_.handle_manifest(now, *result.manifest);
   }
   if (result.part != nullptr) observer_.handle_part(now, *result.part);
@@ -148,8 +153,8 @@ void Fetcher::receive_packet(TimePoint now, Path& path, const Datagram& datagram
 void Fetcher::receive_status(TimePoint now, Path& path) {
   const Status& status = path.get_status();
   if (const std::optional<TimePoint> request_time = path.find_answered_request_time()) {
-    clock_.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age,
-                       path.get_process_id());
+    state_.subscription.clock.add_reading(now, path.get_endpoint(), status.clock, *request_time, status.request_age,
+                                          path.get_process_id());
   }
   report_retransmitter_.record_status(path);
   if (status.commit) receive_commit(now, *status.commit);
@@ -169,9 +174,12 @@ void Fetcher::receive_former_status(TimePoint now, const Datagram& datagram) {
 }
 
 bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const {
-  if (recent_commits_.empty() || (held_segment == 0 && recent_commits_.back().flags.is_end_of_stream)) return false;
-  const SegmentNumber newest_segment = recent_commits_.back().descriptor.segment;
-  return held_segment < newest_segment && (held_segment + 1 < newest_segment || now - newest_commit_time_ > rtt);
+  if (state_.subscription.recent_commits.empty() ||
+      (held_segment == 0 && state_.subscription.recent_commits.back().flags.is_end_of_stream))
+    return false;
+  const SegmentNumber newest_segment = state_.subscription.recent_commits.back().descriptor.segment;
+  return held_segment < newest_segment &&
+         (held_segment + 1 < newest_segment || now - state_.subscription.newest_commit_time > rtt);
 }
 
 void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
@@ -186,8 +194,9 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
     if (is_behind(now, held_segment, offer->rtt) || is_other_side(offer->clock.epoch)) offer->available_rate = {};
     if (welcome->newest_commit && welcome->newest_commit->descriptor.epoch == offer->clock.epoch &&
         is_plausible_reading(offer->clock)) {
-      welcome_epoch_ = offer->clock.epoch;
-      welcome_clock_offset_ = offer->clock.time.time_since_epoch() - offer->hello_time.time_since_epoch();
+      state_.subscription.welcome_epoch = offer->clock.epoch;
+      state_.subscription.welcome_clock_offset =
+          offer->clock.time.time_since_epoch() - offer->hello_time.time_since_epoch();
     }
     observer_.handle_welcome(now, *offer, *welcome);
   }
@@ -199,22 +208,24 @@ void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
 
 void Fetcher::receive_commit(TimePoint now, const Commit& commit) {
   const SegmentNumber segment = commit.descriptor.segment;
-  Download* download = find_download(state_.downloads, segment);
-  const bool is_newest = recent_commits_.empty() || segment > recent_commits_.back().descriptor.segment;
+  Download* download = find_download(state_.subscription.downloads, segment);
+  const bool is_newest = state_.subscription.recent_commits.empty() ||
+                         segment > state_.subscription.recent_commits.back().descriptor.segment;
   const bool is_needed = download != nullptr && !download->has_commit();
   // In a split network, seeders on the other side keep naming segments of the earlier epoch.
-  if (commit.descriptor.epoch < state_.newest_epoch && verify_record(commit, verifier_)) {
+  if (commit.descriptor.epoch < state_.subscription.newest_epoch && verify_record(commit, verifier_)) {
     observer_.handle_edge(now, commit.descriptor);
   }
   if ((!is_newest && !is_needed) || !verify_record(commit, verifier_)) return;
   if (!adopt_epoch(now, commit.descriptor)) return;
   if (is_newest) {
-    if (recent_commits_.size() == kRecentCommitCount) recent_commits_.erase(recent_commits_.begin());
-    recent_commits_.push_back(commit);
-    newest_commit_time_ = now;
-    state_.profile.add_commit(commit);
-    state_.newest_epoch = std::max(state_.newest_epoch, commit.descriptor.epoch);
-    state_.newest_segment = std::max(state_.newest_segment, segment);
+    if (state_.subscription.recent_commits.size() == kRecentCommitCount)
+      state_.subscription.recent_commits.erase(state_.subscription.recent_commits.begin());
+    state_.subscription.recent_commits.push_back(commit);
+    state_.subscription.newest_commit_time = now;
+    state_.subscription.profile.add_commit(commit);
+    state_.subscription.newest_epoch = std::max(state_.subscription.newest_epoch, commit.descriptor.epoch);
+    state_.subscription.newest_segment = std::max(state_.subscription.newest_segment, segment);
   }
   if (is_needed) download->apply_commit(now, commit);
   observer_.handle_commit(now, commit);
@@ -225,8 +236,10 @@ void Fetcher::process_timeouts(TimePoint now) {
   if (now < next_timeout_) return;
   detect_pause(now);
   next_timeout_ = kNever;
-  state_.link.update_rates(now, state_.paths, state_.profile.get_rate());
+  state_.link.update_rates(now, state_.paths, state_.subscription.profile.get_rate());
   update_jobs(now);
+  BRAIDCAST_ASSERT(std::ranges::is_sorted(state_.subscription.downloads, {}, &Download::get_segment));
+  BRAIDCAST_ASSERT(std::ranges::all_of(state_.senders, &Path::has_connection));
   send_requests(now);
   schedule_timeout(former_senders_.send_closes(now));
   schedule_timeout(get_job_monitor().find_next_timeout());

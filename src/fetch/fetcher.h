@@ -1,6 +1,5 @@
 #pragma once
 
-#include "fetch/clock_estimator.h"
 #include "fetch/former_senders.h"
 #include "fetch/job_table.h"
 #include "fetch/packet_receiver.h"
@@ -68,14 +67,14 @@ class Fetcher {
 
   // Stream time minus the node's time, never less than the true value, from the senders' readings for `epoch`.
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const {
-    return clock_.get_offset(now, epoch);
+    return state_.subscription.clock.get_offset(now, epoch);
   }
   // The same by the latest Welcome with a commit of `epoch`. It rests on one seeder's word, and needs no sender.
   [[nodiscard]] std::optional<Duration> get_welcome_clock_offset(SegmentNumber epoch) const {
-    return epoch == welcome_epoch_ ? welcome_clock_offset_ : std::nullopt;
+    return epoch == state_.subscription.welcome_epoch ? state_.subscription.welcome_clock_offset : std::nullopt;
   }
-  [[nodiscard]] const ClockEstimator& get_clock() const { return clock_; }
-  [[nodiscard]] std::span<const Commit> get_recent_commits() const { return recent_commits_; }
+  [[nodiscard]] const ClockEstimator& get_clock() const { return state_.subscription.clock; }
+  [[nodiscard]] std::span<const Commit> get_recent_commits() const { return state_.subscription.recent_commits; }
   [[nodiscard]] const FetchState& get_state() const { return state_; }
   [[nodiscard]] const PacketCounts& get_packet_counts() const { return packet_receiver_.get_counts(); }
   [[nodiscard]] virtual bool is_playing() const { return false; }
@@ -118,7 +117,7 @@ class Fetcher {
   }
   // Whether a sender whose newest part is of `held_segment` is over a segment behind the others.
   [[nodiscard]] bool is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt) const;
-  [[nodiscard]] TimePoint get_newest_commit_time() const { return newest_commit_time_; }
+  [[nodiscard]] TimePoint get_newest_commit_time() const { return state_.subscription.newest_commit_time; }
   [[nodiscard]] TimePoint get_last_packet_time() const { return packet_receiver_.get_last_packet_time(); }
   [[nodiscard]] const Verifier& get_verifier() const { return verifier_; }
   FetchState& get_mutable_state() { return state_; }
@@ -144,15 +143,9 @@ class Fetcher {
   Handshaker handshaker_;
   FormerSenders former_senders_;
   ReportRetransmitter report_retransmitter_;
-  ClockEstimator clock_;
-  SegmentNumber welcome_epoch_ = 0;
-  std::optional<Duration> welcome_clock_offset_;
-  PacketReceiver packet_receiver_{state_.downloads, state_.paths, verifier_};
+  PacketReceiver packet_receiver_{state_.subscription.downloads, state_.paths, verifier_};
   JobTable jobs_;
   PollIntervals poll_intervals_;
-  // The newest commits, oldest first. They usually arrive before their segments are added.
-  absl::InlinedVector<Commit, 3> recent_commits_;
-  TimePoint newest_commit_time_{};
   PathId last_path_id_ = 0;
   TimePoint last_call_time_ = kNever;
   TimePoint resume_time_ = kDistantPast;

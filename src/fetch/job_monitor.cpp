@@ -83,7 +83,8 @@ TimePoint JobMonitor::find_next_timeout() const {
     for (const PendingJob& job : path->get_jobs()) {
       if (is_background(job.priority)) continue;
       if (job.part_index == kCommitPartIndex || compute_earliest_timeout(*path, job) > timeout) continue;
-      timeout = std::min(timeout, compute_timeout(*path, job, *find_download(state_.downloads, job.segment)));
+      timeout =
+          std::min(timeout, compute_timeout(*path, job, *find_download(state_.subscription.downloads, job.segment)));
     }
   }
   return timeout;

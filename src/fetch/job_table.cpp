@@ -2,12 +2,32 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
 // A takeover or a split cancels a second of jobs that wait for their parts, just before the viewer must catch up.
 void refund_void_job(const FetchState& state, Path& path, const PendingJob& job) {
-  if (find_download(state.downloads, job.segment)->get_known_time(job.part_index) == kNever) path.refund_job(job);
+  if (find_download(state.subscription.downloads, job.segment)->get_known_time(job.part_index) == kNever)
+    path.refund_job(job);
+}
+
+// Whether the packets that are marked as pending are those of the jobs. Any other would never be requested again.
+bool are_pending_packets_in_jobs(const Paths& paths, const Download& download) {
+  absl::InlinedVector<PacketMask, 16> job_packets(download.get_parts().size());
+  for (const auto& path : paths) {
+    for (const PendingJob& job : path->get_jobs()) {
+      if (job.segment == download.get_segment() && job.part_index != kCommitPartIndex)
+        job_packets[job.part_index] |= job.packets;
+    }
+  }
+  for (int index = 0; index < std::ssize(job_packets); ++index) {
+    const PartDownload& part = download.get_parts()[index];
+    const PacketMask needed = make_position_mask(index, download.get_packet_count()) & ~part.get_stored_mask();
+    if ((part.pending & needed & ~job_packets[index]) != 0 || (part.pending & ~part.requested) != 0) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -15,10 +35,12 @@ void refund_void_job(const FetchState& state, Path& path, const PendingJob& job)
 Path& JobTable::get_path(const Path& path) { return **std::ranges::find(paths_, path.get_id(), &Path::get_id); }
 
 void JobTable::add_job(TimePoint now, const Path& path, const PendingJob& job, int request_copy_count) {
+  BRAIDCAST_ASSERT(is_background(job.priority) || path.is_within_upload_cap(job));
   PendingJob timed_job = job;
   timed_job.packet_interval = path.get_packet_interval();
   get_path(path).add_job(timed_job, request_copy_count);
   Download& download = *find_download(downloads_, job.segment);
+  BRAIDCAST_ASSERT(!download.is_abandoned || job.is_probe);
   PartDownload& part = download.get_part(job.part_index);
   const PacketMask repeated = part.requested & job.packets;
   download.first_request_time = std::min(download.first_request_time, job.send_time);
@@ -95,6 +117,8 @@ void JobTable::finish_jobs(TimePoint now, JobMonitor& monitor) {
       path->cancel_jobs([&](const PendingJob& job) { return path->get_liveness().is_in_lost_request(job); });
   }
   if (std::exchange(has_ended_jobs_, false)) update_pending_packets(now);
+  BRAIDCAST_ASSERT(std::ranges::all_of(
+      downloads_, [&](const Download& download) { return are_pending_packets_in_jobs(paths_, download); }));
 }
 
 void JobTable::update_pending_packets(TimePoint now) {

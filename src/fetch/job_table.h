@@ -9,7 +9,7 @@ namespace braidcast {
 class JobTable {
  public:
   JobTable(FetchState& state, NodeOutput& output)
-      : state_(state), paths_(state.paths), downloads_(state.downloads), output_(output) {}
+      : state_(state), paths_(state.paths), downloads_(state.subscription.downloads), output_(output) {}
 
   // The request that carries `job` is sent at least `request_copy_count` times. Requires a download of its segment.
   void add_job(TimePoint now, const Path& path, const PendingJob& job, int request_copy_count);

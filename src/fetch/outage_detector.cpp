@@ -67,11 +67,11 @@ TimePoint OutageDetector::check_senders(TimePoint now, const FetchState& state, 
 
 // The senders' own polls back off. Further ones are only worth their cost while an answer could just save a segment.
 TimePoint OutageDetector::poll_before_deadline(TimePoint now, const FetchState& state, Paths& paths) {
-  const auto download = std::ranges::find_if(state.downloads, [&](const Download& candidate) {
+  const auto download = std::ranges::find_if(state.subscription.downloads, [&](const Download& candidate) {
     return !candidate.has_all_parts() && candidate.get_known_part_count() > 0 &&
            now < candidate.deadline - 2 * state.rtt;
   });
-  if (download == state.downloads.end()) return kNever;
+  if (download == state.subscription.downloads.end()) return kNever;
   const Duration interval = std::max((download->deadline - 2 * state.rtt - now) / 5, kMinPollInterval);
   const auto [oldest, newest] = std::ranges::minmax_element(paths, {}, &Path::get_last_send_time);
   if (now < (*newest)->get_last_send_time() + interval) return (*newest)->get_last_send_time() + interval;

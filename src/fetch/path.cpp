@@ -54,6 +54,10 @@ int Path::get_available_count(TimePoint send_time) const {
                   rate_budget_.get_available_count(send_time, get_request_limit()));
 }
 
+bool Path::is_within_upload_cap(const PendingJob& job) const {
+  return std::popcount(job.packets) <= budget_.get_available_count(job.send_time, upload_cap_);
+}
+
 void Path::add_job(const PendingJob& job, int request_copy_count) {
   // The sender paces background jobs, many of which are canceled unsent.
   if (!is_background(job.priority)) {

@@ -109,6 +109,7 @@ class Path {
 
   // How many packets a job at `send_time` may request.
   [[nodiscard]] int get_available_count(TimePoint send_time) const;
+  [[nodiscard]] bool is_within_upload_cap(const PendingJob& job) const;
   // Queues a job for the next request, which is then sent at least `request_copy_count` times.
   void add_job(const PendingJob& job, int request_copy_count);
   // For a job whose packets do not exist. They still count against the upload cap.

@@ -28,7 +28,8 @@ TimePoint compute_repetition_time(const FetchState& state, const Path& path) {
   TimePoint repetition_time = kNever;
   for (const PendingJob& job : path.get_jobs()) {
     if (job.is_acknowledged || job.received != 0 || job.part_index == kCommitPartIndex) continue;
-    const TimePoint known_time = find_download(state.downloads, job.segment)->get_known_time(job.part_index);
+    const TimePoint known_time =
+        find_download(state.subscription.downloads, job.segment)->get_known_time(job.part_index);
     if (known_time == kNever) continue;
     const TimePoint due_time = std::max({path.get_last_send_time(), job.send_time, known_time - path.get_rtt()});
     const TimePoint answer_time = due_time + path.get_rtt() + kAnswerMargin;

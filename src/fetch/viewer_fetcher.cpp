@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/random.h"
 #include "fetch/client_report.h"
 #include "fetch/pool_delay.h"
 #include "fetch/request_repetition.h"
@@ -27,7 +28,7 @@ constexpr Duration kEdgeRequestDelay = 1s;  // Without a commit or an answer of 
 // From when `path` should hold the part after its edge. About kNever while that part is not known to exist.
 TimePoint compute_lag_time(const FetchState& state, const Path& path) {
   const Edge& edge = path.get_status().edge;
-  const Download* download = find_download(state.downloads, edge.segment + (edge.is_last_part ? 1 : 0));
+  const Download* download = find_download(state.subscription.downloads, edge.segment + (edge.is_last_part ? 1 : 0));
   if (download == nullptr) return kNever;
   return download->get_known_time(edge.is_last_part ? 0 : edge.part_index + 1) + kMaxReplicationDelay +
          state.pool_delay + std::max<Duration>(path.get_rtt() - state.shortest_rtt, 0ms);
@@ -37,9 +38,9 @@ TimePoint compute_lag_time(const FetchState& state, const Path& path) {
 // does, but its part index is not signed and can make honest senders look late, so it counts only near the deadline.
 void mark_announced_part(TimePoint now, FetchState& state, const Path& path) {
   const Edge& edge = path.get_status().edge;
-  Download* download = find_download(state.downloads, edge.segment);
+  Download* download = find_download(state.subscription.downloads, edge.segment);
   if (download == nullptr || download->get_known_part_count() == 0 || download->has_end() ||
-      edge.part_index * kPacketsPerPart >= state.profile.get_high_packet_count() ||
+      edge.part_index * kPacketsPerPart >= state.subscription.profile.get_high_packet_count() ||
       state.compute_round_count(now, download->deadline) > kScarceRoundCount + 1)
     return;
   download->mark_known(now, edge.part_index);
@@ -58,9 +59,9 @@ ViewerFetcher::ViewerFetcher(const FetcherConfig& config, NodeOutput& output, Fe
       scheduler_(state_, get_job_table(), Random(derive_random_seed(config.entropy, "phase")).draw_fraction()) {}
 
 void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimePoint deadline, TimePoint ingest_time) {
-  if (Download* download = find_download(state_.downloads, segment)) {
+  if (Download* download = find_download(state_.subscription.downloads, segment)) {
     if (download->first_request_time != kNever && download->get_known_time(0) == kNever &&
-        deadline - download->deadline > state_.profile.get_segment_duration() / 2) {
+        deadline - download->deadline > state_.subscription.profile.get_segment_duration() / 2) {
       // The segment begins much later than predicted, so its jobs would expire before it exists.
       get_job_table().drop_jobs(now, segment, job_monitor_);
       *download = Download(segment);
@@ -68,19 +69,19 @@ void ViewerFetcher::schedule_segment(TimePoint now, SegmentNumber segment, TimeP
     if (std::chrono::abs(deadline - download->deadline) > kDeadlineTolerance) schedule_timeout(now);
   }
   add_segment(now, segment, deadline);
-  find_download(state_.downloads, segment)->ingest_time = ingest_time;
+  find_download(state_.subscription.downloads, segment)->ingest_time = ingest_time;
 }
 
 void ViewerFetcher::remove_segment(TimePoint now, SegmentNumber segment) {
   if (const Download* download = find_segment(segment)) {
     state_.record_outcome(now, *download);
-    state_.backlog_cutoff.record_outcome(now, state_, *download);
+    state_.subscription.backlog_cutoff.record_outcome(now, state_, *download);
   }
   Fetcher::remove_segment(now, segment);
 }
 
 std::vector<PartAssembler> ViewerFetcher::extract_segment(TimePoint now, SegmentNumber segment) {
-  Download* download = find_download(state_.downloads, segment);
+  Download* download = find_download(state_.subscription.downloads, segment);
   if (download == nullptr) return {};
   std::vector<PartAssembler> parts(download->get_parts().size());
   for (int index = 0; index < std::ssize(parts); ++index) {
@@ -92,16 +93,16 @@ std::vector<PartAssembler> ViewerFetcher::extract_segment(TimePoint now, Segment
 }
 
 void ViewerFetcher::supply_part(TimePoint now, SegmentNumber segment, const PartPointer& part) {
-  if (Download* download = find_download(state_.downloads, segment))
+  if (Download* download = find_download(state_.subscription.downloads, segment))
     download->supply_part(now, part->get_manifest().header);
 }
 
 void ViewerFetcher::reserve_packets(SegmentNumber segment, int part_index, PacketMask packets) {
-  find_download(state_.downloads, segment)->get_part(part_index).supplied = packets;
+  find_download(state_.subscription.downloads, segment)->get_part(part_index).supplied = packets;
 }
 
 void ViewerFetcher::supply_packets(TimePoint now, PacketHeader header, ByteView part_bytes) {
-  PartDownload& part = find_download(state_.downloads, header.segment)->get_part(header.part_index);
+  PartDownload& part = find_download(state_.subscription.downloads, header.segment)->get_part(header.part_index);
   for (; part.supplied != 0; part.supplied &= part.supplied - 1) {
     header.packet_index = static_cast<std::uint8_t>(std::countr_zero(part.supplied));
     if (header.packet_index >= header.packet_count) continue;
@@ -113,24 +114,24 @@ void ViewerFetcher::supply_packets(TimePoint now, PacketHeader header, ByteView 
 }
 
 TimePoint ViewerFetcher::get_commit_due_time() const {
-  const Duration duration = state_.profile.get_segment_duration();
+  const Duration duration = state_.subscription.profile.get_segment_duration();
   TimePoint part_time = kDistantPast;
-  for (const Download& download : state_.downloads) {
+  for (const Download& download : state_.subscription.downloads) {
     if (const int count = download.get_known_part_count())
       part_time = std::max(part_time, download.get_known_time(count - 1));
   }
-  const Duration part_interval = duration * kPacketsPerPart / state_.profile.get_mean_packet_count();
+  const Duration part_interval = duration * kPacketsPerPart / state_.subscription.profile.get_mean_packet_count();
   return std::clamp(part_time + 2 * part_interval + kStallMargin + 2 * state_.pool_delay,
                     get_newest_commit_time() + duration, get_newest_commit_time() + duration * 3 / 2);
 }
 
 bool ViewerFetcher::is_publication_stalled(TimePoint now) const {
-  return state_.has_played && now >= get_commit_due_time() + kEdgeRequestDelay;
+  return state_.subscription.has_played && now >= get_commit_due_time() + kEdgeRequestDelay;
 }
 
 void ViewerFetcher::report_segment(bool is_played) {
   is_playing_ = is_playing_ || is_played;
-  state_.has_played = state_.has_played || is_played;
+  state_.subscription.has_played = state_.subscription.has_played || is_played;
   std::uint8_t& count = is_played ? unsent_report_.played_count : unsent_report_.skipped_count;
   if (count < UINT8_MAX) ++count;
 }
@@ -157,16 +158,17 @@ bool ViewerFetcher::adopt_epoch(TimePoint now, const SegmentDescriptor& descript
   const bool is_overdue = get_recent_commits().empty() || now > get_commit_due_time();
   if (!epoch_gate_.admit_epoch(now, descriptor, is_overdue ? nullptr : &get_recent_commits().back(), state_.paths))
     return false;
-  if (descriptor.epoch > state_.newest_epoch) epoch_time_ = now;
-  state_.newest_epoch = std::max(state_.newest_epoch, descriptor.epoch);
+  if (descriptor.epoch > state_.subscription.newest_epoch) epoch_time_ = now;
+  state_.subscription.newest_epoch = std::max(state_.subscription.newest_epoch, descriptor.epoch);
   return true;
 }
 
 // With under three seeders nothing is published, so only a Status shows the segments that the viewer must report.
 void ViewerFetcher::handle_empty_offer(TimePoint now, const ConnectionOffer& offer) {
   const auto is_answering = [&](const auto& path) { return path->get_silence(now) < kEdgeRequestDelay; };
-  if (!is_publication_stalled(now) || offer.load.is_cpu_limited || offer.clock.epoch < state_.newest_epoch ||
-      now - edge_request_time_ < kEdgeRequestInterval || std::ranges::any_of(state_.paths, is_answering))
+  if (!is_publication_stalled(now) || offer.load.is_cpu_limited ||
+      offer.clock.epoch < state_.subscription.newest_epoch || now - edge_request_time_ < kEdgeRequestInterval ||
+      std::ranges::any_of(state_.paths, is_answering))
     return;
   edge_request_time_ = now;
   request_status(now, offer);
@@ -177,7 +179,7 @@ void ViewerFetcher::update_jobs(TimePoint now) {
   schedule_timeout(outage_detector_.check_senders(now, state_, state_.paths));
   get_job_table().finish_jobs(now, job_monitor_);
   update_senders();
-  state_.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
+  state_.subscription.backlog_cutoff.update_cutoff(now, state_, get_last_packet_time());
   if (!has_ample_spare_capacity(state_)) job_monitor_.record_shortage(now);
   schedule_timeout(scheduler_.schedule_jobs(now));
 }

@@ -34,7 +34,7 @@ class ViewerFetcher final : public Fetcher {
   // The newest that a sender has announced. Its epoch is 0 if there is none.
   [[nodiscard]] const IngestRecord& get_newest_ingest_record() const { return edge_verifier_.get_newest_record(); }
 
-  void set_latest_start_time(TimePoint time) { state_.latest_start_time = time; }
+  void set_latest_start_time(TimePoint time) { state_.subscription.latest_start_time = time; }
   // Counts a segment for the next report to a sender.
   void report_segment(bool is_played);
   ClientReport take_unsent_report() { return std::exchange(unsent_report_, {}); }
@@ -53,7 +53,7 @@ class ViewerFetcher final : public Fetcher {
   }
 
  private:
-  void update_senders() override { select_usable_senders(state_); }
+  void update_senders() override { select_usable_senders(state_, state_.subscription.profile.get_rate()); }
   JobMonitor& get_job_monitor() override { return job_monitor_; }
   void update_jobs(TimePoint now) override;
   void send_requests(TimePoint now) override;

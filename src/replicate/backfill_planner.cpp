@@ -95,7 +95,7 @@ std::set<SegmentNumber, std::greater<>> BackfillPlanner::find_missing_segments(
 }
 
 bool BackfillPlanner::has_fast_origin(int fed_count) const {
-  const StreamProfile& profile = fetcher_.get_state().profile;
+  const StreamProfile& profile = fetcher_.get_state().subscription.profile;
   return std::ranges::any_of(fetcher_.get_paths(), [&](const auto& path) {
     const std::optional<Holdings>& holdings = path->get_status().holdings;
     if (!path->is_origin() || !holdings || fed_count == 0) return false;

@@ -161,9 +161,10 @@ std::vector<BackfillScheduler::Candidate> BackfillScheduler::find_candidates(Tim
     const Download* download = find_download(downloads_, segment.segment);
     // Predicting the size saves the round trip for the commit. A server ignores the packets that do not exist.
     const bool has_size = download != nullptr && download->has_verified_end();
-    const int predicted_part_count = std::max<int>((state_.profile.get_high_packet_count() - 1) / kPacketsPerPart,
-                                                   std::countr_one(segment.held_part_mask)) +
-                                     1;
+    const int predicted_part_count =
+        std::max<int>((state_.subscription.profile.get_high_packet_count() - 1) / kPacketsPerPart,
+                      std::countr_one(segment.held_part_mask)) +
+        1;
     const int packet_count =
         has_size ? download->get_packet_count() : std::min(predicted_part_count * kPacketsPerPart, kMaxPacketCount);
     absl::InlinedVector<std::pair<const Path*, std::uint64_t>, 12> announcements;

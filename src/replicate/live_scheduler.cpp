@@ -25,7 +25,7 @@ bool is_window_full(const FetchState& state, const Path& path) {
     if (!is_background(job.priority)) packet_count += std::popcount(job.packets & ~job.received);
   }
   return packet_count >= kPacketsPerPart &&
-         kMaxIpPacketSize * packet_count >= state.profile.get_rate() * kPeerRateFactor * path.get_rtt();
+         kMaxIpPacketSize * packet_count >= state.subscription.profile.get_rate() * kPeerRateFactor * path.get_rtt();
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ bool is_window_full(const FetchState& state, const Path& path) {
 TimePoint LiveScheduler::schedule_jobs(TimePoint now) {
   if (state_.senders.empty()) return kNever;
   absl::InlinedVector<const Download*, 12> downloads;
-  for (const Download& download : state_.downloads) {
+  for (const Download& download : state_.subscription.downloads) {
     if (now < download.deadline) downloads.push_back(&download);
   }
   std::ranges::stable_sort(downloads, {}, &Download::deadline);
@@ -64,7 +64,7 @@ PathList LiveScheduler::rank_sources() {
 }
 
 void LiveScheduler::request_standing_jobs(TimePoint now, const Path& origin, const Download& download) {
-  const SegmentNumber newest_segment = std::max(state_.newest_segment, origin.get_status().edge.segment);
+  const SegmentNumber newest_segment = std::max(state_.subscription.newest_segment, origin.get_status().edge.segment);
   if (download.has_end() || download.get_segment() < newest_segment) return;
   const auto is_pending = [&](int index) {
     return index < std::ssize(download.get_parts()) && download.get_parts()[index].pending != 0;
@@ -121,7 +121,7 @@ void LiveScheduler::request_part(TimePoint now, const Download& download, int pa
 TimePoint LiveScheduler::request_commit(TimePoint now, const Download& download) {
   if (download.has_commit()) return kNever;
   const SegmentNumber segment = download.get_segment();
-  TimePoint expected_time = segment < state_.newest_segment ? kDistantPast : kNever;
+  TimePoint expected_time = segment < state_.subscription.newest_segment ? kDistantPast : kNever;
   if (download.has_end()) expected_time = download.get_end_known_time();
   const Duration retry_interval = std::max(state_.round_duration, kCommitGracePeriod);
   const TimePoint request_time =

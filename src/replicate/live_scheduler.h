@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/random.h"
 #include "fetch/job_table.h"
 
 namespace braidcast {

@@ -24,11 +24,11 @@ void ReplicaFetcher::add_segment(TimePoint now, SegmentNumber segment, TimePoint
   Fetcher::add_segment(now, segment, deadline);
   if (!is_new) return;
   for (const auto& path : get_paths())
-    mark_announced_parts(now, *path, *find_download(get_mutable_state().downloads, segment));
+    mark_announced_parts(now, *path, *find_download(get_mutable_state().subscription.downloads, segment));
 }
 
 void ReplicaFetcher::apply_status(TimePoint now, Path& path) {
-  for (Download& download : get_mutable_state().downloads) mark_announced_parts(now, path, download);
+  for (Download& download : get_mutable_state().subscription.downloads) mark_announced_parts(now, path, download);
   schedule_timeout(now);
 }
 

@@ -30,7 +30,8 @@ class ReplicaFetcher final : public Fetcher {
 
   JobMonitor job_monitor_{get_state()};
   LiveScheduler live_scheduler_;
-  BackfillScheduler backfill_scheduler_{get_state(), get_paths(), get_mutable_state().downloads, get_job_table()};
+  BackfillScheduler backfill_scheduler_{get_state(), get_paths(), get_mutable_state().subscription.downloads,
+                                        get_job_table()};
 };
 
 }  // namespace braidcast

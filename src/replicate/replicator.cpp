@@ -39,7 +39,7 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
       !publishers.is_origin_responsive && active_publisher_reply != nullptr &&
       active_publisher_reply->fed_count >=
           (active_publisher_reply->is_uplink_limited ? kMinHolderCount : kMinSufficientFedCount) &&
-      upload_rate < fetcher_.get_state().profile.get_rate() * kMinUsefulCapRatio;
+      upload_rate < fetcher_.get_state().subscription.profile.get_rate() * kMinUsefulCapRatio;
   const bool is_replication_peer = !monitor_.find_replication_requests(now).empty();
   const bool fetches_live = has_origin || (!is_spare_only && !is_replication_peer);
   // The origin lacks the segments that its predecessor left unpublished.

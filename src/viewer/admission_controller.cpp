@@ -93,7 +93,8 @@ bool AdmissionController::check_admission(TimePoint now, bool has_playout_begun)
   if (now >= retry_time_) {
     senders_.get_pool().send_probes(now, fetcher_, 1);
     // Most candidates may be dead, and only a Welcome tells this viewer which segments to report as skipped.
-    if (senders_.get_state().has_played && now - senders_.get_contact().get_contact_time() > kMaxRetryDelay)
+    if (senders_.get_state().subscription.has_played &&
+        now - senders_.get_contact().get_contact_time() > kMaxRetryDelay)
       fetcher_.send_probe(now, welcome_source_, 0);
     // These apply only if no Welcome arrives.
     retry_delay_ = std::min(2 * retry_delay_, kMaxRetryDelay);
@@ -116,10 +117,11 @@ bool AdmissionController::check_new_viewer(TimePoint now, bool has_playout_begun
     return false;
   }
   // Seeders offer nothing until they have a publisher, which says nothing about their capacity for its stream.
-  shortage_time_ = state.profile.has_samples() ? std::min(shortage_time_, now) : now;
+  shortage_time_ = state.subscription.profile.has_samples() ? std::min(shortage_time_, now) : now;
   // A viewer that holds most of a segment is about to play it, and would skip the next ones without its grants.
   // Before its playout has begun, it omits that segment instead.
-  if (!is_pool_overloaded() || (has_playout_begun && std::ranges::any_of(state.downloads, is_mostly_fetched)))
+  if (!is_pool_overloaded() ||
+      (has_playout_begun && std::ranges::any_of(state.subscription.downloads, is_mostly_fetched)))
     return true;
   const bool has_offers = !state.paths.empty() || compute_available_rate(now) >= compute_demand(state);
   if (now - shortage_time_ < 4 * survey_rtt_ + 1s && (has_offers || refusal_margin_ <= 0)) return has_offers;
@@ -170,12 +172,14 @@ bool AdmissionController::check_lasting_deficit(TimePoint now) {
     return false;
   }
   deficit_time_ = std::min(deficit_time_, now);
-  const bool is_severe = now - failure_time_ < kMinDeficitDuration &&
-                         senders_.compute_capacity().granted_rate < state.profile.get_rate() * kMaxSevereGrantRatio;
+  const bool is_severe =
+      now - failure_time_ < kMinDeficitDuration &&
+      senders_.compute_capacity().granted_rate < state.subscription.profile.get_rate() * kMaxSevereGrantRatio;
   const Duration min_duration = is_severe ? kMinSevereDeficitDuration : kMinDeficitDuration;
-  if (state.has_skipped_last) lag_time_ = now;
-  for (const Download& download : state.downloads) {
-    if (is_severe && is_download_late(now, download, state.profile.get_segment_duration())) lag_time_ = now;
+  if (state.subscription.has_skipped_last) lag_time_ = now;
+  for (const Download& download : state.subscription.downloads) {
+    if (is_severe && is_download_late(now, download, state.subscription.profile.get_segment_duration()))
+      lag_time_ = now;
   }
   if (has_cpu_backlog(state)) return false;
   // The viewer for which this one was shed has had a lasting deficit.
@@ -236,7 +240,8 @@ void AdmissionController::report_cause(TimePoint now) {
 }
 
 void AdmissionController::schedule_retry(TimePoint now) {
-  const Duration delay = senders_.get_state().has_played ? std::min(retry_delay_, kMaxReturnDelay) : retry_delay_;
+  const Duration delay =
+      senders_.get_state().subscription.has_played ? std::min(retry_delay_, kMaxReturnDelay) : retry_delay_;
   retry_time_ = now + scale_duration(delay, random_.draw_between(0.5, 1.5));
 }
 
@@ -249,8 +254,8 @@ bool AdmissionController::are_grants_usable() const {
 
 bool AdmissionController::is_pool_overloaded() const {
   const FetchState& state = senders_.get_state();
-  return state.policy.grants && state.profile.has_samples() &&
-         senders_.compute_capacity().granted_rate < state.profile.get_rate() * kMinAdmissionGrantRatio &&
+  return state.policy.grants && state.subscription.profile.has_samples() &&
+         senders_.compute_capacity().granted_rate < state.subscription.profile.get_rate() * kMinAdmissionGrantRatio &&
          are_grants_usable();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/random.h"
 #include "viewer/probe_scheduler.h"
 
 namespace braidcast {

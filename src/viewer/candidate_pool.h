@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/random.h"
 #include "fetch/viewer_fetcher.h"
 
 namespace braidcast {

@@ -16,7 +16,8 @@ void EpochReporter::report_epoch_to_senders(TimePoint now) {
   if (now < next_send_time_) return;
   for (const auto& path : fetcher_.get_paths()) {
     const SegmentNumber epoch = path->get_status().clock.epoch;
-    if (epoch == 0 || epoch >= fetcher_.get_state().newest_epoch || now < compute_due_time(std::nullopt)) continue;
+    if (epoch == 0 || epoch >= fetcher_.get_state().subscription.newest_epoch || now < compute_due_time(std::nullopt))
+      continue;
     next_send_time_ = now + kSendInterval;
     send_epoch_report(path->get_endpoint(), path->get_process_id());
   }
@@ -26,7 +27,7 @@ void EpochReporter::add_welcome(TimePoint now, const Endpoint& seeder, const Wel
   const std::optional<Commit>& commit = welcome.newest_commit;
   const SegmentNumber epoch = std::max(welcome.clock.epoch, commit ? commit->descriptor.epoch : 0);
   // After a restart of all servers, only the viewers can tell the next publisher where the stream has stopped.
-  if (epoch < fetcher_.get_state().newest_epoch && now >= compute_due_time(commit))
+  if (epoch < fetcher_.get_state().subscription.newest_epoch && now >= compute_due_time(commit))
     send_epoch_report(seeder, welcome.process_id);
   if (epoch != 0) recorded_commit_.reset();
   if (!recorded_commit_) return;
@@ -35,7 +36,7 @@ void EpochReporter::add_welcome(TimePoint now, const Endpoint& seeder, const Wel
 }
 
 void EpochReporter::send_recorded_commit(TimePoint now) {
-  if (fetcher_.get_state().newest_epoch != 0) recorded_commit_.reset();
+  if (fetcher_.get_state().subscription.newest_epoch != 0) recorded_commit_.reset();
   if (!recorded_commit_ || now < recorded_commit_due_time_) return;
   for (const auto& [seeder, process_id] : std::exchange(seeders_without_epoch_, {}))
     fetcher_.send_epoch_report(seeder, {.recipient = process_id, .commit = recorded_commit_});
@@ -44,7 +45,7 @@ void EpochReporter::send_recorded_commit(TimePoint now) {
 TimePoint EpochReporter::compute_due_time(const std::optional<Commit>& other) const {
   const std::span<const Commit> commits = fetcher_.get_recent_commits();
   // Commits of the lower epoch postpone get_commit_due_time, although the viewer does not fetch their segments.
-  if (commits.empty() || commits.back().descriptor.epoch < fetcher_.get_state().newest_epoch)
+  if (commits.empty() || commits.back().descriptor.epoch < fetcher_.get_state().subscription.newest_epoch)
     return fetcher_.get_epoch_time() + kConfirmationDelay;
   // The other side has published the very media that the viewer is waiting for.
   const bool is_overtaken = other && other->descriptor.timeline == commits.back().descriptor.timeline &&
@@ -55,7 +56,7 @@ TimePoint EpochReporter::compute_due_time(const std::optional<Commit>& other) co
 void EpochReporter::send_epoch_report(const Endpoint& seeder, ProcessId process_id) const {
   EpochReport epoch_report{.recipient = process_id};
   if (!fetcher_.get_recent_commits().empty()) epoch_report.commit = fetcher_.get_recent_commits().back();
-  if (!epoch_report.commit || epoch_report.commit->descriptor.epoch < fetcher_.get_state().newest_epoch)
+  if (!epoch_report.commit || epoch_report.commit->descriptor.epoch < fetcher_.get_state().subscription.newest_epoch)
     epoch_report.ingest_record = fetcher_.get_newest_ingest_record();
   fetcher_.send_epoch_report(seeder, epoch_report);
 }

@@ -45,7 +45,7 @@ const Path* choose_sender_to_relieve(TimePoint now, SenderSet& senders, const Ca
   // Viewers have left a lossy seeder for a reason.
   if (offer.load.excess_loss > path->get_status().load.excess_loss + kMaxLossDifference) return nullptr;
   if (difference < min_difference || !offer.is_valid(now) || offer.available_rate < rate ||
-      offer.clock.epoch < senders.get_state().newest_epoch || candidate.avoided_until != kDistantPast) {
+      offer.clock.epoch < senders.get_state().subscription.newest_epoch || candidate.avoided_until != kDistantPast) {
     return nullptr;
   }
   // Balance is not worth a worse path. The same tie-break applies to both.

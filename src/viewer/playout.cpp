@@ -183,7 +183,7 @@ void Playout::update_downloads(TimePoint now) {
 // returns. If its input has stopped instead, the next segment has its whole live delay, and senders announce it.
 bool Playout::schedule_backlog(TimePoint now) {
   const SegmentNumber newest_segment = timeline_.get_newest().segment;
-  const Duration duration = fetcher_.get_state().profile.get_segment_duration();
+  const Duration duration = fetcher_.get_state().subscription.profile.get_segment_duration();
   const auto previous_segments = std::exchange(backlog_segments_, {});
   TimePoint ingest_time = timeline_.predict_next_ingest_time(now).value_or(now);
   const bool is_overdue = played_count_ > 0 && newest_segment != end_segment_ && ingest_time + 2 * duration < now &&

@@ -145,7 +145,7 @@ void PlayoutTimeline::update_entries(TimePoint now) {
 }
 
 void PlayoutTimeline::update_times(TimePoint now) {
-  const Duration segment_duration = fetcher_.get_state().profile.get_segment_duration();
+  const Duration segment_duration = fetcher_.get_state().subscription.profile.get_segment_duration();
   std::optional<Duration> offset;
   SegmentNumber offset_epoch = 0;
   TimePoint next_ingest_time = now;
@@ -195,7 +195,8 @@ void PlayoutTimeline::mark_replaced_entries() {
 std::optional<TimePoint> PlayoutTimeline::predict_next_ingest_time(TimePoint now) const {
   const std::optional<Duration> offset = fetcher_.get_clock_offset(now, newest_.epoch);
   if (!offset) return std::nullopt;
-  const Duration duration = newest_ingest_duration_.value_or(fetcher_.get_state().profile.get_segment_duration());
+  const Duration duration =
+      newest_ingest_duration_.value_or(fetcher_.get_state().subscription.profile.get_segment_duration());
   return TimePoint{newest_.ingest_time.time_since_epoch() + duration - *offset};
 }
 

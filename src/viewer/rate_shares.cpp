@@ -27,13 +27,13 @@ DataRate compute_share_rate(DataRate demand, SenderRates ceilings) {
 }  // namespace
 
 DataRate compute_demand(const FetchState& state) {
-  const DataRate stream_rate = state.profile.get_rate();
-  const double loss = std::min(state.link.get_loss(), state.has_played ? 1 : kMaxInitialReservedLoss);
+  const DataRate stream_rate = state.subscription.profile.get_rate();
+  const double loss = std::min(state.link.get_loss(), state.subscription.has_played ? 1 : kMaxInitialReservedLoss);
   // In a full pool, a margin would take the grants that other viewers lack.
   const double factor =
       2 * std::ranges::count_if(state.paths, &Path::is_full) > std::ssize(state.paths) || state.is_pool_saturated()
           ? 1 / (1 - std::min(loss, kMaxReservedLoss))
-          : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.request_ratio);
+          : std::max(1 / (1 - std::min(loss * kLossMargin, kMaxReservedLoss)), state.subscription.request_ratio);
   return std::max(stream_rate * factor, kTokenRate * kMaxSenderCount);
 }
 

@@ -48,7 +48,7 @@ bool check_excess_loss(TimePoint now, const FetchState& state, const SenderRanki
 
 void SenderEvictor::evict_senders(TimePoint now, const SenderRanking& ranking) {
   apply_corruption_flags(now);
-  const SegmentNumber previous_epoch = std::exchange(epoch_, senders_.get_state().newest_epoch);
+  const SegmentNumber previous_epoch = std::exchange(epoch_, senders_.get_state().subscription.newest_epoch);
   if (previous_epoch != epoch_) {
     epoch_time_ = now;
     // An epoch that a sender reported long ago is that of a split network, and will not reach the others.
@@ -126,7 +126,7 @@ bool SenderEvictor::has_retired(const Path& path) const {
   for (const Path* other : senders_.list_active_paths()) {
     if (other->is_open() && !other->is_suspected()) confirmed_rate += other->get_assured_rate();
   }
-  return confirmed_rate >= senders_.get_state().profile.get_rate();
+  return confirmed_rate >= senders_.get_state().subscription.profile.get_rate();
 }
 
 bool SenderEvictor::is_dispensable_sender(TimePoint now, const Path& path) const {

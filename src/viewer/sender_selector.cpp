@@ -60,7 +60,7 @@ void SenderSelector::add_welcome(TimePoint now, const ConnectionOffer& offer, co
   evictor_.add_welcome(now, offer.endpoint, welcome);
   admission_.add_welcome(now, offer, welcome);
   // In a split network, the senders may all be on the side of the old epoch.
-  if (state_.newest_epoch != 0 && offer.clock.epoch > state_.newest_epoch)
+  if (state_.subscription.newest_epoch != 0 && offer.clock.epoch > state_.subscription.newest_epoch)
     probes_.start_epoch_search(now, offer.clock.epoch);
   has_new_offer_ = true;
   offer_source_ = offer.endpoint;
@@ -204,7 +204,7 @@ void SenderSelector::improve_senders(TimePoint now, const SenderRanking& ranking
     senders_.retire_sender(*worst_path, ranking);
     if (!is_surplus) senders_.add_sender(now, *candidate, share_rate_);
     change_time_ = now + (has_hysteresis ? scale_duration(kMeanChangeInterval, random_.draw_between(0.5, 1.5))
-                                         : state_.profile.get_segment_duration());
+                                         : state_.subscription.profile.get_segment_duration());
   }
 }
 

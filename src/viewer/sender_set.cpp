@@ -102,7 +102,7 @@ Shortage SenderSet::get_shortage(TimePoint now) const {
 }
 
 bool SenderSet::can_add_sender(TimePoint now, const Candidate& candidate, Shortage shortage) const {
-  return candidate.offer.is_valid(now) && candidate.offer.clock.epoch >= get_state().newest_epoch &&
+  return candidate.offer.is_valid(now) && candidate.offer.clock.epoch >= get_state().subscription.newest_epoch &&
          candidate.is_eligible(now, shortage) && fetcher_.find_path(candidate.get_endpoint()) == nullptr &&
          !fetcher_.is_alias_of_sender(candidate.offer);
 }
@@ -117,7 +117,7 @@ Candidate* SenderSet::find_best_candidate(TimePoint now, const SenderRanking& ra
     const Edge& edge = path->get_status().edge;
     if (path->is_lagging()) lacked_segment_ = std::max(lacked_segment_, edge.segment + (edge.is_last_part ? 1 : 0));
   }
-  lacked_segment_ = std::min(lacked_segment_, get_state().newest_segment);
+  lacked_segment_ = std::min(lacked_segment_, get_state().subscription.newest_segment);
   Candidate* best_candidate = nullptr;
   std::tuple<bool, bool, bool, double> best_score;
   for (Candidate& candidate : pool_.get_candidates()) {

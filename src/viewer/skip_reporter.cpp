@@ -184,7 +184,7 @@ void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, Ski
   }
   if (entry.descriptor) min_position_ += 1us;
   // A later report makes up for the error of this estimate, if it is too low. A stall raises the profile's.
-  Duration duration = fetcher_.get_state().profile.get_segment_duration();
+  Duration duration = fetcher_.get_state().subscription.profile.get_segment_duration();
   if (max_segment_duration_ > 0s) duration = std::min(duration, max_segment_duration_);
   if (later_gap) {
     const Duration share = *later_gap / entry_count;
@@ -286,7 +286,8 @@ void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duratio
   if (event_segment_ == 0 && reason == SkipReason::kNoKeyframe) return;
   event_segment_ = segment;
   ++skipped_count_;
-  const Duration segment_duration = std::max<Duration>(fetcher_.get_state().profile.get_segment_duration(), 1s);
+  const Duration segment_duration =
+      std::max<Duration>(fetcher_.get_state().subscription.profile.get_segment_duration(), 1s);
   const int segment_count = duration <= max_segment_duration_
                                 ? 1
                                 : std::max(1, static_cast<int>((duration + segment_duration / 2) / segment_duration));

@@ -23,7 +23,7 @@ bool has_insufficient_grants(const FetchState& state) {
     if (!path->get_grant().is_partial()) return false;
     total_rate += path->get_grant().get_committed_rate();
   }
-  return state.policy.grants && total_rate < state.profile.get_rate() * kMinAdmissionGrantRatio;
+  return state.policy.grants && total_rate < state.subscription.profile.get_rate() * kMinAdmissionGrantRatio;
 }
 
 }  // namespace
@@ -63,7 +63,7 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
 std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, const SegmentDescriptor& newest) {
   const FetchState& state = fetcher_.get_state();
   if (state.senders.empty()) return std::nullopt;
-  const Duration segment_duration = state.profile.get_segment_duration();
+  const Duration segment_duration = state.subscription.profile.get_segment_duration();
   const Duration transfer_duration = segment_duration * 3 / 4;
   const std::optional<StreamOrigin> origin = find_awaited_origin(now, newest);
   if (origin && origin->position > 0s && origin->position == published_.position) return published_.segment;
@@ -106,7 +106,7 @@ bool StartSelector::is_premature(TimePoint now) const {
   const auto is_omitted = [&](const Download& download) {
     return download.is_abandoned && now < download.deadline && !download.has_all_parts();
   };
-  return (state.can_defer_start(now) && std::ranges::any_of(state.downloads, is_omitted)) ||
+  return (state.can_defer_start(now) && std::ranges::any_of(state.subscription.downloads, is_omitted)) ||
          (now < selection_time_ + kMaxStartDelay && !can_start_playing(now, state));
 }
 

@@ -163,16 +163,16 @@ ViewerStatistics Viewer::get_statistics() const {
                                   .rtt = path->get_rtt(),
                                   .is_suspected = path->is_suspected()});
   }
-  for (const Download& download : state.downloads) {
+  for (const Download& download : state.subscription.downloads) {
     std::array<int, 256> counts_by_sender{};
     for (const PartDownload& part : download.get_parts()) {
       for (PacketMask stored = part.assembler.get_stored_mask(); stored != 0; stored &= stored - 1) {
         ++counts_by_sender[part.senders[std::countr_zero(stored)]];
       }
     }
-    SegmentProgress& progress = statistics.segments.emplace_back(
-        SegmentProgress{download.get_segment(),
-                        download.has_end() ? download.get_packet_count() : state.profile.get_high_packet_count()});
+    SegmentProgress& progress = statistics.segments.emplace_back(SegmentProgress{
+        download.get_segment(),
+        download.has_end() ? download.get_packet_count() : state.subscription.profile.get_high_packet_count()});
     for (const auto& path : state.paths) {
       progress.received_packet_counts.emplace_back(path->get_endpoint(), counts_by_sender[path->get_id()]);
     }

@@ -19,7 +19,7 @@ constexpr double kMaxOverflowEvidence = 16;
 
 constexpr int kCertainTailLossCount = 5;
 constexpr int kEndPacketCount = 3;
-constexpr int kCertainSplitLossCount = 7;  // A false corruption flag leads straight to trains.
+constexpr int kCertainSplitLossCount = 7;  // A false classification leads straight to trains.
 constexpr int kStartupProbeCount = 3;      // Until the first overflow, so that a join costs its seeders few messages.
 constexpr int kMinProbeCount = 8;
 constexpr Duration kFastGrowthInterval = 900ms;

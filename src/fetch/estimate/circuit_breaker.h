@@ -1,10 +1,8 @@
 #pragma once
 
-#include "common/units.h"
+#include "fetch/estimate/tfrc.h"
 
 namespace braidcast {
-
-inline constexpr DataRate kUnlimitedRate = DataRate::from_mbps(1e6);
 
 // A deep queue can make segments late without dropping a packet, which the equation never sees. In the sense of
 // RFC 8084, segments that fail in succession behind such a queue lower the rate.

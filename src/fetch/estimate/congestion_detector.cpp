@@ -34,7 +34,7 @@ constexpr double kMinProvisionalPacketCount = 100;
 // A queue that stands this long counts even if the loss gives no evidence, as under CoDel.
 constexpr int kPersistentIntervalCount = 12;
 constexpr Duration kOwnQueueWindow = 1500ms;  // The mean delay outlasts the viewer's oversized bursts by this much.
-// Backing off removes the evidence, so the corruption flag is held, and twice as long each time that it proves right
+// Backing off removes the evidence, so the classification is held, and twice as long each time that it proves right
 // again.
 constexpr int kMinHoldIntervalCount = 8;
 constexpr int kMaxHoldIntervalCount = 64;
@@ -145,12 +145,12 @@ void CongestionDetector::discard_evidence(TimePoint end_time) {
 
 void CongestionDetector::discard_delay(TimePoint change_time) {
   mean_delay_ms_ = std::min(mean_delay_ms_, to_milliseconds(common_delay_));
-  if (corruption_flag_time_ < change_time || has_standing_queue()) return;
+  if (contention_start_time_ < change_time || has_standing_queue()) return;
   is_contended_ = false;
   standing_interval_count_ = hold_interval_count_ = 0;
 }
 
-void CongestionDetector::clear_corruption_flag() {
+void CongestionDetector::clear_contention() {
   is_contended_ = false;
   recent_loss_.clear_packets();
 }
@@ -158,7 +158,7 @@ void CongestionDetector::clear_corruption_flag() {
 void CongestionDetector::mark_contended() {
   quiet_interval_count_ = 0;
   if (std::exchange(is_contended_, true)) return;
-  corruption_flag_time_ = last_burst_time_;
+  contention_start_time_ = last_burst_time_;
   hold_interval_count_ = std::clamp(2 * hold_interval_count_, kMinHoldIntervalCount, kMaxHoldIntervalCount);
 }
 

@@ -14,7 +14,7 @@ inline constexpr double kMaxRandomLoss = 0.12;
 // Until the baseline is known, the loss of the requests stands in for it, because a full downlink drops none of those.
 class CongestionDetector {
  public:
-  // `is_overflowing` is the corruption flag of the BurstSizer. Returns whether the burst ended a measurement interval.
+  // `is_overflowing` is the classification of the BurstSizer. Returns whether the burst ended a measurement interval.
   bool add_burst(TimePoint now, const BurstSample& sample, bool is_overflowing);
 
   // The queueing delay that most paths have. A longer one on a few paths is their seeders', not the home link's.
@@ -30,13 +30,13 @@ class CongestionDetector {
   void mark_contended();
   // For a link on which no delay shows whether the baseline includes other flows' loss.
   void clear_baseline() { baseline_loss_.clear_packets(); }
-  // Ends the corruption flag, and discards the loss that led to it.
-  void clear_corruption_flag();
-  // Discards the delay since `change_time`, which was a longer route's, and a corruption flag that began then.
+  // Ends the classification, and discards the loss that led to it.
+  void clear_contention();
+  // Discards the delay since `change_time`, which was a longer route's, and a classification that began then.
   void discard_delay(TimePoint change_time);
   // Discards the loss and excuses the queue that the viewer's own bursts may have caused until `end_time`.
   void discard_evidence(TimePoint end_time);
-  // Reports a period without traffic, so that a corruption flag that stops all fetching expires too.
+  // Reports a period without traffic, so that a classification that stops all fetching expires too.
   void add_idle_period(Duration duration);
 
   [[nodiscard]] bool is_contended() const { return is_contended_; }
@@ -90,7 +90,7 @@ class CongestionDetector {
   TimePoint last_burst_time_ = kDistantPast;
   DataRate delivery_rate_;
   TimePoint own_queue_time_ = kDistantPast;  // Until then, the viewer's oversized bursts arrive.
-  TimePoint corruption_flag_time_ = kDistantPast;
+  TimePoint contention_start_time_ = kDistantPast;
   int standing_interval_count_ = 0;
   int quiet_interval_count_ = 0;
   int hold_interval_count_ = 0;

@@ -3,18 +3,12 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
-using enum FetchPolicy::RateControl;
-
-// The equation is for a flow that always has data, and a viewer pauses between segments, so its mean share is lower.
-constexpr double kContendedShareCount = 1.4;
-// In a short queue the viewer's trains lose less than TCP's bursts, for which the equation stands.
-constexpr double kShortQueueShareCount = 0.7;
-constexpr double kPolicedShareCount = 0.6;
 constexpr Duration kShortQueueDelay = 15ms;
-constexpr double kMaxFlowCount = 20;
 
 // Of the measured capacity: for media and Statuses, and for media if the measurements disagree.
 constexpr double kPacingUtilization = 0.98;
@@ -51,14 +45,14 @@ constexpr Duration kRecoveryWindow = 5s;  // Segments that are due this soon aft
 // Two thirds of a limit leave room for timing errors, and still let it grow.
 int LinkModel::get_burst_size() const {
   const int limit = burst_sizer_.get_max_burst_size();
-  if (algorithm_ == kTfrc) return kMaxBurstPacketCount;
+  if (!features_.has_link_limits) return kMaxBurstPacketCount;
   return has_shallow_queue() ? std::max((2 * limit + 2) / 3, BurstSizer::kMinBurstSize) : limit;
 }
 
 bool LinkModel::needs_trains() const {
   // A small sender delays bursts, and then merges them.
   const bool may_merge = has_shallow_queue() && sender_cap_ < stream_rate_ * kSplittingCapFactor;
-  return algorithm_ != kTfrc && burst_sizer_.get_max_burst_size() < kMinPacedBurstSize * (may_merge ? 2 : 1);
+  return features_.has_link_limits && burst_sizer_.get_max_burst_size() < kMinPacedBurstSize * (may_merge ? 2 : 1);
 }
 
 DataRate LinkModel::get_expected_rate() const {
@@ -102,14 +96,7 @@ void LinkModel::add_burst(TimePoint now, Path& path, const BurstSample& sample) 
   run_loss_.add_packets(std::popcount(lost << 1 & sample.requested), std::popcount(lost << 1 & lost));
   if (detector_.add_burst(now, sample, burst_sizer_.is_overflowing())) finish_interval(now);
 
-  bool has_counted_loss = lost_count > 0;
-  if (algorithm_ == kExcessLoss) {
-    if (!detector_.is_contended()) path.get_flow().clear_history();
-    const double congestive_fraction = has_counted_loss ? detector_.get_congestive_fraction() : 0;
-    has_counted_loss =
-        congestive_fraction > 0 && !random_.draw_bernoulli(std::pow(1 - congestive_fraction, lost_count));
-  }
-  path.get_flow().add_burst(sample.send_time, path.get_rtt(), packet_count, received_count, has_counted_loss);
+  controller_->add_burst(path, sample, get_evidence(), lost_count > 0 ? detector_.get_congestive_fraction() : 0);
 }
 
 void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample& sample) {
@@ -145,12 +132,13 @@ void LinkModel::measure_link(TimePoint now, const Path& path, const BurstSample&
 }
 
 bool LinkModel::is_limited() const {
-  return algorithm_ == kExcessLoss && (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
+  return features_.has_recovery_probes &&
+         (detector_.is_contended() || link_rate_ < stream_rate_ * kMinSaturatedRateFactor);
 }
 
 void LinkModel::clear_limits(TimePoint now) {
   recovery_time_ = now;
-  detector_.clear_corruption_flag();
+  detector_.clear_contention();
   overflow_limiter_.remove_limit();
   breaker_.remove_limit();
   capacity_ = {};
@@ -185,8 +173,7 @@ void LinkModel::detect_policer_contention(TimePoint now) {
 }
 
 void LinkModel::finish_interval(TimePoint now) {
-  const bool is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing();
-  flow_count_ = std::clamp(is_congested ? flow_count_ * 0.7 : flow_count_ + 1, 1.0, kMaxFlowCount);
+  controller_->finish_interval(get_evidence());
   const double excess_loss = std::min(detector_.get_interval_excess_loss(), 2 * (max_common_loss_ - get_random_loss()));
   detect_policer_contention(now);
   const DataRate delivery_rate = detector_.get_delivery_rate();
@@ -207,7 +194,7 @@ void LinkModel::add_segment(TimePoint now, bool is_complete, Duration lateness) 
 }
 
 void LinkModel::update_link_rate(TimePoint now) {
-  if (algorithm_ == kTfrc) return;
+  if (!features_.has_link_limits) return;
   const DataRate limit = std::min(breaker_.get_rate(), overflow_limiter_.get_rate(now, stream_rate_));
   const std::optional<DataRate> capacity = capacity_.get_capacity(now);
   const bool is_exact = capacity && capacity_.is_consistent() && *capacity < kUnlimitedRate / 2;
@@ -239,39 +226,22 @@ void LinkModel::update_link_rate(TimePoint now) {
   pacing_rate_ = expected_rate_ * (1 - drain_share);
 }
 
-// A viewer whose rate fits no segment receives nothing, and so would never learn that the congestion has ended.
-void LinkModel::relax_idle_flows(TimePoint now, Paths& paths) {
+void LinkModel::relax_idle_limits(TimePoint now, Paths& paths) {
   if (now - std::max(activity_time_, relaxation_time_) < kIdleDuration) return;
   relaxation_time_ = now;
   detector_.add_idle_period(kIdleDuration);
   breaker_.add_idle_second();
-  for (auto& path : paths) {
-    TfrcFlow& flow = path->get_flow();
-    if (!flow.has_loss()) continue;
-    const int packet_count =
-        1 + static_cast<int>(flow.get_equation_rate(path->get_rtt()) * kIdleDuration / kMaxIpPacketSize);
-    flow.add_burst(now, path->get_rtt(), std::min(packet_count, 1000), 0, false);
-  }
+  controller_->add_idle_period(now, kIdleDuration, paths);
 }
 
-DataRate LinkModel::compute_path_rate(const Path& path, const Paths& paths) const {
-  const TfrcFlow& flow = path.get_flow();
-  if (algorithm_ == kTfrc) return flow.get_allowed_rate(path.get_rtt());
-  if (algorithm_ == kExcessLoss && !detector_.is_contended()) return kUnlimitedRate;
-  const bool has_short_queue = burst_sizer_.is_limited() && detector_.get_queue_delay() < kShortQueueDelay;
-  double share_count = has_short_queue ? kShortQueueShareCount : kContendedShareCount;
-  if (is_policed()) share_count = kPolicedShareCount;
-  if (algorithm_ == kFlowCount) share_count = flow_count_;
-  if (flow.has_loss()) return flow.get_equation_rate(path.get_rtt()) * share_count;
-  // A new path shares the link with the others, so it starts at their rate instead of in slow start.
-  DataRate total_rate;
-  int path_count = 0;
-  for (const auto& other : paths) {
-    if (!other->get_flow().has_loss()) continue;
-    total_rate += other->get_flow().get_equation_rate(path.get_rtt());
-    ++path_count;
-  }
-  return path_count == 0 ? kUnlimitedRate : total_rate * share_count / path_count;
+CongestionEvidence LinkModel::get_evidence() const {
+  using enum CongestionEvidence::Queue;
+  const bool has_short_queue = has_shallow_queue() && detector_.get_queue_delay() < kShortQueueDelay;
+  return {.is_contended = detector_.is_contended(),
+          .is_congested = detector_.has_standing_queue() || burst_sizer_.is_overflowing(),
+          .queue = is_policed()      ? kPolicer
+                   : has_short_queue ? kShort
+                                     : kLong};
 }
 
 void LinkModel::detect_path_bottlenecks(TimePoint now, Paths& paths) {
@@ -344,7 +314,7 @@ void LinkModel::apply_route_changes(Paths& paths) {
 
 void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) {
   stream_rate_ = stream_rate;
-  if (algorithm_ != kTfrc) relax_idle_flows(now, paths);
+  if (features_.has_link_limits) relax_idle_limits(now, paths);
   detect_path_bottlenecks(now, paths);
   max_common_loss_ = 1;
   for (auto& path : paths) {
@@ -358,7 +328,9 @@ void LinkModel::update_rates(TimePoint now, Paths& paths, DataRate stream_rate) 
   update_common_delay(paths);
   apply_route_changes(paths);
   update_link_rate(now);
-  for (auto& path : paths) path->set_allowed_rate(compute_path_rate(*path, paths));
+  BRAIDCAST_ASSERT(pacing_rate_ > DataRate{} && pacing_rate_ <= expected_rate_);
+  const CongestionEvidence evidence = get_evidence();
+  for (auto& path : paths) path->set_allowed_rate(controller_->compute_path_rate(*path, paths, evidence));
 }
 
 }  // namespace braidcast

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "common/random.h"
 #include "fetch/estimate/burst_sizer.h"
 #include "fetch/estimate/circuit_breaker.h"
 #include "fetch/estimate/congestion_detector.h"
@@ -8,6 +7,7 @@
 #include "fetch/estimate/link_recovery_detector.h"
 #include "fetch/estimate/overflow_limiter.h"
 #include "fetch/estimate/pacing_rate.h"
+#include "fetch/estimate/rate_controller.h"
 #include "fetch/path.h"
 #include "fetch/policy.h"
 
@@ -21,7 +21,7 @@ inline constexpr double kMeasurableCapFraction = 0.7;
 class LinkModel {
  public:
   LinkModel(FetchPolicy::RateControl algorithm, std::uint64_t random_seed)
-      : algorithm_(algorithm), random_(random_seed) {}
+      : controller_(create_rate_controller(algorithm, random_seed)) {}
 
   void add_burst(TimePoint now, Path& path, const BurstSample& sample);
   // Reports whether a fetched segment arrived in time. `lateness` is how long its senders usually delay a burst.
@@ -78,11 +78,11 @@ class LinkModel {
   void update_common_delay(const Paths& paths);
   void apply_route_changes(Paths& paths);
   void update_link_rate(TimePoint now);
-  void relax_idle_flows(TimePoint now, Paths& paths);
-  [[nodiscard]] DataRate compute_path_rate(const Path& path, const Paths& paths) const;
+  void relax_idle_limits(TimePoint now, Paths& paths);
+  [[nodiscard]] CongestionEvidence get_evidence() const;
 
-  FetchPolicy::RateControl algorithm_;
-  Random random_;
+  std::unique_ptr<RateController> controller_;
+  RateController::Features features_ = controller_->get_features();
   LossEstimator link_loss_{kLinkLossWindow};
   LossEstimator run_loss_{200};
   BurstSizer burst_sizer_;
@@ -107,7 +107,6 @@ class LinkModel {
   bool is_starting_ = true;     // No part has measured the link yet.
   bool has_slow_paths_ = false;
   int policed_interval_count_ = 0;
-  double flow_count_ = 8;
 };
 
 }  // namespace braidcast

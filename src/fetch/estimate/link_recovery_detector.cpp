@@ -20,11 +20,11 @@ constexpr Duration kMaxBurstGap = 1s;
 constexpr Duration kJitterPerFastBurst = 15ms;  // Each multiple of this requires one more fast burst.
 constexpr Duration kWindowDuration = 2s;        // Several of the longest round trips.
 
-constexpr std::array<Duration, 5> kHoldDurations = {0s, 2s, 8s, 32s, 128s};  // By the number of wrong corruption flags.
+constexpr std::array<Duration, 5> kHoldDurations = {0s, 2s, 8s, 32s, 128s};  // By the number of wrong classifications.
 // Probes also pass the token bucket of a slow link, so only fetching the stream shows whether that has recovered.
 constexpr Duration kWindowHoldStep = 1s;
 constexpr Duration kMaxWindowHoldDuration = 8s;
-constexpr Duration kConfirmationDuration = 8s;  // Without a limit for this long, the last corruption flag was right.
+constexpr Duration kConfirmationDuration = 8s;  // Without a limit for this long, the last classification was right.
 
 }  // namespace
 
@@ -45,7 +45,7 @@ bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, c
   const bool is_congested = sample.queue_delay.value_or(0ms) > kMaxQueueDelay + link.jitter ||
                             (packet_count >= kMinJobSize && 2 * received_count < packet_count) ||
                             excess_duration > link.jitter;
-  if (now - last_burst_time_ > kConfirmationDuration) corruption_flag_count_ = 0;
+  if (now - last_burst_time_ > kConfirmationDuration) recovery_count_ = 0;
   if (now - std::exchange(last_burst_time_, now) > kMaxBurstGap || is_congested) run_ = {};
   if (is_congested) return false;
   if (run_.start_time == kNever) run_.start_time = run_.window_start_time = now;
@@ -55,15 +55,14 @@ bool LinkRecoveryDetector::add_burst(TimePoint now, const BurstSample& sample, c
   // Jitter also compresses some bursts of a slow link.
   if (excess_duration > 0us) run_.fast_burst_count = std::max(run_.fast_burst_count - 1, 0);
   if (run_.fast_burst_count < kMinFastBurstCount + link.jitter / kJitterPerFastBurst) return false;
-  const Duration corruption_flag_age = now - recovery_time_;
+  const Duration recovery_age = now - recovery_time_;
   const bool has_quiet_run =
       !link.is_policed && now - run_.start_time >= kMinQuietDuration && run_.loss.get_loss() <= kMaxQuietLoss &&
-      corruption_flag_age >= kHoldDurations[std::min<std::size_t>(corruption_flag_count_, kHoldDurations.size() - 1)];
-  const bool has_clean_window =
-      finish_window(now, link.random_loss) &&
-      corruption_flag_age >= std::min(kWindowHoldStep * corruption_flag_count_, kMaxWindowHoldDuration);
+      recovery_age >= kHoldDurations[std::min<std::size_t>(recovery_count_, kHoldDurations.size() - 1)];
+  const bool has_clean_window = finish_window(now, link.random_loss) &&
+                                recovery_age >= std::min(kWindowHoldStep * recovery_count_, kMaxWindowHoldDuration);
   if (!has_quiet_run && !has_clean_window) return false;
-  ++corruption_flag_count_;
+  ++recovery_count_;
   recovery_time_ = now;
   return true;
 }

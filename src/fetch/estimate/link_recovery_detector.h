@@ -7,7 +7,7 @@ namespace braidcast {
 // Notices that a home link which limited the viewer carries the stream again, sooner than the limits expire.
 //
 // Bursts then meet no queue and arrive faster than the stream. They may also do so in a pause of other flows, so
-// each wrong corruption flag lengthens the time until the next. A clean window, which outlasts such pauses and has only
+// each wrong classification lengthens the time until the next. A clean window, which outlasts such pauses and has only
 // random loss, is stronger evidence: it also counts behind a policer, and its backoff is short.
 class LinkRecoveryDetector {
  public:
@@ -37,7 +37,7 @@ class LinkRecoveryDetector {
   QuietRun run_;
   TimePoint last_burst_time_ = kDistantPast;
   TimePoint recovery_time_ = kDistantPast;
-  int corruption_flag_count_ = 0;  // Since the last one that was right.
+  int recovery_count_ = 0;  // Since the last one that was right.
 };
 
 }  // namespace braidcast

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -57,7 +59,7 @@ DataRate compute_sustainable_rate(const Path& path) {
 }
 
 DataRate compute_max_path_rate(const FetchState& state, const Path& path) {
-  const double factor = state.pool_delay > 0ms && state.has_played &&
+  const double factor = state.pool_delay > 0ms && state.subscription.has_played &&
                                 (path.get_backlog() < kMaxCpuBacklog || state.link.get_loss() < kNegligibleLoss)
                             ? kCpuBacklogFactor
                             : 1;
@@ -72,8 +74,9 @@ double compute_weight(const FetchState& state, const Path& path) {
   if (state.link.get_link_rate() < compute_wire_rate(state)) return 1;
   const LossEstimator& packets = path.get_estimates().get_long_term_loss();
   const double delivered_count = packets.get_packet_count() * (1 - packets.get_loss());
-  return std::clamp(delivered_count * static_cast<double>(state.senders.size()) / state.profile.get_mean_packet_count(),
-                    kInitialWeight, 1.0);
+  return std::clamp(
+      delivered_count * static_cast<double>(state.senders.size()) / state.subscription.profile.get_mean_packet_count(),
+      kInitialWeight, 1.0);
 }
 
 int compute_max_range_size(const Path& path) {
@@ -131,12 +134,17 @@ RateAllocation allocate_rates(const FetchState& state) {
     total_rate += share_rate;
   }
   // The shares follow the grants, also when those add up to more or less than the demand.
-  for (SenderRate& sender : senders)
+  for (SenderRate& sender : senders) {
     sender.share_rate = std::min(sender.share_rate * (demand / total_rate), sender.max_rate);
+    BRAIDCAST_ASSERT(sender.share_rate > DataRate{});
+    BRAIDCAST_ASSERT(sender.max_rate <= std::max(sender.path->get_usable_rate(), kMinRate));
+  }
   return senders;
 }
 
-DataRate compute_wire_rate(const FetchState& state) { return state.profile.get_rate() / get_delivery_ratio(state); }
+DataRate compute_wire_rate(const FetchState& state) {
+  return state.subscription.profile.get_rate() / get_delivery_ratio(state);
+}
 
 double compute_link_headroom(const FetchState& state) {
   DataRate allowed_rate;
@@ -171,7 +179,7 @@ DataRate compute_join_rate(const FetchState& state) {
 bool has_small_senders(const FetchState& state) {
   DataRate total_cap;
   for (const auto& path : state.paths) total_cap += path->get_upload_cap();
-  return total_cap < state.profile.get_rate() * kSmallCapRatio * static_cast<double>(state.paths.size());
+  return total_cap < state.subscription.profile.get_rate() * kSmallCapRatio * static_cast<double>(state.paths.size());
 }
 
 bool has_ample_spare_capacity(const FetchState& state) {
@@ -179,12 +187,12 @@ bool has_ample_spare_capacity(const FetchState& state) {
   for (const Path* path : state.senders) {
     if (path->is_open() && !path->is_near_capacity()) total_rate += compute_sustainable_rate(*path);
   }
-  return total_rate > state.profile.get_rate();
+  return total_rate > state.subscription.profile.get_rate();
 }
 
 bool has_granted_stream(const FetchState& state) {
-  return state.profile.has_samples() && std::ranges::all_of(state.senders, &Path::is_open) &&
-         sum_committed_rates(state) >= state.profile.get_rate();
+  return state.subscription.profile.has_samples() && std::ranges::all_of(state.senders, &Path::is_open) &&
+         sum_committed_rates(state) >= state.subscription.profile.get_rate();
 }
 
 }  // namespace braidcast

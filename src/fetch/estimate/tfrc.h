@@ -7,6 +7,8 @@
 
 namespace braidcast {
 
+inline constexpr DataRate kUnlimitedRate = DataRate::from_mbps(1e6);
+
 // Added to a measured loss ratio. Smaller differences are not measurable in a minute, and the equation diverges at 0.
 inline constexpr double kLossFloor = 0.005;
 

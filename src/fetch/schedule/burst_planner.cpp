@@ -93,7 +93,7 @@ int BurstPlanner::request_burst(TimePoint now, const Path& path, const BurstRequ
 
   const TimePoint start_time = arrival_time - rtt;
   const Duration train_interval = is_train() && !burst.is_probe ? std::min(lane_interval, kMaxTrainInterval) : 0us;
-  const bool may_arrive_late = burst.is_urgent && rate > state_.profile.get_rate() * 2;
+  const bool may_arrive_late = burst.is_urgent && rate > state_.subscription.profile.get_rate() * 2;
   int packet_count = 0;
   for (const BurstRequest::Piece& piece : burst.pieces) {
     const TimePoint send_time = start_time + train_interval * packet_count;

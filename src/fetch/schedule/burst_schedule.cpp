@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 
 TimePoint BurstSchedule::find_free_time(TimePoint earliest_time, Duration duration) const {
@@ -20,6 +22,8 @@ void BurstSchedule::reserve_period(TimePoint start_time, Duration duration) {
     duration += last->end_time - last->start_time;
   }
   periods_.insert(periods_.erase(first, last), {start_time, start_time + duration});
+  const auto overlaps_next = [](const Period& period, const Period& next) { return period.end_time > next.start_time; };
+  BRAIDCAST_ASSERT(std::ranges::adjacent_find(periods_, overlaps_next) == periods_.end());
 }
 
 void BurstSchedule::remove_past_periods(TimePoint now) {

@@ -15,17 +15,17 @@ constexpr int kMaxCopyCountPerSender = 3;
 
 TimePoint request_commits(TimePoint now, const FetchState& state, const RateAllocation& senders, JobTable& jobs) {
   TimePoint next_time = kNever;
-  for (const Download& download : state.downloads) {
+  for (const Download& download : state.subscription.downloads) {
     if (download.has_commit() || download.is_abandoned || now >= download.deadline) continue;
     const TimePoint expected_time =
-        std::min(download.ingest_time + state.profile.get_segment_duration() + state.round_duration,
+        std::min(download.ingest_time + state.subscription.profile.get_segment_duration() + state.round_duration,
                  download.get_end_known_time());
     const TimePoint urgent_time = download.deadline - state.round_duration * kCommitRoundCount;
     const auto add_grace_period = [&](TimePoint time) { return std::clamp(urgent_time, time, time + kGracePeriod); };
     TimePoint request_time =
         add_grace_period(std::max(expected_time, download.commit_request_time + state.round_duration));
     // A later commit shows that this one exists.
-    if (download.get_segment() + 1 < state.newest_segment)
+    if (download.get_segment() + 1 < state.subscription.newest_segment)
       request_time = std::min(request_time, download.commit_request_time + 2 * state.round_duration);
     if (now >= request_time) {
       const int round_count = state.compute_round_count(now, download.deadline);

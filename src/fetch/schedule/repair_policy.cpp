@@ -62,7 +62,7 @@ TimePoint compute_due_time(const FetchState& state, const Download& download, Ti
   const TimePoint due_time = loss_time + std::clamp<Duration>(spare_time / 2, 0ms, kMaxWaitDuration);
   // After an outage, a poll and a request take a round each.
   const TimePoint reserve_time = download.deadline - kOutageDuration - 2 * state.round_duration;
-  const TimePoint ingest_end_time = download.ingest_time + state.profile.get_segment_duration();
+  const TimePoint ingest_end_time = download.ingest_time + state.subscription.profile.get_segment_duration();
   if (reserve_time < ingest_end_time + 2 * state.rtt || state.pool_delay > 0ms) return due_time;
   return std::min(due_time, std::max(reserve_time - 3 * state.round_duration, ingest_end_time));
 }
@@ -143,7 +143,7 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
     has_failed_repair = has_failed_repair || (batch.packets.back() & part.requested_twice) != 0;
     batch.packet_count += std::popcount(batch.packets.back());
   }
-  const int max_count = std::max(static_cast<int>(state.profile.get_mean_packet_count() *
+  const int max_count = std::max(static_cast<int>(state.subscription.profile.get_mean_packet_count() *
                                                   (is_saturated ? kSaturatedBatchFraction : kMaxBatchFraction)),
                                  2 * kMaxCopyCount);
   if (batch.packet_count == 0 ||
@@ -160,18 +160,19 @@ RepairBatch plan_repairs(TimePoint now, const FetchState& state, const Download&
                                                         : std::clamp(spare_count, 2 * kMaxCopyCount, max_count)) /
                      batch.packet_count,
                  1);
-  if (state.link.get_pacing_rate() < state.profile.get_rate() * 2)
+  if (state.link.get_pacing_rate() < state.subscription.profile.get_rate() * 2)
     batch.max_copy_count = std::min(batch.max_copy_count, compute_narrow_link_copy_count(state, batch.packet_count));
-  const bool is_required = state.backlog_cutoff.is_required(download);
+  const bool is_required = state.subscription.backlog_cutoff.is_required(download);
   batch.max_copy_count = std::min(batch.max_copy_count, compute_cpu_copy_limit(state, batch.round_count, is_required));
   batch.due_time =
       std::min(final_time, compute_due_time(state, download, std::min(download.loss_time, now), final_time));
   if (kMaxIpPacketSize * batch.packet_count / state.link.get_pacing_rate() > kTimerMargin / 2 &&
       batch.round_count <= kScarceRoundCount)
     batch.due_time = now;
-  const bool has_spare_capacity = !is_saturated && state.link.get_pacing_rate() > state.profile.get_rate() * 2;
+  const bool has_spare_capacity =
+      !is_saturated && state.link.get_pacing_rate() > state.subscription.profile.get_rate() * 2;
   // A short live delay outlasts no stall anyway.
-  const bool is_old = now - download.ingest_time > state.profile.get_segment_duration() * 7 / 4;
+  const bool is_old = now - download.ingest_time > state.subscription.profile.get_segment_duration() * 7 / 4;
   if (has_failed_repair && is_old && batch.round_count >= kScarceRoundCount &&
       download.deadline - now < kStallReserve && has_spare_capacity) {
     batch.min_repeated_copy_count = download.deadline - now < kStallReserve * 3 / 4 ? 3 : 2;

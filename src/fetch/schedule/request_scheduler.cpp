@@ -43,8 +43,8 @@ void RequestScheduler::abandon_other_segments(const SegmentForecasts& forecasts,
     const SegmentNumber segment = forecast.download->get_segment();
     const bool is_selected = std::ranges::count(selection, forecast.download, &SegmentForecast::download) > 0;
     jobs_.set_abandonment(segment, is_selected ? std::nullopt : std::optional(find_abandonment_reason(state_)));
-    const bool is_dropped = state_.backlog_cutoff.is_dropped(state_, *forecast.download);
-    if (!is_selected && (is_dropped || (has_cpu_backlog(state_) && state_.has_skipped_last)))
+    const bool is_dropped = state_.subscription.backlog_cutoff.is_dropped(state_, *forecast.download);
+    if (!is_selected && (is_dropped || (has_cpu_backlog(state_) && state_.subscription.has_skipped_last)))
       jobs_.cancel_parts(segment, 0);
     if (!forecast.is_stalled) continue;
     jobs_.cancel_parts(segment, forecast.get_part_count());
@@ -105,13 +105,13 @@ void RequestScheduler::request_repair_copy(const SchedulingPass& pass, const Dow
 // again.
 TimePoint RequestScheduler::request_probe(const SchedulingPass& pass) {
   if (!state_.link.is_limited()) return kNever;
-  const auto download = std::ranges::find_if(state_.downloads, [&](const Download& candidate) {
+  const auto download = std::ranges::find_if(state_.subscription.downloads, [&](const Download& candidate) {
     return candidate.is_abandoned && candidate.has_commit() &&
            state_.compute_round_count(pass.now, candidate.deadline) > 0;
   });
-  if (download == state_.downloads.end()) return kNever;
-  const Duration interval =
-      std::max(kMinProbeInterval, kMaxIpPacketSize * kProbePacketCount / (state_.profile.get_rate() * kMaxProbeShare));
+  if (download == state_.subscription.downloads.end()) return kNever;
+  const Duration interval = std::max(kMinProbeInterval, kMaxIpPacketSize * kProbePacketCount /
+                                                            (state_.subscription.profile.get_rate() * kMaxProbeShare));
   if (pass.now < bursts_.get_request_time() + interval) return bursts_.get_request_time() + interval;
   BurstRequest burst{.max_packet_count = kProbePacketCount, .is_probe = true};
   burst.add_packets(*download, 0, ~PacketMask{0});

@@ -35,7 +35,7 @@ bool can_await_packets(TimePoint now, const FetchState& state, const Download& d
 }
 
 SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const Edge& edge, const Download& download) {
-  const StreamProfile& profile = state.profile;
+  const StreamProfile& profile = state.subscription.profile;
   SegmentForecast forecast{.download = &download,
                            .available_part_count = kMaxPartCount,
                            .likely_count = download.get_packet_count(),
@@ -45,7 +45,8 @@ SegmentForecast forecast_segment(TimePoint now, const FetchState& state, const E
 
   const bool is_edge = download.get_segment() == edge.segment;
   const bool has_last_part = is_edge && edge.is_last_part;
-  const bool is_ingested = has_last_part || download.get_segment() < std::max(state.newest_segment, edge.segment);
+  const bool is_ingested =
+      has_last_part || download.get_segment() < std::max(state.subscription.newest_segment, edge.segment);
   const int known_count = download.get_known_part_count();
   const int part_count =
       std::clamp(is_edge ? edge.part_index + 1 : 0, known_count, known_count + kMaxUnprovenPartCount);
@@ -108,7 +109,7 @@ TimePoint SegmentForecast::predict_part_time(int part_index) const {
 SegmentForecasts forecast_segments(TimePoint now, const FetchState& state) {
   const Edge edge = find_newest_edge(state.senders);
   SegmentForecasts forecasts;
-  for (const Download& download : state.downloads) {
+  for (const Download& download : state.subscription.downloads) {
     if (now >= download.deadline || download.has_all_parts()) continue;
     forecasts.push_back(forecast_segment(now, state, edge, download));
     if (forecasts.back().awaits_stalled_parts()) break;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "common/assert.h"
 #include "fetch/estimate/sender_rates.h"
 #include "fetch/schedule/repair_policy.h"
 
@@ -43,7 +44,7 @@ double count_repair_rounds(double loss) { return loss > kTwoRoundLoss ? 2.5 : lo
 // A new viewer reaches the expected rate only once its first bursts have measured the link.
 TimePoint compute_start_time(TimePoint now, const FetchState& state) {
   const TimePoint first_request_time =
-      std::ranges::min_element(state.downloads, {}, &Download::first_request_time)->first_request_time;
+      std::ranges::min_element(state.subscription.downloads, {}, &Download::first_request_time)->first_request_time;
   const Duration delay = scale_duration(state.rtt, 1 - state.link.get_pacing_rate() / state.link.get_expected_rate());
   return std::max(now, std::min(now, first_request_time) + delay);
 }
@@ -52,7 +53,7 @@ TimePoint compute_start_time(TimePoint now, const FetchState& state) {
 // loses nothing by starting a segment later, so it does not start on a backlog that may cost it a skip.
 bool can_catch_up(const FetchState& state, std::span<const SegmentForecast> forecasts, TimePoint start_time,
                   DataRate rate) {
-  const DataRate stream_rate = state.profile.get_rate();
+  const DataRate stream_rate = state.subscription.profile.get_rate();
   rate = std::min({rate, stream_rate + (rate - stream_rate) * kCertainSurplusFraction, compute_join_rate(state)});
   const bool may_overflow = state.link.may_have_shallow_queue() || state.link.get_loss() > 1.2 * kMaxRandomLoss;
   // One run of losses can take all copies of a round.
@@ -78,12 +79,14 @@ class FeasibilityTest {
         rate_(compute_max_fetch_rate(state)),
         round_duration_(state.rtt + kRepairMargin),
         reserve_(scale_duration(round_duration_, count_repair_rounds(state.link.get_loss()))),
-        gain_(std::max(scale_duration(state.profile.get_segment_duration(), 1 - state.profile.get_rate() / rate_),
+        gain_(std::max(scale_duration(state.subscription.profile.get_segment_duration(),
+                                      1 - state.subscription.profile.get_rate() / rate_),
                        -round_duration_)),
         start_time_(compute_start_time(now, state)),
-        has_started_(state.has_played),
-        omitted_segment_(state.has_skipped_last ? state.downloads.front().get_segment() - 1 : UINT64_MAX) {
-    for (const Download& download : state.downloads) {
+        has_started_(state.subscription.has_played),
+        omitted_segment_(state.subscription.has_skipped_last ? state.subscription.downloads.front().get_segment() - 1
+                                                             : UINT64_MAX) {
+    for (const Download& download : state.subscription.downloads) {
       if (now >= download.deadline && download.is_abandoned) omitted_segment_ = download.get_segment();
     }
   }
@@ -94,7 +97,7 @@ class FeasibilityTest {
     const TimePoint end_time =
         start_time_ + compute_duration(missing_count + count_unsent_packets(now_, state_, *forecast.download));
     if (!leaves_repair_time(forecast, missing_count, end_time) ||
-        state_.backlog_cutoff.is_dropped(state_, *forecast.download) ||
+        state_.subscription.backlog_cutoff.is_dropped(state_, *forecast.download) ||
         (!has_started_ && is_backlog(forecast, missing_count) && !can_catch_up(state_, later, end_time, rate_))) {
       omitted_segment_ = forecast.download->get_segment();
       return false;
@@ -117,7 +120,7 @@ class FeasibilityTest {
   [[nodiscard]] bool is_backlog(const SegmentForecast& forecast, int missing_count) const {
     // In a full pool the rate falls by the moment, and waiting for a better one would never end.
     const Duration min_delay = std::ranges::any_of(state_.senders, &Path::is_full)
-                                   ? state_.profile.get_segment_duration()
+                                   ? state_.subscription.profile.get_segment_duration()
                                    : -kNegligibleDuration;
     return std::min(forecast.download->first_request_time, now_) > forecast.end_time + min_delay &&
            !is_negligible(forecast, missing_count);
@@ -125,7 +128,7 @@ class FeasibilityTest {
 
   [[nodiscard]] Duration compute_reserve(const Download& download) const {
     // Senders serve the jobs near their deadlines first, so a late segment arrives faster than `rate_` predicts.
-    if (state_.backlog_cutoff.is_required(download)) return 0ms;
+    if (state_.subscription.backlog_cutoff.is_required(download)) return 0ms;
     // Seeders that lack CPU time take many seconds to drain one second of backlog, so viewers start without one.
     if (state_.pool_delay > 0ms && (!has_started_ || download.get_segment() == omitted_segment_ + 1))
       return kCpuShortageReserve;
@@ -139,8 +142,9 @@ class FeasibilityTest {
     Duration reserve = gain_ > -kTimerMargin ? std::min(reserve_, round_duration_ * 9 / 5) : reserve_;
     if (state_.is_pool_saturated()) reserve = std::max(reserve_, kFullPoolReserve);
     // On a narrow link, the copies of a last round take the whole gain, so the viewer would stay behind.
-    const bool is_link_limited = has_ample_spare_capacity(state_) &&
-                                 state_.link.get_expected_rate() < state_.profile.get_rate() * kSufficientRateFactor;
+    const bool is_link_limited =
+        has_ample_spare_capacity(state_) &&
+        state_.link.get_expected_rate() < state_.subscription.profile.get_rate() * kSufficientRateFactor;
     const Duration net_gain = is_link_limited ? std::min<Duration>(gain_, 0ms) : gain_;
     return std::max<Duration>(reserve - net_gain, 0ms);
   }
@@ -173,6 +177,8 @@ class FeasibilityTest {
 
 SegmentForecasts select_segments(TimePoint now, const FetchState& state, const SegmentForecasts& forecasts) {
   if (!state.policy.whole_skips || forecasts.empty()) return forecasts;
+  BRAIDCAST_ASSERT(std::ranges::is_sorted(forecasts, {},
+                                          [](const SegmentForecast& forecast) { return forecast.download->deadline; }));
   FeasibilityTest test(now, state);
   SegmentForecasts selection;
   for (const SegmentForecast& forecast : forecasts) {
@@ -194,7 +200,7 @@ SkipReason find_abandonment_reason(const FetchState& state) {
     offered_rate += path->get_grant().is_partial() || path->is_saturated() ? path->get_grant().get_committed_rate()
                                                                            : path->get_grant().get_burst_rate();
   }
-  const DataRate required_rate = state.profile.get_rate() * kSufficientRateFactor;
+  const DataRate required_rate = state.subscription.profile.get_rate() * kSufficientRateFactor;
   if (std::min(allowed_rate, state.link.get_link_rate()) < required_rate) return SkipReason::kCongestion;
   return offered_rate < required_rate ? SkipReason::kIncomplete : SkipReason::kLate;
 }

@@ -21,7 +21,7 @@ bool is_window_full(TimePoint now, const FetchState& state, const SenderRate& se
   const Duration queue_duration = has_small_senders(state) ? kSmallSenderQueueDuration : kQueueDuration;
   int outstanding_count = 0;
   for (const PendingJob& job : sender.path->get_jobs()) {
-    const Download& download = *find_download(state.downloads, job.segment);
+    const Download& download = *find_download(state.subscription.downloads, job.segment);
     if (job.part_index < download.get_known_part_count() ||
         std::chrono::abs(now - job.send_time) < sender.path->get_rtt() + queue_duration)
       outstanding_count +=

@@ -9,7 +9,7 @@ TEST(JobTimeoutTest, FallOfTheSendersCapDoesNotExtendIt) {
   FetchState state{{}, 1};
   Path& path = *state.paths.emplace_back(std::make_unique<Path>(TimePoint{}, 1, Endpoint{}, false, RequestBudget{}));
   path.open_connection({}, {.rtt = 300ms, .upload_cap = DataRate::from_mbps(18)}, {});
-  state.downloads.emplace_back(1).mark_known({}, 0);
+  state.subscription.downloads.emplace_back(1).mark_known({}, 0);
   path.add_job({.segment = 1,
                 .packets = make_prefix_mask(40),
                 .deadline = TimePoint{3s},

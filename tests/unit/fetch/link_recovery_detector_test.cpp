@@ -11,10 +11,10 @@ const DataRate kStreamRate = DataRate::from_mbps(4);
 const BurstSample kFastBurst{
     .requested = 0b111111, .received = 0b111111, .queue_delay = 1ms, .arrival_rate = kStreamRate * 2};
 
-// Reports `sample` every 150 ms from `start_time` to `end_time`, and returns the times of the corruption flags.
-std::vector<Duration> list_corruption_flags(LinkRecoveryDetector& detector, const BurstSample& sample,
-                                            Duration start_time, Duration end_time,
-                                            const LinkRecoveryDetector::Link& link = {kStreamRate}) {
+// Reports `sample` every 150 ms from `start_time` to `end_time`, and returns the times of the classifications.
+std::vector<Duration> list_classifications(LinkRecoveryDetector& detector, const BurstSample& sample,
+                                           Duration start_time, Duration end_time,
+                                           const LinkRecoveryDetector::Link& link = {kStreamRate}) {
   std::vector<Duration> times;
   for (Duration time = start_time; time < end_time; time += 150ms) {
     if (detector.add_burst(TimePoint{time}, sample, link)) times.push_back(time);
@@ -29,21 +29,21 @@ TEST(LinkRecoveryDetectorTest, QueuedSlowOrLossyBurstsKeepTheLimits) {
   samples[2].received = 0b001111;
   for (const BurstSample& sample : samples) {
     LinkRecoveryDetector detector;
-    EXPECT_TRUE(list_corruption_flags(detector, sample, 0s, 10s).empty());
+    EXPECT_TRUE(list_classifications(detector, sample, 0s, 10s).empty());
   }
 }
 
-TEST(LinkRecoveryDetectorTest, EachWrongCorruptionFlagQuadruplesTheTimeUntilTheNext) {
+TEST(LinkRecoveryDetectorTest, EachWrongClassificationQuadruplesTheTimeUntilTheNext) {
   LinkRecoveryDetector detector;
   BurstSample lossy_burst = kFastBurst;
   lossy_burst.requested = 0b1111111;
-  EXPECT_EQ(list_corruption_flags(detector, lossy_burst, 0s, 40s), (std::vector<Duration>{300ms, 2400ms, 10'500ms}));
+  EXPECT_EQ(list_classifications(detector, lossy_burst, 0s, 40s), (std::vector<Duration>{300ms, 2400ms, 10'500ms}));
 }
 
 TEST(LinkRecoveryDetectorTest, BackoffOfCleanWindowsIsBounded) {
   LinkRecoveryDetector detector;
-  list_corruption_flags(detector, kFastBurst, 0s, 60s);
-  EXPECT_EQ(list_corruption_flags(detector, kFastBurst, 60s, 144s).size(), 10);
+  list_classifications(detector, kFastBurst, 0s, 60s);
+  EXPECT_EQ(list_classifications(detector, kFastBurst, 60s, 144s).size(), 10);
 }
 
 TEST(LinkRecoveryDetectorTest, OnlyRandomLossEndsTheLimitsBehindAPolicer) {
@@ -51,23 +51,23 @@ TEST(LinkRecoveryDetectorTest, OnlyRandomLossEndsTheLimitsBehindAPolicer) {
   BurstSample lossy_burst = kFastBurst;
   lossy_burst.requested = 0x3ff;
   lossy_burst.received = 0x1ff;
-  EXPECT_TRUE(list_corruption_flags(detector, lossy_burst, 0s, 9s, {kStreamRate, 0.05, 0ms, true}).empty());
-  EXPECT_FALSE(list_corruption_flags(detector, lossy_burst, 9s, 12s, {kStreamRate, 0.1, 0ms, true}).empty());
+  EXPECT_TRUE(list_classifications(detector, lossy_burst, 0s, 9s, {kStreamRate, 0.05, 0ms, true}).empty());
+  EXPECT_FALSE(list_classifications(detector, lossy_burst, 9s, 12s, {kStreamRate, 0.1, 0ms, true}).empty());
 }
 
-TEST(LinkRecoveryDetectorTest, LinkThatWasSlowGetsAFurtherCorruptionFlag) {
+TEST(LinkRecoveryDetectorTest, LinkThatWasSlowGetsAFurtherClassification) {
   LinkRecoveryDetector detector;
-  list_corruption_flags(detector, kFastBurst, 0s, 1s);
+  list_classifications(detector, kFastBurst, 0s, 1s);
   BurstSample slow_burst = kFastBurst;
   slow_burst.arrival_rate = kStreamRate / 2;
-  list_corruption_flags(detector, slow_burst, 1s, 3s);
-  EXPECT_EQ(list_corruption_flags(detector, kFastBurst, 3s, 4s), std::vector<Duration>{3300ms});
+  list_classifications(detector, slow_burst, 1s, 3s);
+  EXPECT_EQ(list_classifications(detector, kFastBurst, 3s, 4s), std::vector<Duration>{3300ms});
 }
 
 TEST(LinkRecoveryDetectorTest, PeriodWithoutLimitsEndsTheBackoff) {
   LinkRecoveryDetector detector;
-  list_corruption_flags(detector, kFastBurst, 0s, 11s);
-  EXPECT_EQ(list_corruption_flags(detector, kFastBurst, 20s, 21s), std::vector<Duration>{20'300ms});
+  list_classifications(detector, kFastBurst, 0s, 11s);
+  EXPECT_EQ(list_classifications(detector, kFastBurst, 20s, 21s), std::vector<Duration>{20'300ms});
 }
 
 }  // namespace

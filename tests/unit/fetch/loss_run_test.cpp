@@ -17,14 +17,14 @@ class LossRunTest : public testing::Test {
     path.open_connection(now, {.rtt = 300ms, .upload_cap = cap, .available_rate = cap}, {});
     const PacketMask packets = make_prefix_mask(40);
     for (; now < TimePoint{5s}; now += 100ms) {
-      state.link.update_rates(now, state.paths, state.profile.get_rate());
+      state.link.update_rates(now, state.paths, state.subscription.profile.get_rate());
       state.link.add_burst(now, path,
                            {.send_time = now,
                             .requested = packets,
                             .received = packets & ~PacketMask{0xf000},
                             .arrival_rate = DataRate::from_mbps(6.3)});
     }
-    select_usable_senders(state);
+    select_usable_senders(state, state.subscription.profile.get_rate());
   }
 
   TimePoint now{};
@@ -63,7 +63,7 @@ TEST_F(LossRunTest, UnansweredRequestIsRepeatedBeforeItsLastRounds) {
   const Status status{.sequence = 1, .backlog = 1600ms};
   ASSERT_TRUE(path.receive_status(now, encode_message(status, derive_connection_key({}, {}, {}), buffer)));
   state.pool_delay = 2s;
-  state.downloads.emplace_back(1).mark_known(now, 0);
+  state.subscription.downloads.emplace_back(1).mark_known(now, 0);
   const TimePoint deadline = now + 1800ms;
   path.add_job({.segment = 1, .packets = make_prefix_mask(40), .send_time = now, .deadline = deadline}, 1);
   EXPECT_LE(compute_repetition_time(state, path), deadline - 3 * state.round_duration);

@@ -39,21 +39,21 @@ class ScheduleTest : public testing::Test {
     path.get_grant().set_desired_rate(DataRate::from_mbps(committed_mbps));
     const DataRate cap = DataRate::from_mbps(1000);
     path.open_connection(kNow, {.rtt = 100ms, .upload_cap = cap, .available_rate = cap, .load = {utilization}}, {});
-    state.has_played = true;
-    state.link.update_rates(kNow, state.paths, state.profile.get_rate());
-    select_usable_senders(state);
+    state.subscription.has_played = true;
+    state.link.update_rates(kNow, state.paths, state.subscription.profile.get_rate());
+    select_usable_senders(state, state.subscription.profile.get_rate());
     return path;
   }
 
   // Segment i + 1 is wholly missing, and due in `times_left[i]`.
   std::vector<SegmentNumber> select_backlog(const std::vector<Duration>& times_left) {
-    state.downloads.clear();
+    state.subscription.downloads.clear();
     for (const Duration time_left : times_left) {
-      Download& download = state.downloads.emplace_back(state.downloads.size() + 1);
+      Download& download = state.subscription.downloads.emplace_back(state.subscription.downloads.size() + 1);
       download.deadline = kNow + time_left;
       download.ingest_time = download.deadline - 4s;
     }
-    state.newest_segment = times_left.size();
+    state.subscription.newest_segment = times_left.size();
     std::vector<SegmentNumber> segments;
     for (const SegmentForecast& forecast : select_segments(kNow, state, forecast_segments(kNow, state)))
       segments.push_back(forecast.download->get_segment());

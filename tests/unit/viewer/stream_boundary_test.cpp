@@ -43,7 +43,7 @@ TEST_F(TwoStreamTest, PlaysEachSegmentAndEndOnceAndReportsNothingBetween) {
   EXPECT_TRUE(output.get_events<PlayedEvent>().at(3).follows_gap);
   EXPECT_EQ(count_ends(), 2);
   EXPECT_FALSE(playout.is_finished());
-  EXPECT_THAT(fetcher.get_state().downloads, IsEmpty());
+  EXPECT_THAT(fetcher.get_state().subscription.downloads, IsEmpty());
 }
 
 TEST_F(TwoStreamTest, ReportsTheMissedStartOfTheNextStream) {

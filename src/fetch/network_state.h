@@ -1,0 +1,46 @@
+#pragma once
+
+#include "fetch/estimate/link_model.h"
+#include "fetch/path.h"
+#include "fetch/policy.h"
+
+namespace braidcast {
+
+using PathList = absl::InlinedVector<const Path*, 12>;
+
+// The timeout margin of a repair at a sender near its capacity, which serves repairs ahead of its queue.
+inline constexpr Duration kRepairMargin = 60ms;
+
+// What a client knows of the network: its senders and its home link. It does not depend on the stream.
+struct NetworkState {
+  NetworkState(const FetchPolicy& fetch_policy, std::uint64_t random_seed)
+      : policy(fetch_policy), link(fetch_policy.rate_control, random_seed) {}
+
+  // Also computes the round trips, `timeout_margin` and `round_duration`.
+  void set_senders(const PathList& usable_paths);
+  // How many requests in succession can still be answered by `deadline`.
+  [[nodiscard]] int compute_round_count(TimePoint now, TimePoint deadline) const;
+  // Whether at least half of the senders are saturated, so that the pool is, and extra requests only add to that.
+  [[nodiscard]] bool is_pool_saturated() const;
+  // The loss ratio of `path`, shrunk toward that of the home link as far as the samples allow.
+  [[nodiscard]] double estimate_loss(const Path& path) const;
+
+  FetchPolicy policy;
+  Paths paths;
+  LinkModel link;
+
+  PathList senders;                    // The paths that may get new jobs.
+  Duration max_rtt = Duration::max();  // A path that takes longer is not waited for.
+  Duration shortest_rtt{};
+  Duration rtt{};             // The longest of the senders'.
+  Duration pool_delay{};      // See compute_pool_delay.
+  Duration timeout_margin{};  // The median of the paths'.
+  Duration round_duration{};  // From a request until the next can follow its failure.
+};
+
+// A seeder's senders: the open paths without any sign of failure.
+void select_healthy_senders(NetworkState& state);
+// A viewer's senders: the healthy paths of normal delay, and worse ones as far as `stream_rate` needs them.
+void select_usable_senders(NetworkState& state, DataRate stream_rate);
+
+}  // namespace braidcast

@@ -1,0 +1,32 @@
+#pragma once
+
+#include "fetch/backlog_cutoff.h"
+#include "fetch/clock_estimator.h"
+#include "fetch/download.h"
+#include "fetch/stream_profile.h"
+
+namespace braidcast {
+
+// What a client knows of one stream. None of it is valid for another stream.
+struct Subscription {
+  Downloads downloads;
+  StreamProfile profile;
+  BacklogCutoff backlog_cutoff;
+
+  // The newest commits, oldest first. They usually arrive before their segments are added.
+  absl::InlinedVector<Commit, 3> recent_commits;
+  TimePoint newest_commit_time{};
+  SegmentNumber newest_epoch = 0;
+  SegmentNumber newest_segment = 0;  // The newest that is known to exist.
+
+  ClockEstimator clock;
+  SegmentNumber welcome_epoch = 0;  // Of the latest Welcome with a commit and a clock reading.
+  std::optional<Duration> welcome_clock_offset;
+
+  double request_ratio = 1;  // Packets requested per packet needed, over the latest complete segments.
+  TimePoint latest_start_time = kDistantPast;
+  bool has_played = false;
+  bool has_skipped_last = false;  // The last segment that was removed was incomplete.
+};
+
+}  // namespace braidcast
