@@ -5,6 +5,7 @@
 
 #include "cli/command_line.h"
 #include "common/assert.h"
+#include "protocol/extensions.h"
 
 #ifdef __SANITIZE_ADDRESS__
 #include <sanitizer/lsan_interface.h>
@@ -12,6 +13,7 @@
 
 int main(int argument_count, char** arguments) {
   braidcast::are_assertions_enabled = std::getenv("BRAIDCAST_ASSERTIONS") != nullptr;
+  braidcast::are_test_extensions_enabled = std::getenv("BRAIDCAST_TEST_EXTENSIONS") != nullptr;
   const int status = braidcast::run_command_line(argument_count, arguments);
   std::fflush(stdout);
 #ifdef __SANITIZE_ADDRESS__

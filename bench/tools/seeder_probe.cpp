@@ -35,7 +35,7 @@ struct Config {
 // One socket, and the newest connection that it has opened.
 struct Client {
   int descriptor = -1;
-  std::optional<MacKey> key;
+  std::optional<MessageKey> key;
   Request request;
   SegmentNumber edge_segment = 0;
   JobId next_job_id = 0;
@@ -48,7 +48,7 @@ class Probe {
       : config_(config), clients_(is_joining() ? kJoinSocketCount : kLatenessSocketCount) {
     std::ifstream file(config.token_path);
     credential_ = parse_viewer_token(std::string(std::istreambuf_iterator<char>(file), {})).credential;
-    handshake_key_ = derive_handshake_key(credential_.secret);
+    handshake_key_ = derive_handshake_key(credential_);
     for (std::size_t index = 0; index < clients_.size(); ++index) {
       clients_[index].descriptor = open_connected_socket(SOCK_DGRAM, make_address(config.host, config.port));
       poller_.add_descriptor(clients_[index].descriptor, index);
@@ -105,7 +105,7 @@ class Probe {
   }
 
   void open_connection(Client& client, const Welcome& welcome) {
-    client.key = derive_connection_key(credential_.secret, welcome.nonce, welcome.connection_id);
+    client.key = derive_connection_key(credential_, welcome.nonce, welcome.connection_id);
     client.request.connection_id = welcome.connection_id;
     client.request.sequence = 0;
     client.request.opening = ConnectionOpening{welcome.nonce, credential_.claims};
@@ -143,7 +143,7 @@ class Probe {
 
   Config config_;
   Credential credential_;
-  MacKey handshake_key_{};
+  MessageKey handshake_key_{};
   std::vector<Client> clients_;
   Poller poller_;
   MessageBuffer buffer_{};

@@ -1,5 +1,6 @@
 // One line per command, in the order of --help, which omits a command with an empty description.
 BRAIDCAST_COMMAND("keygen", configure_keygen_command, "Create the publisher, seeder and issuer keys and a viewer token")
+BRAIDCAST_COMMAND("stream-key", configure_stream_key_command, "Create the key that publishes one named stream")
 BRAIDCAST_COMMAND("issuer-key", configure_issuer_key_command, "Derive the key that issues tokens and cannot publish")
 BRAIDCAST_COMMAND("token", configure_token_command, "Issue viewer tokens or braidcast:// links that expire")
 BRAIDCAST_COMMAND("revoke", configure_revoke_command, "Revoke tokens on all seeders and end their sessions")

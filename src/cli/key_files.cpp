@@ -81,6 +81,8 @@ PublisherKey read_publisher_key(const std::string& path) {
   return parse_secret_file("--key", path, parse_publisher_key);
 }
 
+StreamKey read_stream_key(const std::string& path) { return parse_secret_file("--key", path, parse_stream_key); }
+
 SeederKey read_seeder_key(const std::string& path) { return parse_secret_file("--key", path, parse_seeder_key); }
 
 IssuerKey read_issuer_key(const std::string& path) { return parse_secret_file("--key", path, parse_issuer_key); }

@@ -11,6 +11,7 @@ namespace braidcast {
 
 // Each throws a UserError that names the option and the path.
 PublisherKey read_publisher_key(const std::string& path);
+StreamKey read_stream_key(const std::string& path);  // Also accepts a publisher key.
 SeederKey read_seeder_key(const std::string& path);
 IssuerKey read_issuer_key(const std::string& path);  // Also derives it from a publisher key.
 StreamLink read_token_file(const std::string& path);

@@ -23,7 +23,7 @@ std::vector<SecretFile> derive_key_files(const std::filesystem::path& directory,
   return {{directory / kPendingKeyName, format_key(key)},
           {directory / "seeder.key", format_key(derive_seeder_key(key))},
           {directory / "issuer.key", format_key(derive_issuer_key(key))},
-          {directory / "viewer.token", format_key(issue_viewer_token(key, token_id, 0))}};
+          {directory / "viewer.token", format_key(issue_viewer_token(key, token_id, 0, {""}))}};
 }
 
 // Removes what SIGKILL or a power loss has left of an earlier run, and no file of other keys.
@@ -66,7 +66,7 @@ CommandRunner configure_keygen_command(CLI::App& parser) {
       ->type_name("DIR");
   parser.footer(
       "Writes publisher.key, seeder.key, issuer.key and viewer.token with mode 0600, and never overwrites a file.\n"
-      "The token is an operator's and does not expire; \"braidcast token\" issues those of fans.");
+      "The token is an operator's, covers all streams and does not expire; \"braidcast token\" issues those of fans.");
   return [directory] { return generate_keys(*directory); };
 }
 

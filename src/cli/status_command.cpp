@@ -111,8 +111,8 @@ int run_status_command(const StatusOptions& options) {
     print_result(options.prints_json ? pool.dump(2) + "\n" : format_table(pool));
     return kExitSuccess;
   }
-  if (const auto& reason = survey.get_node().get_refusal_reason()) {
-    log_error("a seeder refused the survey: {}", describe_refusal(*reason));
+  if (const auto& refusal = survey.get_node().get_refusal()) {
+    log_error("a seeder refused the survey: {}", describe_refusal(*refusal));
   } else {
     log_error("no seeder answered within {} s; the first bootstrap address is {}", options.duration_s,
               format_endpoint(access.bootstrap_seeders.front()));

@@ -6,6 +6,7 @@
 #include "cli/key_files.h"
 #include "cli/role_options.h"
 #include "cli/standard_output.h"
+#include "cli/stream_options.h"
 
 namespace braidcast {
 namespace {
@@ -17,6 +18,7 @@ constexpr int kMaxTokenCount = 2'000'000;
 struct TokenOptions {
   std::string key_path;
   std::vector<std::string> seeders;
+  std::vector<std::string> streams;
   int lifetime_s = kSecondsPerDay;
   std::string output_path;
   int count = 1;
@@ -28,13 +30,18 @@ struct TokenOptions {
 std::function<ViewerToken(std::uint64_t token_id)> make_issuer(const TokenOptions& options) {
   const std::int64_t expiry_unix_s =
       std::chrono::ceil<std::chrono::seconds>(read_unix_time()).count() + options.lifetime_s;
+  std::vector<std::string> prefixes = parse_stream_prefixes(options.streams);
   if (options.is_operator) {
     return [=, key = read_publisher_key(options.key_path)](std::uint64_t token_id) {
-      return issue_viewer_token(key, token_id, expiry_unix_s);
+      return issue_viewer_token(key, token_id, expiry_unix_s, prefixes);
     };
   }
-  return [=, key = read_issuer_key(options.key_path)](std::uint64_t token_id) {
-    return issue_viewer_token(key, token_id, expiry_unix_s, options.viewer_limit);
+  const IssuerKey key = read_issuer_key(options.key_path);
+  for (const Scope& scope : key.scopes) {
+    if (options.streams.empty() && !scope.prefix.empty()) prefixes.push_back(scope.prefix);
+  }
+  return [=](std::uint64_t token_id) {
+    return issue_viewer_token(key, token_id, expiry_unix_s, options.viewer_limit, prefixes);
   };
 }
 
@@ -64,6 +71,9 @@ CommandRunner configure_token_command(CLI::App& parser) {
   parser.add_option("--key", options->key_path, "The issuer key or the publisher key")->required()->type_name("FILE");
   add_number_option(parser, "--expires-in-s", options->lifetime_s, 1, kMaxLifetimeSeconds,
                     "Seconds until the token expires");
+  add_stream_prefixes_option(parser, options->streams,
+                             "Cover the streams with these names and below them, or all with '*'; default: the "
+                             "default stream, or the streams of an issuer key that covers only some");
   add_address_list_option(parser, "--seeders", options->seeders,
                           "Bootstrap seeders; the result is then a braidcast:// link");
   parser.add_option("--output", options->output_path, "Create this file with mode 0600 instead of printing")

@@ -5,7 +5,7 @@ namespace braidcast {
 ClientConnection::ClientConnection(const ConnectionOffer& offer, const Credential& credential)
     : offer_(offer),
       claims_(credential.claims),
-      key_(derive_connection_key(credential.secret, offer.nonce, offer.connection_id)) {}
+      key_(derive_connection_key(credential, offer.nonce, offer.connection_id)) {}
 
 void ClientConnection::send_request(TimePoint now, Request& request, NodeOutput& output) {
   request.connection_id = offer_.connection_id;

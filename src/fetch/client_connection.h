@@ -34,7 +34,7 @@ class ClientConnection {
 
   ConnectionOffer offer_;
   Claims claims_;
-  MacKey key_;
+  MessageKey key_;
   std::uint32_t request_sequence_ = 0;
   std::uint32_t status_sequence_ = 0;
   std::optional<std::uint64_t> address_token_;

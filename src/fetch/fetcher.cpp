@@ -117,8 +117,8 @@ void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (type == MessageType::kWelcome) return receive_welcome(now, datagram);
   if (type == MessageType::kRefusal) {
     const std::optional<Refusal> refusal = decode_message<Refusal>(datagram.payload);
-    if (refusal && handshaker_.find_hello_time(now, datagram.source, refusal->nonce)) {
-      observer_.handle_refusal(now, datagram.source, refusal->reason);
+    if (refusal && handshaker_.is_own_refusal(now, datagram.source, *refusal)) {
+      observer_.handle_refusal(now, datagram.source, *refusal);
     }
     return;
   }

@@ -25,7 +25,7 @@ class FetchObserver {
   // Called for a segment that a seeder names as its newest to a viewer. It may never be published.
   virtual void handle_edge(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) {}
   virtual void handle_welcome(TimePoint /*now*/, const ConnectionOffer& /*offer*/, const Welcome& /*welcome*/) {}
-  virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, Refusal::Reason /*reason*/) {}
+  virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, const Refusal& /*refusal*/) {}
 };
 
 // The connections, downloads and commits of a client. Its owner chooses the senders and the segments, and a subclass

@@ -1,6 +1,7 @@
 #include "fetch/handshaker.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace braidcast {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kMaxHandshakeRtt = 5s;
 
 Handshaker::Handshaker(const Credential& credential, const Secret& entropy, NodeOutput& output)
     : claims_(credential.claims),
-      handshake_key_(derive_handshake_key(credential.secret)),
+      handshake_key_(derive_handshake_key(credential)),
       nonce_key_(derive_mac_key(entropy, "hello nonce")),
       output_(output) {}
 
@@ -30,12 +31,23 @@ std::uint64_t Handshaker::compute_nonce(const Endpoint& endpoint, std::int64_t t
   return claims_.role == Claims::Role::kSeeder ? nonce & ~std::uint64_t{0xFF} : nonce;
 }
 
+std::uint32_t Handshaker::compute_refusal_token(const Endpoint& endpoint) const {
+  return static_cast<std::uint32_t>(compute_mac(nonce_key_, std::bit_cast<ByteArray<sizeof endpoint>>(endpoint)));
+}
+
+bool Handshaker::is_own_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) const {
+  if (refusal.stream != handshake_key_.stream) return false;
+  if (refusal.reason == Refusal::Reason::kUnsupportedVersion) return refusal.token == compute_refusal_token(source);
+  return find_hello_time(now, source, refusal.nonce).has_value();
+}
+
 void Handshaker::send_hello(TimePoint now, const Endpoint& endpoint, int member_count, bool is_playing) const {
   const Hello hello{.nonce = compute_nonce(endpoint, now.time_since_epoch().count() >> kTickLog2),
                     .claims = claims_,
                     .member_count = static_cast<std::uint8_t>(member_count),
                     .is_playing = is_playing,
-                    .is_waiting = has_waited_ && !is_playing};
+                    .is_waiting = has_waited_ && !is_playing,
+                    .refusal_token = compute_refusal_token(endpoint)};
   MessageBuffer buffer;
   output_.send_message(endpoint, encode_message(hello, handshake_key_, buffer));
 }

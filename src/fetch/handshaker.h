@@ -39,6 +39,8 @@ class Handshaker {
   [[nodiscard]] std::optional<TimePoint> find_hello_time(TimePoint now, const Endpoint& endpoint,
                                                          std::uint64_t nonce) const;
 
+  // Whether `refusal` answers a Hello that was sent to `source`.
+  [[nodiscard]] bool is_own_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) const;
   // Whether a seeder of this pool wrote the Welcome in `payload`, at whatever time.
   [[nodiscard]] bool is_authentic(ByteView payload) const { return verify_mac(payload, handshake_key_); }
 
@@ -55,9 +57,10 @@ class Handshaker {
 
  private:
   [[nodiscard]] std::uint64_t compute_nonce(const Endpoint& endpoint, std::int64_t tick) const;
+  [[nodiscard]] std::uint32_t compute_refusal_token(const Endpoint& endpoint) const;
 
   Claims claims_;
-  MacKey handshake_key_;
+  MessageKey handshake_key_;
   MacKey nonce_key_;
   NodeOutput& output_;
   TimePoint session_start_time_ = kNever;

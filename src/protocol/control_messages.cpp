@@ -1,35 +1,17 @@
 #include "protocol/control_messages.h"
 
+#include <utility>
+
 #include "protocol/message_fields.h"
 
 namespace braidcast {
 namespace {
 
 constexpr int kLossStepCount = 1000;
-// Marks the version of a Heartbeat. Version 1 has flags at that offset, which never set this bit.
+// Marks the version of a Heartbeat, which is at offset 37 in every version. Version 1 has flags there, which never set
+// this bit.
 constexpr std::uint8_t kVersionBit = 0x80;
-// The type, the seeder's endpoint, the flags and the MAC.
-constexpr std::size_t kRelayOverheadSize = 1 + kEndpointSize + 1 + kMacSize;
 
-ByteView encode_statement(const EpochRecord& record, ByteArray<32>& buffer) {
-  WireWriter writer(buffer);
-  writer.write_bytes(view_bytes("braidcast epoch:"));
-  writer.write_u64(record.epoch);
-  writer.write_u64(record.previous_epoch_last_segment);
-  return writer.get_written();
-}
-
-WireWriter begin_message(ControlType type, MessageBuffer& buffer) {
-  WireWriter writer(buffer);
-  writer.write_u8(static_cast<std::uint8_t>(type));
-  return writer;
-}
-
-void require_type(WireReader& reader, ControlType type) {
-  reader.require_condition(reader.read_u8() == static_cast<std::uint8_t>(type));
-}
-
-// The fields that begin both a Heartbeat and a HeartbeatReply.
 void write_cookie(WireWriter& writer, const Cookie& cookie) {
   writer.write_duration(cookie.issue_time.time_since_epoch());
   writer.write_u64(cookie.mac);
@@ -37,10 +19,10 @@ void write_cookie(WireWriter& writer, const Cookie& cookie) {
 
 Cookie read_cookie(WireReader& reader) { return {TimePoint{reader.read_duration()}, reader.read_u64()}; }
 
+// The fields that begin both a Heartbeat and a HeartbeatReply.
 template <typename Message>
 void write_session(WireWriter& writer, const Message& message) {
   writer.write_u64(message.session_id);
-  writer.write_u32(message.sequence);
   writer.write_duration(message.send_time.time_since_epoch());
   write_cookie(writer, message.cookie);
 }
@@ -48,7 +30,6 @@ void write_session(WireWriter& writer, const Message& message) {
 template <typename Message>
 void read_session(WireReader& reader, Message& message) {
   message.session_id = reader.read_u64();
-  message.sequence = reader.read_u32();
   message.send_time = TimePoint{reader.read_duration()};
   message.cookie = read_cookie(reader);
 }
@@ -59,11 +40,7 @@ void write_interval(WireWriter& writer, Duration duration) {
 
 void write_evidence(WireWriter& writer, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit) {
   writer.write_u8(pack_flags(record.has_value(), commit.has_value()));
-  if (record) {
-    writer.write_u64(record->epoch);
-    writer.write_u64(record->previous_epoch_last_segment);
-    writer.write_bytes(record->signature);
-  }
+  if (record) writer.write_epoch_record(*record);
   if (commit) writer.write_commit(*commit);
 }
 
@@ -71,19 +48,19 @@ void read_evidence(WireReader& reader, std::optional<EpochRecord>& record, std::
   bool has_record = false;
   bool has_commit = false;
   reader.read_flags(has_record, has_commit);
-  if (has_record) record = {reader.read_u64(), reader.read_u64(), reader.read_array<sizeof(Signature)>()};
+  if (has_record) record = reader.read_epoch_record();
   if (has_commit) commit = reader.read_commit();
 }
 
 void write_optional_record(WireWriter& writer, const std::optional<IngestRecord>& record) {
   writer.write_u8(pack_flags(record.has_value()));
-  if (record) write_ingest_record(writer, *record, 0);
+  if (record) writer.write_ingest_record(*record);
 }
 
 std::optional<IngestRecord> read_optional_record(WireReader& reader) {
   bool has_record = false;
   reader.read_flags(has_record);
-  return has_record ? std::optional{read_ingest_record(reader, 0)} : std::nullopt;
+  return has_record ? std::optional{reader.read_ingest_record()} : std::nullopt;
 }
 
 void write_version(WireWriter& writer, const DirectoryVersion& version) {
@@ -115,7 +92,7 @@ void write_standby(WireWriter& writer, const auto& message) {
 }
 
 void read_fields(WireReader& reader, Heartbeat& heartbeat) {
-  require_type(reader, ControlType::kHeartbeat);
+  read_header(reader, ControlType::kHeartbeat);
   read_session(reader, heartbeat);
   const std::uint8_t version = reader.read_u8();
   heartbeat.version = (version & kVersionBit) != 0 ? version - kVersionBit : 1;
@@ -123,6 +100,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
     reader.read_bytes(reader.get_remaining_size());
     return;
   }
+  heartbeat.sequence = reader.read_u32();
   bool has_age = false;
   bool has_version = false;
   bool has_origin = false;
@@ -143,17 +121,26 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   if (has_origin) heartbeat.origin = reader.read_endpoint();
   heartbeat.ingest_record = read_optional_record(reader);
   heartbeat.process_token = reader.read_u64();
-  read_forwarded_reports(reader, heartbeat.corruption_reports);
+  heartbeat.site = reader.read_u32();
+  reader.read_record_extensions(heartbeat.member_extensions);
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    return read_forwarded_reports(type, value, heartbeat.corruption_reports);
+  });
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, HeartbeatReply& reply) {
-  require_type(reader, ControlType::kHeartbeatReply);
+  read_header(reader, ControlType::kHeartbeatReply);
   read_session(reader, reply);
+  reply.sequence = reader.read_u32();
   bool has_update = false;
-  reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays, reply.is_uplink_limited);
+  bool is_partial = false;
+  reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays, reply.is_uplink_limited,
+                    reply.is_gateway, is_partial);
+  reader.require_condition(has_update || !is_partial);
   reply.heartbeat_interval = Duration{reader.read_u32()};
   reply.fed_count = reader.read_u16();
+  reply.site_count = reader.read_u8();
   reply.member_endpoint = reader.read_endpoint();
   reply.clock = {reader.read_u64(), reader.read_time()};
   reply.activity = reader.read_bounded(PublisherActivity::kIngesting);
@@ -164,7 +151,7 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   read_evidence(reader, reply.epoch_record, reply.newest_commit);
   if (has_update) {
     reply.directory_interval = Duration{reader.read_u32()};
-    DirectoryUpdate& update = reply.directory_update.emplace(DirectoryUpdate{read_version(reader)});
+    DirectoryUpdate& update = reply.directory_update.emplace(DirectoryUpdate{read_version(reader), {}, is_partial});
     update.changes.resize(reader.read_bounded(kMaxDirectoryChangeCount));
     for (DirectoryChange& change : update.changes) {
       change.bucket_index = reader.read_bounded<std::uint8_t>(kDirectoryBucketCount - 1);
@@ -173,45 +160,49 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
       if (has_member) change.member = reader.read_member_record();
     }
   }
-  read_corruption_flags(reader, reply.corruption_flags);
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    return read_corruption_flags(type, value, reply.corruption_flags);
+  });
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, HeartbeatRefusal& refusal) {
-  require_type(reader, ControlType::kHeartbeatRefusal);
+  refusal.stream = read_header(reader, ControlType::kHeartbeatRefusal);
   refusal.session_id = reader.read_u64();
+  reader.skip_extensions();
 }
 
 void read_fields(WireReader& reader, Notice& notice) {
-  require_type(reader, ControlType::kNotice);
+  read_header(reader, ControlType::kNotice);
   read_evidence(reader, notice.epoch_record, notice.commit);
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, EpochReport& epoch_report) {
-  require_type(reader, ControlType::kEpochReport);
+  read_header(reader, ControlType::kEpochReport);
   epoch_report.claims = read_client_claims(reader);
   epoch_report.recipient = reader.read_u64();
   bool has_commit = false;
   reader.read_flags(has_commit);
   if (has_commit) epoch_report.commit = reader.read_commit();
   epoch_report.ingest_record = read_optional_record(reader);
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, Relay& relay) {
-  require_type(reader, ControlType::kRelay);
+  read_header(reader, ControlType::kRelay);
   relay.seeder = reader.read_endpoint();
   relay.seeder_record = read_optional_member(reader);
-  const ByteView message = reader.read_bytes(std::max(reader.get_remaining_size(), kMacSize) - kMacSize);
-  reader.require_condition(message.size() + kRelayOverheadSize + (relay.seeder_record ? kMemberRecordSize : 0) <=
-                           kPacketSize);
+  const ByteView message = reader.read_bytes(reader.read_u16());
   relay.message.assign(message.begin(), message.end());
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, Inventory& inventory) {
-  require_type(reader, ControlType::kInventory);
+  read_header(reader, ControlType::kInventory);
   inventory.sender = reader.read_endpoint();
   inventory.recipient = reader.read_endpoint();
   bool has_echo = false;
@@ -232,36 +223,35 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   reader.require_condition(inventory.members.size() <= Inventory::kMaxMemberCount &&
                            inventory.group_size <= inventory.members.size());
   for (MemberRecord& member : inventory.members) member = reader.read_member_record();
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, UplinkProbe& probe) {
-  require_type(reader, ControlType::kUplinkProbe);
+  read_header(reader, ControlType::kUplinkProbe);
   probe = {reader.read_bounded(UplinkProbe::Kind::kAnswer), reader.read_u64(), TimePoint{reader.read_duration()},
-           std::max(reader.get_remaining_size(), kMacSize) - kMacSize};
-  reader.require_condition(probe.padding_size <= kPacketSize - UplinkProbe::kMinSize);
-  reader.skip_zeros(probe.padding_size);
+           read_padding(reader)};
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 void read_fields(WireReader& reader, DeliveryCount& count) {
-  require_type(reader, ControlType::kDeliveryCount);
+  read_header(reader, ControlType::kDeliveryCount);
   count = {reader.read_bounded(DeliveryCount::Kind::kNotice), reader.read_u64(), TimePoint{reader.read_duration()},
            DataSize{static_cast<std::int64_t>(reader.read_u64())}};
   reader.require_condition(count.received_size.bytes >= 0);
+  reader.skip_extensions();
   reader.skip_mac();
 }
 
 }  // namespace
 
-void sign_record(EpochRecord& record, const Signer& signer) {
-  ByteArray<32> buffer;
-  record.signature = signer.sign_message(encode_statement(record, buffer));
-}
-
-bool verify_record(const EpochRecord& record, const Verifier& verifier) {
-  ByteArray<32> buffer;
-  return verifier.verify_signature(encode_statement(record, buffer), record.signature);
+void fit_inventory(Inventory& inventory) {
+  std::vector<MemberRecord> members = std::exchange(inventory.members, {});
+  MessageBuffer buffer;
+  truncate_members(members, kMaxMessageSize - encode_message(inventory, MessageKey{}, buffer).size());
+  inventory.members = std::move(members);
+  inventory.group_size = std::min(inventory.group_size, static_cast<std::uint8_t>(inventory.members.size()));
 }
 
 Cookie make_cookie(const MacKey& key, TimePoint issue_time, const Endpoint& endpoint, std::uint64_t session_id) {
@@ -292,12 +282,15 @@ bool Acknowledgements::has_segment(SegmentNumber segment) const {
          (mask >> (newest_segment - segment) & 1) != 0;
 }
 
-MacKey derive_control_key(const SeederKey& key) { return derive_mac_key(key.pool_secret, "control 2"); }
+MessageKey derive_control_key(const SeederKey& key) {
+  return {derive_mac_key(key.get_server_secret(), "control 2"), key.stream};
+}
 
-ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kHeartbeat, buffer);
+ByteView encode_message(const Heartbeat& heartbeat, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kHeartbeat, key.stream, buffer);
   write_session(writer, heartbeat);
   writer.write_u8(kVersionBit | heartbeat.version);
+  writer.write_u32(heartbeat.sequence);
   writer.write_u8(pack_flags(heartbeat.is_draining, heartbeat.is_leaving, heartbeat.directory_version.has_value(),
                              heartbeat.is_pool_large, heartbeat.origin.has_value(),
                              heartbeat.newest_commit_age.has_value(), heartbeat.is_relay, heartbeat.is_epoch_stopped));
@@ -317,17 +310,22 @@ ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBu
   if (heartbeat.origin) writer.write_endpoint(*heartbeat.origin);
   write_optional_record(writer, heartbeat.ingest_record);
   writer.write_u64(heartbeat.process_token);
+  writer.write_u32(heartbeat.site);
+  writer.write_record_extensions(heartbeat.member_extensions);
   write_forwarded_reports(writer, heartbeat.corruption_reports);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kHeartbeatReply, buffer);
+ByteView encode_message(const HeartbeatReply& reply, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kHeartbeatReply, key.stream, buffer);
   write_session(writer, reply);
+  writer.write_u32(reply.sequence);
   writer.write_u8(pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value(), reply.needs_relays,
-                             reply.is_uplink_limited));
+                             reply.is_uplink_limited, reply.is_gateway,
+                             reply.directory_update && reply.directory_update->is_partial));
   write_interval(writer, reply.heartbeat_interval);
   writer.write_u16(reply.fed_count);
+  writer.write_u8(reply.site_count);
   writer.write_endpoint(reply.member_endpoint);
   writer.write_u64(reply.clock.epoch);
   writer.write_time(reply.clock.time);
@@ -348,41 +346,42 @@ ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageB
     }
   }
   write_corruption_flags(writer, reply.corruption_flags);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kHeartbeatRefusal, buffer);
+  WireWriter writer = begin_message(ControlType::kHeartbeatRefusal, refusal.stream, buffer);
   writer.write_u64(refusal.session_id);
-  return writer.get_written();
+  return finish_message(writer);
 }
 
-ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kNotice, buffer);
+ByteView encode_message(const Notice& notice, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kNotice, key.stream, buffer);
   write_evidence(writer, notice.epoch_record, notice.commit);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const EpochReport& epoch_report, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kEpochReport, buffer);
+ByteView encode_message(const EpochReport& epoch_report, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kEpochReport, key.stream, buffer);
   write_client_claims(writer, epoch_report.claims);
   writer.write_u64(epoch_report.recipient);
   writer.write_u8(pack_flags(epoch_report.commit.has_value()));
   if (epoch_report.commit) writer.write_commit(*epoch_report.commit);
   write_optional_record(writer, epoch_report.ingest_record);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kRelay, buffer);
+ByteView encode_message(const Relay& relay, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kRelay, key.stream, buffer);
   writer.write_endpoint(relay.seeder);
   write_optional_member(writer, relay.seeder_record);
+  writer.write_u16(static_cast<std::uint16_t>(relay.message.size()));
   writer.write_bytes(relay.message);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kInventory, buffer);
+ByteView encode_message(const Inventory& inventory, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kInventory, key.stream, buffer);
   writer.write_endpoint(inventory.sender);
   writer.write_endpoint(inventory.recipient);
   writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records,
@@ -394,29 +393,30 @@ ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBu
   writer.write_segment_set(inventory.under_replicated_segments, 0);
   writer.write_u8(static_cast<std::uint8_t>(inventory.members.size() | inventory.group_size << 4));
   for (const MemberRecord& member : inventory.members) writer.write_member_record(member);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kUplinkProbe, buffer);
+ByteView encode_message(const UplinkProbe& probe, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kUplinkProbe, key.stream, buffer);
   writer.write_u8(static_cast<std::uint8_t>(probe.kind));
   writer.write_u64(probe.id);
   writer.write_duration(probe.arrival_time.time_since_epoch());
-  writer.write_zeros(probe.padding_size);
-  return writer.append_mac(key);
+  write_padding(writer, probe.padding_size);
+  return finish_message(writer, key);
 }
 
-ByteView encode_message(const DeliveryCount& count, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kDeliveryCount, buffer);
+ByteView encode_message(const DeliveryCount& count, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kDeliveryCount, key.stream, buffer);
   writer.write_u8(static_cast<std::uint8_t>(count.kind));
   writer.write_u64(count.id);
   writer.write_duration(count.arrival_time.time_since_epoch());
   writer.write_u64(count.received_size.bytes);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
 template <typename Message>
 std::optional<Message> decode_control_message(ByteView payload) {
+  if (payload.size() > kMaxMessageSize) return std::nullopt;
   WireReader reader(payload);
   Message message;
   read_fields(reader, message);

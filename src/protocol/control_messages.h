@@ -7,24 +7,6 @@
 
 namespace braidcast {
 
-enum class ControlType : std::uint8_t {
-  kHeartbeat = static_cast<std::uint8_t>(MessageType::kFirstControl),
-  kHeartbeatReply,
-  kHeartbeatRefusal,
-  kNotice,
-  kRelay,
-  kInventory,
-  kUplinkProbe,
-  kRevocation,  // This and the next are in token_messages.h.
-  kViewerReport,
-  kEpochReport,
-  kDeliveryCount,
-};
-
-constexpr bool is_control_message(ByteView payload) {
-  return !payload.empty() && payload[0] >= static_cast<std::uint8_t>(MessageType::kFirstControl);
-}
-
 // The live seeders that hold each published segment, and that any publication needs.
 inline constexpr int kMinHolderCount = 3;
 // The 30 s of the replication promise, and a margin for the error of the clocks that measure it.
@@ -40,18 +22,6 @@ inline constexpr Duration kOutageProbeInterval = 50ms;
 inline constexpr Duration kLongOutageDuration = 1s;
 // An older reply describes a state that has passed, as after a pause of either process.
 inline constexpr Duration kMaxReplyAge = 2s;
-
-// States that a publisher became active.
-struct EpochRecord {
-  SegmentNumber epoch = 0;
-  SegmentNumber previous_epoch_last_segment = 0;
-  Signature signature{};
-
-  bool operator==(const EpochRecord&) const = default;
-};
-
-void sign_record(EpochRecord& record, const Signer& signer);
-[[nodiscard]] bool verify_record(const EpochRecord& record, const Verifier& verifier);
 
 // Shows that a node recently received a message at its address. Only the issuing process can verify it.
 struct Cookie {
@@ -105,7 +75,7 @@ struct Heartbeat {
   std::uint32_t sequence = 0;    // From 1.
   TimePoint send_time{};
   Cookie cookie;
-  std::uint8_t version = kProtocolVersion;  // With any other value, the fields below are not decoded.
+  std::uint8_t version = kProtocolVersion;  // With any other value, `sequence` and the fields below are not decoded.
   Endpoint advertised_endpoint;
   DataRate upload_cap;
   Duration rtt{};  // Of heartbeats.
@@ -136,6 +106,9 @@ struct Heartbeat {
   std::uint64_t process_token = 0;
   bool is_epoch_stopped = false;             // A viewer or the seeder itself has waited in vain for commits of `epoch`.
   MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
+  SiteId site = kDefaultSite;
+  // The publisher copies them into the seeder's record, whether or not it knows them.
+  MemberRecord::Extensions member_extensions;
 
   bool operator==(const Heartbeat&) const = default;
 };
@@ -144,19 +117,23 @@ struct Heartbeat {
 
 // A seeder knows one member from each bucket of the directory, and so every member of a pool up to this size.
 inline constexpr int kDirectoryBucketCount = 128;
-inline constexpr int kMaxDirectoryChangeCount = 7;  // A relayed reply with this many fits one datagram.
+// The changes of one reply. With this many bytes of them, the largest relayed reply fits one datagram.
+inline constexpr std::size_t kMaxDirectoryPageSize = 630;
+inline constexpr int kMaxDirectoryChangeCount = kMaxDirectoryPageSize / (2 + kMinMemberRecordSize);
 
 struct DirectoryChange {
   std::uint8_t bucket_index = 0;
   std::optional<MemberRecord> member;
   bool has_left = false;  // The bucket is empty, and `member` was its last. It may return without reaching a publisher.
 
+  [[nodiscard]] std::size_t get_encoded_size() const { return 2 + (member ? compute_encoded_size(*member) : 0); }
   bool operator==(const DirectoryChange&) const = default;
 };
 
 struct DirectoryUpdate {
   DirectoryVersion version;  // After `changes`.
   std::vector<DirectoryChange> changes;
+  bool is_partial = false;  // Further changes did not fit.
 
   bool operator==(const DirectoryUpdate&) const = default;
 };
@@ -188,6 +165,8 @@ struct HeartbeatReply {
   ProcessId process_id = 0;
   bool is_uplink_limited = false;            // Its link carries no more feeds than `fed_count`.
   MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
+  bool is_gateway = false;                   // The seeder may fetch from other sites.
+  std::uint8_t site_count = 0;               // The sites with live seeders.
 
   bool operator==(const HeartbeatReply&) const = default;
 };
@@ -195,6 +174,7 @@ struct HeartbeatReply {
 // Answers a heartbeat with a wrong MAC. It has no MAC itself: only `session_id` authenticates it.
 struct HeartbeatRefusal {
   std::uint64_t session_id = 0;
+  StreamNumber stream = kDefaultStream;
 
   bool operator==(const HeartbeatRefusal&) const = default;
 };
@@ -228,7 +208,7 @@ struct Relay {
 
 // From one seeder to another: what it holds, and which of that has under three live holders.
 struct Inventory {
-  static constexpr int kMaxMemberCount = 8;  // With full segment sets, this many fit one datagram.
+  static constexpr int kMaxMemberCount = 8;  // See fit_inventory.
 
   enum class Kind : std::uint8_t {
     kProbe,      // Gets a reply if its echo is valid, and otherwise a challenge.
@@ -251,10 +231,13 @@ struct Inventory {
   bool operator==(const Inventory&) const = default;
 };
 
+// Removes the last members, as far as they would not fit one datagram.
+void fit_inventory(Inventory& inventory);
+
 // From one seeder to another, to measure the sender's link. See UplinkProber. Publishers send only padding.
 struct UplinkProbe {
   enum class Kind : std::uint8_t { kPadding, kRequest, kAnswer };
-  static constexpr std::size_t kMinSize = 26;  // Without padding. An answer has none.
+  static constexpr std::size_t kMinSize = 33;  // Without padding. An answer has none.
 
   Kind kind = Kind::kPadding;
   std::uint64_t id = 0;      // Random in a request, and repeated in its answer.
@@ -280,17 +263,17 @@ struct DeliveryCount {
   bool operator==(const DeliveryCount&) const = default;
 };
 
-MacKey derive_control_key(const SeederKey& key);
+MessageKey derive_control_key(const SeederKey& key);
 
-ByteView encode_message(const Heartbeat& heartbeat, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const HeartbeatReply& reply, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Heartbeat& heartbeat, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const HeartbeatReply& reply, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const HeartbeatRefusal& refusal, MessageBuffer& buffer);
-ByteView encode_message(const Notice& notice, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const EpochReport& epoch_report, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Relay& relay, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Inventory& inventory, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const UplinkProbe& probe, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const DeliveryCount& count, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Notice& notice, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const EpochReport& epoch_report, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Relay& relay, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Inventory& inventory, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const UplinkProbe& probe, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const DeliveryCount& count, const MessageKey& key, MessageBuffer& buffer);
 
 // As decode_message, for the messages above.
 template <typename Message>
@@ -298,7 +281,7 @@ std::optional<Message> decode_control_message(ByteView payload);
 
 // Returns std::nullopt unless `payload` is a well-formed `Message` with a valid MAC.
 template <typename Message>
-std::optional<Message> authenticate_control_message(ByteView payload, const MacKey& key) {
+std::optional<Message> authenticate_control_message(ByteView payload, const MessageKey& key) {
   std::optional<Message> message = decode_control_message<Message>(payload);
   if (message && !verify_mac(payload, key)) message.reset();
   return message;

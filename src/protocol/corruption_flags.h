@@ -21,7 +21,7 @@ struct ForwardedReport {
 inline constexpr int kMaxForwardedReportCount = 4;
 using ForwardedReports = std::vector<ForwardedReport>;
 
-inline constexpr int kMaxCorruptionFlagCount = 8;  // They fit in place of an epoch record or a member record.
+inline constexpr int kMaxCorruptionFlagCount = 8;  // They fit in place of an epoch record.
 // The tags of the seeders that the publisher has found to corrupt packets.
 using CorruptionFlags = std::vector<std::uint64_t>;
 
@@ -30,10 +30,10 @@ using CorruptionFlags = std::vector<std::uint64_t>;
 // Equal for all ports of an IPv4 address or of an IPv6 /64 prefix.
 [[nodiscard]] std::uint32_t compute_reporter_tag(Endpoint viewer);
 
-// Each list is its message's last field before the MAC, and is absent if it is empty.
+// Each list is an extension, and is absent if it is empty. The readers are for WireReader::read_extensions.
 void write_forwarded_reports(WireWriter& writer, const ForwardedReports& reports);
-void read_forwarded_reports(WireReader& reader, ForwardedReports& reports);
+bool read_forwarded_reports(ExtensionType type, WireReader& value, ForwardedReports& reports);
 void write_corruption_flags(WireWriter& writer, const CorruptionFlags& corruption_flags);
-void read_corruption_flags(WireReader& reader, CorruptionFlags& corruption_flags);
+bool read_corruption_flags(ExtensionType type, WireReader& value, CorruptionFlags& corruption_flags);
 
 }  // namespace braidcast

@@ -55,7 +55,9 @@ std::uint64_t compute_mac(const MacKey& key, ByteView bytes) {
   return mac;
 }
 
-Signer::Signer(const Secret& seed) { crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data()); }
+Signer::Signer(const Secret& seed, StreamNumber stream) : stream_(stream) {
+  crypto_sign_seed_keypair(public_key_.data(), secret_key_.data(), seed.data());
+}
 
 Signature Signer::sign_message(ByteView message) const {
   Signature signature;

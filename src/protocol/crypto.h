@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "protocol/identifiers.h"
 
 namespace braidcast {
 
@@ -15,6 +16,14 @@ using PublicKey = ByteArray<32>;
 using Signature = ByteArray<64>;
 using MacKey = ByteArray<16>;
 using CipherKey = ByteArray<16>;
+
+// Authenticates the messages of one stream. Their encoders write `stream` into the header, and verify_mac checks it.
+struct MessageKey {
+  MacKey mac_key{};
+  StreamNumber stream = kDefaultStream;
+
+  bool operator==(const MessageKey&) const = default;
+};
 
 Secret generate_secret();
 Sha256Digest compute_sha256(ByteView bytes);
@@ -32,16 +41,18 @@ std::uint64_t compute_mac(const MacKey& key, ByteView bytes);
 // Encrypts or decrypts in place with AES-128-CTR. Each `stream_index` selects a disjoint range of counters.
 void apply_keystream(const CipherKey& key, std::uint8_t stream_index, MutableByteView bytes);
 
-// Ed25519. Each kind of signed statement starts with its own label.
+// Ed25519. Each kind of signed statement starts with its own label. A key signs the records of one stream.
 class Signer {
  public:
-  explicit Signer(const Secret& seed);
+  explicit Signer(const Secret& seed, StreamNumber stream = kDefaultStream);
   [[nodiscard]] Signature sign_message(ByteView message) const;
   [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
+  [[nodiscard]] StreamNumber get_stream() const { return stream_; }
 
  private:
   ByteArray<64> secret_key_{};
   PublicKey public_key_{};
+  StreamNumber stream_;
 };
 
 // Remembers recent valid (key, message, signature) triples, so that nodes on one thread verify each only once.
@@ -56,14 +67,16 @@ class SignatureCache {
 
 class Verifier {
  public:
-  explicit Verifier(const PublicKey& public_key, SignatureCache* cache = nullptr)
-      : public_key_(public_key), cache_(cache) {}
+  explicit Verifier(const PublicKey& public_key, SignatureCache* cache = nullptr, StreamNumber stream = kDefaultStream)
+      : public_key_(public_key), cache_(cache), stream_(stream) {}
   [[nodiscard]] bool verify_signature(ByteView message, const Signature& signature) const;
   [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
+  [[nodiscard]] StreamNumber get_stream() const { return stream_; }
 
  private:
   PublicKey public_key_;
   SignatureCache* cache_;
+  StreamNumber stream_;
 };
 
 }  // namespace braidcast

@@ -13,14 +13,45 @@ namespace braidcast {
 inline constexpr int kLossScale = 1000;
 inline constexpr int kUtilizationScale = 255;
 
-inline WireWriter begin_message(MessageType type, MessageBuffer& buffer) {
+// `type` is a MessageType or a ControlType.
+WireWriter begin_message(auto type, StreamNumber stream, MessageBuffer& buffer) {
   WireWriter writer(buffer);
   writer.write_u8(static_cast<std::uint8_t>(type));
+  writer.write_u32(stream);
   return writer;
 }
 
-inline void read_type(WireReader& reader, MessageType expected_type) {
+// Ends the list of extensions, and returns the whole message.
+inline ByteView finish_message(WireWriter& writer) {
+  if (are_test_extensions_enabled.load(std::memory_order_relaxed) &&
+      writer.get_remaining_size() > kMessageExtensionReserve + kMacSize) {
+    writer.write_record_extensions(RecordExtensions<kMessageExtensionReserve>::make_default());
+  } else {
+    writer.end_extensions();
+  }
+  return writer.get_written();
+}
+
+// Also appends the MAC, which verify_mac checks.
+inline ByteView finish_message(WireWriter& writer, const MessageKey& key) {
+  writer.write_u64(compute_mac(key.mac_key, finish_message(writer)));
+  return writer.get_written();
+}
+
+StreamNumber read_header(WireReader& reader, auto expected_type) {
   reader.require_condition(reader.read_u8() == static_cast<std::uint8_t>(expected_type));
+  return reader.read_u32();
+}
+
+inline void write_padding(WireWriter& writer, std::size_t size) {
+  writer.write_u16(static_cast<std::uint16_t>(size));
+  writer.write_zeros(size);
+}
+
+inline std::size_t read_padding(WireReader& reader) {
+  const std::size_t size = reader.read_u16();
+  reader.skip_zeros(size);
+  return size;
 }
 
 inline void write_count(WireWriter& writer, std::string_view name, std::size_t count, std::size_t max_count) {
@@ -28,14 +59,27 @@ inline void write_count(WireWriter& writer, std::string_view name, std::size_t c
   writer.write_u8(static_cast<std::uint8_t>(count));
 }
 
+// Keeps the longest prefix of `members` that has at most `max_size` bytes on the wire.
+inline void truncate_members(std::vector<MemberRecord>& members, std::size_t max_size) {
+  std::size_t size = 0;
+  std::size_t count = 0;
+  for (const MemberRecord& member : members) {
+    size += compute_encoded_size(member);
+    count += size <= max_size ? 1 : 0;
+  }
+  members.resize(count);
+}
+
 inline void write_client_claims(WireWriter& writer, const Claims& claims) {
   writer.write_claims(claims);
   if (claims.viewer_limit > 0) writer.write_u32(claims.viewer_id);
+  writer.write_scope_hashes(claims.scopes);
 }
 
 inline Claims read_client_claims(WireReader& reader) {
   Claims claims = reader.read_claims();
   if (claims.viewer_limit > 0) claims.viewer_id = reader.read_u32();
+  claims.scopes = reader.read_scope_hashes();
   return claims;
 }
 
@@ -63,23 +107,6 @@ inline void write_clock(WireWriter& writer, const ClockReading& clock) {
 }
 
 inline ClockReading read_clock(WireReader& reader) { return {reader.read_u64(), reader.read_time()}; }
-
-// Its segment numbers are deltas from `base`.
-inline void write_ingest_record(WireWriter& writer, const IngestRecord& record, SegmentNumber base) {
-  writer.write_delta(record.descriptor.segment, base);
-  writer.write_delta(record.descriptor.epoch, base);
-  writer.write_delta(record.descriptor.previous_epoch_last_segment, base);
-  writer.write_time(record.descriptor.ingest_time);
-  writer.write_delta(record.descriptor.timeline, base);
-  writer.write_duration(record.descriptor.position);
-  writer.write_bytes(record.signature);
-}
-
-inline IngestRecord read_ingest_record(WireReader& reader, SegmentNumber base) {
-  return {{reader.read_delta(base), reader.read_delta(base), reader.read_delta(base), reader.read_time(),
-           reader.read_delta(base), reader.read_duration()},
-          reader.read_array<sizeof(Signature)>()};
-}
 
 void read_message(WireReader& reader, Hello& hello);
 void read_message(WireReader& reader, Welcome& welcome);

@@ -4,14 +4,16 @@
 
 namespace braidcast {
 
-MacKey derive_handshake_key(const Secret& credential_secret) { return derive_mac_key(credential_secret, "handshake"); }
+MessageKey derive_handshake_key(const Credential& credential) {
+  return {derive_mac_key(credential.secret, "handshake"), credential.stream};
+}
 
-MacKey derive_connection_key(const Secret& credential_secret, std::uint64_t nonce, ConnectionId connection_id) {
+MessageKey derive_connection_key(const Credential& credential, std::uint64_t nonce, ConnectionId connection_id) {
   ByteArray<sizeof nonce + sizeof connection_id> context;
   WireWriter writer(context);
   writer.write_u64(nonce);
   writer.write_u64(connection_id);
-  return derive_mac_key(credential_secret, "connection", context);
+  return {derive_mac_key(credential.secret, "connection", context), credential.stream};
 }
 
 template <typename Message>
@@ -32,9 +34,10 @@ template std::optional<Challenge> decode_message(ByteView payload);
 template std::optional<Reset> decode_message(ByteView payload);
 template std::optional<CorruptionReport> decode_message(ByteView payload);
 
-bool verify_mac(ByteView payload, const MacKey& key) {
-  if (payload.size() <= kMacSize) return false;
-  return WireReader(payload.last(kMacSize)).read_u64() == compute_mac(key, payload.first(payload.size() - kMacSize));
+bool verify_mac(ByteView payload, const MessageKey& key) {
+  if (payload.size() <= kMacSize || peek_stream(payload) != key.stream) return false;
+  return WireReader(payload.last(kMacSize)).read_u64() ==
+         compute_mac(key.mac_key, payload.first(payload.size() - kMacSize));
 }
 
 }  // namespace braidcast

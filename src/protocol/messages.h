@@ -13,28 +13,16 @@
 
 namespace braidcast {
 
-// The first byte of every datagram.
-enum class MessageType : std::uint8_t {
-  kMedia = 1,
-  kHello,
-  kWelcome,
-  kRefusal,
-  kRequest,
-  kStatus,
-  kChallenge,
-  kReset,
-  kCorruptionReport,
-  kFirstControl = 0x20,  // Types from here on are in control_messages.h.
-};
-
 // An address that is not validated gets at most this many times the bytes that came from it.
 inline constexpr std::size_t kAmplificationLimit = 3;
 
-// Bytes 1 to 8 of a Hello and of a Request hold the nonce and the connection ID, and byte 1 is their low byte. A server
-// copies that byte from the nonce into the ID, so that it selects one thread for the handshake and the connection.
+// A server copies the low byte of the Hello's nonce into the ID, so that it selects one thread for the handshake and
+// the connection.
 using ConnectionId = std::uint64_t;
 
-inline constexpr std::uint8_t kProtocolVersion = 3;
+inline constexpr std::uint8_t kProtocolVersion = 4;
+// Earlier versions neither send nor accept a Refusal that names the version.
+inline constexpr std::uint8_t kFirstNamedVersion = 4;
 
 // Random for each server process, and the same at all of its addresses. 0 stands for none.
 using ProcessId = std::uint64_t;
@@ -45,12 +33,13 @@ struct Hello {
   std::uint64_t nonce = 0;
   Claims claims;
   std::uint8_t member_count = 0;  // Up to kMaxWelcomeMemberCount.
-  // With any other value, only `nonce` is decoded, and the server answers with kUnsupportedVersion.
+  // With any other value, only `refusal_token` is decoded, and the server answers with kUnsupportedVersion.
   std::uint8_t version = kProtocolVersion;
   bool is_playing = false;  // As in a Request. The available rate then includes the failover reserve.
   // From `status`, which is no viewer: it gets members regardless of their caps, and only the rate that is free.
   bool is_survey = false;
-  bool is_waiting = false;  // The viewer found no capacity in the pool, and has not been admitted since.
+  bool is_waiting = false;          // The viewer found no capacity in the pool, and has not been admitted since.
+  std::uint32_t refusal_token = 0;  // Unpredictable. A server of any version repeats it in a Refusal.
 };
 
 // A reading of the clock of the publisher of `epoch`, never earlier than the true value. `epoch` is 0 if unknown.
@@ -76,7 +65,7 @@ struct ServerLoad {
 // The utilization up to which a server commits rates to playing viewers.
 inline constexpr double kMaxGrantedUtilization = 0.96;
 
-inline constexpr int kMaxWelcomeMemberCount = 9;
+inline constexpr int kMaxWelcomeMemberCount = 8;
 inline constexpr Duration kWelcomeLifetime = 30s;
 inline constexpr Duration kMaxRetryDelay = 4s;
 inline constexpr Duration kMaxHelloAge = 3s;  // An older Hello is not answered.
@@ -92,17 +81,19 @@ struct Welcome {
   ClockReading clock;
   std::optional<Commit> newest_commit;
   std::vector<MemberRecord> members;  // Drawn at random, weighted by upload cap.
-  CorruptionFlags corruption_flags;   // In place of one member.
+  CorruptionFlags corruption_flags;
   // Not 0 if the server is full: the mean time until a viewer without senders may ask again, in steps of 250 ms.
   Duration retry_delay{};
   Duration hello_age{};  // How long the Hello waited at the server; whole milliseconds, up to kMaxHelloAge.
   ProcessId process_id = 0;
   // The newest commit that the server has seen does not end the stream. It may have left the window.
   bool has_open_stream = false;
-  std::optional<DataRate> media_rate;  // For a survey, in place of one member. See SegmentWindow::get_media_rate.
+  std::optional<DataRate> media_rate;            // For a survey. See SegmentWindow::get_media_rate.
+  std::optional<StreamCertificate> certificate;  // For a viewer of a named stream.
 };
 
-// Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it.
+// Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it,
+// or `token` with kUnsupportedVersion.
 struct Refusal {
   enum class Reason : std::uint8_t {
     kWrongCredential,
@@ -110,12 +101,22 @@ struct Refusal {
     kWrongRole,
     kUnsupportedVersion,
     kRevokedToken,
-    kViewerLimit
+    kViewerLimit,
+    kUnknownStream,
+    kStreamNotInToken,
   };
 
   std::uint64_t nonce = 0;
   Reason reason = Reason::kWrongCredential;
+  StreamNumber stream = kDefaultStream;
+  std::uint32_t token = 0;
+  std::uint8_t version = kProtocolVersion;  // The server's, or 0 if either side's is below kFirstNamedVersion.
 };
+
+// `payload` is the encoded `hello`.
+[[nodiscard]] Refusal make_refusal(ByteView payload, const Hello& hello, Refusal::Reason reason);
+// Such as "it uses protocol version 5, and this release uses version 4". `peer_version` may be 0, as in a Refusal.
+[[nodiscard]] std::string describe_version_mismatch(std::uint8_t peer_version);
 
 using JobId = std::uint16_t;  // Consecutive per connection, with wraparound.
 
@@ -197,7 +198,7 @@ struct Request {
   bool is_closing = false;
   ClientReport report;
   absl::InlinedVector<Job, 16> jobs;
-  absl::InlinedVector<JobId, 8> canceled_jobs;  // Up to kMaxPendingJobCount.
+  absl::InlinedVector<JobId, 8> canceled_jobs;  // Up to kMaxRequestJobCount.
   std::optional<RequestTiming> timing;
   SegmentNumber known_segment = 0;  // The newest of which the client has an ingest record.
   // Since the viewer last started without senders, in whole milliseconds. Only a request with an opening carries it.
@@ -286,6 +287,7 @@ struct Challenge {
 struct Reset {
   ConnectionId connection_id = 0;
   bool is_cpu_limited = false;  // Requests wait for the server, so the client's Hello will too.
+  StreamNumber stream = kDefaultStream;
 };
 
 // From a viewer that got a corrupt packet from `seeder`, to its other senders. Authenticated with the connection key.
@@ -295,27 +297,33 @@ struct CorruptionReport {
   Endpoint seeder;
 };
 
-MacKey derive_handshake_key(const Secret& credential_secret);
-MacKey derive_connection_key(const Secret& credential_secret, std::uint64_t nonce, ConnectionId connection_id);
+MessageKey derive_handshake_key(const Credential& credential);
+MessageKey derive_connection_key(const Credential& credential, std::uint64_t nonce, ConnectionId connection_id);
 
-using MessageBuffer = ByteArray<kPacketSize>;
+using MessageBuffer = ByteArray<kMaxMessageSize>;
 
 // Each writes into `buffer` and returns the written prefix. An authenticated message ends with an 8-byte MAC. Rates
 // round down to whole kbit/s, and numbers saturate. A list that is longer than its limit throws std::length_error.
-ByteView encode_message(const Hello& hello, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Welcome& welcome, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Hello& hello, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Welcome& welcome, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Refusal& refusal, MessageBuffer& buffer);
-ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& buffer);
-ByteView encode_message(const Challenge& challenge, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Request& request, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Status& status, const MessageKey& key, MessageBuffer& buffer);
+ByteView encode_message(const Challenge& challenge, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Reset& reset, MessageBuffer& buffer);
-ByteView encode_message(const CorruptionReport& report, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const CorruptionReport& report, const MessageKey& key, MessageBuffer& buffer);
+
+// Removes the last members, and for the first one the flags and the rate, until `welcome` may answer a Hello of
+// `hello_size` bytes. Returns the encoded message, or an empty view if the rest is still too large.
+ByteView encode_welcome_within_limit(Welcome& welcome, std::size_t hello_size, const MessageKey& key,
+                                     MessageBuffer& buffer);
 
 // Returns std::nullopt unless `payload` is a well-formed `Message`. Does not check the MAC, because the fields may
 // select the key: call verify_mac before acting on the result.
 template <typename Message>
 std::optional<Message> decode_message(ByteView payload);
 
-[[nodiscard]] bool verify_mac(ByteView payload, const MacKey& key);
+// Also checks that `payload` names the stream of `key`.
+[[nodiscard]] bool verify_mac(ByteView payload, const MessageKey& key);
 
 }  // namespace braidcast

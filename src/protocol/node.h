@@ -19,7 +19,7 @@ struct PacketSelection {
 };
 
 // With a Status, this fits one UDP_SEGMENT message.
-inline constexpr int kMaxBurstPacketCount = 52;
+inline constexpr int kMaxBurstPacketCount = 54;
 
 // Datagrams for one destination, in order: the selected packets by ascending index, then `message` unless it is empty.
 struct Burst {

@@ -9,6 +9,8 @@
 #include "common/time.h"
 #include "common/units.h"
 #include "protocol/crypto.h"
+#include "protocol/extensions.h"
+#include "protocol/message_types.h"
 
 namespace braidcast {
 
@@ -19,14 +21,17 @@ using SegmentNumber = std::uint64_t;
 // Bit i selects packet i of a part. Bit 0 is the manifest.
 using PacketMask = std::uint64_t;
 
-inline constexpr std::size_t kPacketSize = 1232;  // The UDP payload that fits the IPv6 minimum MTU.
-inline constexpr std::size_t kPacketHeaderSize = 12;
+// With up to 45 bytes of QUIC and HTTP/3 framing, it fits the IPv6 minimum MTU. Its DATAGRAM frame is below the 1,200
+// bytes that Firefox 140 accepts. See journal/packet-size.md.
+inline constexpr std::size_t kPacketSize = 1184;
+inline constexpr std::size_t kPacketHeaderSize = 16;
 inline constexpr std::size_t kPacketMediaSize = kPacketSize - kPacketHeaderSize;
 inline constexpr int kPacketsPerPart = 64;
 inline constexpr int kMaxPartCount = 64;
 inline constexpr std::size_t kPartMediaSize = (kPacketsPerPart - 1) * kPacketMediaSize;
 inline constexpr std::size_t kMaxSegmentSize = kMaxPartCount * kPartMediaSize;
-inline constexpr DataSize kMaxIpPacketSize{kPacketSize + 48};
+inline constexpr DataSize kMaxIpPacketSize{kPacketSize + 48};  // Of a media packet.
+inline constexpr DataSize kMaxIpMessageSize{kMaxMessageSize + 48};
 
 // Selects packets [0, count). Requires 0 <= count <= 64.
 constexpr PacketMask make_prefix_mask(int count) { return count >= 64 ? ~PacketMask{0} : (PacketMask{1} << count) - 1; }
@@ -44,13 +49,18 @@ struct PacketHeader {
   std::uint8_t packet_index = 0;
   std::uint8_t packet_count = 0;  // Of this part, with its manifest: 1 to 64.
   bool is_last_part = false;
+  StreamNumber stream = kDefaultStream;
 };
 
 // Returns std::nullopt unless `payload` is a well-formed media packet. The result is not yet authenticated.
 std::optional<PacketHeader> parse_packet_header(ByteView payload);
 
+inline constexpr Duration kDefaultSegmentDuration = 1s;
+
 // What the publisher knows of a segment when its first byte arrives. Each of its manifests repeats this.
 struct SegmentDescriptor {
+  using Extensions = RecordExtensions<16>;
+
   SegmentNumber segment = 0;
   SegmentNumber epoch = 0;
   SegmentNumber previous_epoch_last_segment = 0;  // The predecessor of segment number `epoch`, or 0.
@@ -58,6 +68,9 @@ struct SegmentDescriptor {
   // Positions are comparable within a timeline, which is named after the epoch that began it.
   SegmentNumber timeline = 0;
   Duration position{};  // The media time before its first byte, including media that was lost.
+  StreamNumber stream = kDefaultStream;
+  Duration target_duration = kDefaultSegmentDuration;  // Of all segments of the stream; whole ms, from 1 to 65,535.
+  Extensions extensions;
 
   bool operator==(const SegmentDescriptor&) const = default;
 };

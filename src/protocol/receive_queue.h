@@ -25,12 +25,16 @@ inline constexpr std::array<ReceiveQueueLimits, 3> kReceiveQueues{
 inline constexpr Duration kMaxRequestAge = 1500ms;
 
 // The lowest bit of the byte at this offset is the client's Claims::Role. In a connection ID, the server has set it.
-inline constexpr std::size_t kHelloRoleOffset = 10;
-inline constexpr std::size_t kConnectionRoleOffset = 2;
+inline constexpr std::size_t kHelloRoleOffset = 18;
+inline constexpr std::size_t kConnectionRoleOffset = kMessageHeaderSize + 1;
+// The low byte of the nonce or of the connection ID, which selects the thread.
+inline constexpr std::size_t kHelloThreadOffset = 10;
+inline constexpr std::size_t kConnectionThreadOffset = kMessageHeaderSize;
 // RFC 9000, Sections 17.2 and 17.3.
 inline constexpr std::uint8_t kMinQuicShortHeaderByte = 0x40;
 inline constexpr std::uint8_t kMinQuicLongHeaderByte = 0x80;
 inline constexpr std::size_t kQuicLongHeaderIdOffset = 6;
+inline constexpr std::size_t kQuicShortHeaderIdOffset = 1;
 
 // attach_steering_program makes the kernel compute the same.
 inline ReceiveQueue classify_datagram(ByteView payload) {

@@ -1,50 +1,12 @@
 #include "protocol/records.h"
 
-#include "protocol/wire.h"
+#include <algorithm>
 
 namespace braidcast {
 namespace {
 
 // A viewer that joins during a shorter gap still plays the media before it.
 constexpr Duration kMinPauseDuration = 2s;
-
-using StatementBuffer = ByteArray<32 + kCommitSize>;
-
-// The signed statement is a domain label and the record's wire form without its trailing signature.
-ByteView remove_signature(ByteView encoded) { return encoded.first(encoded.size() - sizeof(Signature)); }
-
-ByteView encode_statement(const IngestRecord& record, StatementBuffer& buffer) {
-  WireWriter writer(buffer);
-  writer.write_bytes(view_bytes("braidcast ingest:"));
-  writer.write_descriptor(record.descriptor);
-  return writer.get_written();
-}
-
-ByteView encode_statement(const Commit& commit, StatementBuffer& buffer) {
-  WireWriter writer(buffer);
-  writer.write_bytes(view_bytes("braidcast commit:"));
-  writer.write_commit(commit);
-  return remove_signature(writer.get_written());
-}
-
-ByteView encode_statement(const MemberRecord& member, StatementBuffer& buffer) {
-  WireWriter writer(buffer);
-  writer.write_bytes(view_bytes("braidcast member:"));
-  writer.write_member_record(member);
-  return remove_signature(writer.get_written());
-}
-
-template <typename Record>
-void sign_statement(Record& record, const Signer& signer) {
-  StatementBuffer buffer;
-  record.signature = signer.sign_message(encode_statement(record, buffer));
-}
-
-template <typename Record>
-bool verify_statement(const Record& record, const Verifier& verifier) {
-  StatementBuffer buffer;
-  return verifier.verify_signature(encode_statement(record, buffer), record.signature);
-}
 
 // Each sequence of streams starts at a hash of its first timeline, so offsets of two sequences are far apart.
 Duration compute_initial_offset(SegmentNumber timeline) {
@@ -107,12 +69,5 @@ std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commi
     return std::nullopt;
   return duration + history.ended_position;
 }
-
-void sign_record(IngestRecord& record, const Signer& signer) { sign_statement(record, signer); }
-void sign_record(Commit& commit, const Signer& signer) { sign_statement(commit, signer); }
-void sign_record(MemberRecord& member, const Signer& signer) { sign_statement(member, signer); }
-bool verify_record(const IngestRecord& record, const Verifier& verifier) { return verify_statement(record, verifier); }
-bool verify_record(const Commit& commit, const Verifier& verifier) { return verify_statement(commit, verifier); }
-bool verify_record(const MemberRecord& member, const Verifier& verifier) { return verify_statement(member, verifier); }
 
 }  // namespace braidcast

@@ -74,6 +74,8 @@ struct StreamHistory {
 
 // States that a segment is published.
 struct Commit {
+  using Extensions = RecordExtensions<24>;
+
   SegmentDescriptor descriptor;
   Duration ingest_duration{};  // From the first byte until the segment was finished.
   Duration commit_delay{};     // From then until it was published. Both are at most kMaxCommitDuration.
@@ -94,6 +96,7 @@ struct Commit {
   std::uint64_t file_fingerprint = 0;  // 0 for live input.
   BroadcastId broadcast_id = 0;
   Signature signature{};
+  Extensions extensions;
 
   [[nodiscard]] std::uint64_t get_end_offset() const { return offset + media_size; }
   [[nodiscard]] Duration get_end_position() const { return descriptor.position + duration; }
@@ -106,13 +109,42 @@ struct Commit {
 
 // States that a seeder belongs to the pool.
 struct MemberRecord {
+  using Extensions = RecordExtensions<80>;  // A host name of 64 bytes and a port leave 12.
+
   Endpoint endpoint;
   DataRate upload_cap;      // Whole kbit/s on the wire.
   StreamTime issue_time{};  // A later record for the same endpoint replaces an earlier one.
   Signature signature{};
+  SiteId site = kDefaultSite;
+  Extensions extensions;                 // The seeder's own, from its Heartbeat.
+  StreamNumber stream = kDefaultStream;  // Set by sign_record.
 
   bool operator==(const MemberRecord&) const = default;
 };
+
+// States that a publisher became active.
+struct EpochRecord {
+  using Extensions = RecordExtensions<16>;
+
+  SegmentNumber epoch = 0;
+  SegmentNumber previous_epoch_last_segment = 0;
+  Signature signature{};
+  Extensions extensions;
+  StreamNumber stream = kDefaultStream;  // Set by sign_record.
+
+  bool operator==(const EpochRecord&) const = default;
+};
+
+// On the wire.
+inline constexpr std::size_t kMaxDescriptorSize = 55 + SegmentDescriptor::Extensions::kMaxSize;
+inline constexpr std::size_t kMaxCommitSize =
+    264 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
+inline constexpr std::size_t kMaxEpochRecordSize = 85 + EpochRecord::Extensions::kMaxSize;
+inline constexpr std::size_t kMinMemberRecordSize = 103;
+inline constexpr std::size_t kMaxMemberRecordSize = kMinMemberRecordSize + MemberRecord::Extensions::kMaxSize;
+constexpr std::size_t compute_encoded_size(const MemberRecord& member) {
+  return kMinMemberRecordSize + member.extensions.size;
+}
 
 // Returns the `group` of `commit`, from the last commit before it, if the publisher knows one. A new timeline starts
 // with at least `min_discontinuity_count`.
@@ -124,12 +156,15 @@ StreamHistory compute_stream_history(const std::optional<Commit>& previous, cons
 // std::nullopt if the histories show that a stream in between has begun without the end of its predecessor.
 std::optional<Duration> measure_ended_streams(const Commit& earlier, const Commit& later);
 
+// A descriptor must name the stream of `signer`. A record of another stream than that of `verifier` is invalid.
 void sign_record(IngestRecord& record, const Signer& signer);
 void sign_record(Commit& commit, const Signer& signer);
 void sign_record(MemberRecord& member, const Signer& signer);
+void sign_record(EpochRecord& record, const Signer& signer);
 [[nodiscard]] bool verify_record(const IngestRecord& record, const Verifier& verifier);
 [[nodiscard]] bool verify_record(const Commit& commit, const Verifier& verifier);
 [[nodiscard]] bool verify_record(const MemberRecord& member, const Verifier& verifier);
+[[nodiscard]] bool verify_record(const EpochRecord& record, const Verifier& verifier);
 
 // The packet count of a segment, manifests included. An empty segment is one manifest.
 constexpr int compute_packet_count(std::size_t media_size) {

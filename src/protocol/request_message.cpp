@@ -4,9 +4,6 @@
 namespace braidcast {
 namespace {
 
-// Precedes the job count, together with the rate, because the byte of flags is full.
-constexpr int kRequiredRateTag = kMaxRequestJobCount + 1;
-
 float read_loss(WireReader& reader) {
   const std::uint16_t value = reader.read_u16();
   reader.require_condition(value <= kLossScale);
@@ -42,8 +39,8 @@ bool has_viewer_age(const Request& request) { return request.opening && request.
 
 }  // namespace
 
-ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(MessageType::kRequest, buffer);
+ByteView encode_message(const Request& request, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(MessageType::kRequest, key.stream, buffer);
   writer.write_u64(request.connection_id);
   writer.write_u32(request.sequence);
   writer.write_u8(pack_flags(request.opening.has_value(), request.address_token.has_value(), request.needs_status,
@@ -62,10 +59,6 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
   writer.write_u16(quantize_fraction(request.report.other_paths_loss, kLossScale));
   writer.write_u8(request.report.played_count);
   writer.write_u8(request.report.skipped_count);
-  if (request.required_rate >= DataRate::from_kbps(1)) {
-    writer.write_u8(kRequiredRateTag);
-    writer.write_varint_rate(request.required_rate);
-  }
   write_count(writer, "job count", request.jobs.size(), kMaxRequestJobCount);
   SegmentNumber previous_segment = 0;
   for (const Job& job : request.jobs) {
@@ -78,17 +71,19 @@ ByteView encode_message(const Request& request, const MacKey& key, MessageBuffer
     writer.write_u8(static_cast<std::uint8_t>(job.priority));
     previous_segment = job.segment;
   }
-  write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxPendingJobCount);
+  write_count(writer, "canceled job count", request.canceled_jobs.size(), kMaxRequestJobCount);
   for (const JobId id : request.canceled_jobs) writer.write_u16(id);
   if (request.timing) write_timing(writer, *request.timing, request.jobs);
   writer.write_delta(request.known_segment, previous_segment);
   if (request.opening) writer.write_varint(std::min<std::int64_t>(request.session_age / 1ms, UINT32_MAX));
   if (has_viewer_age(request)) writer.write_varint(std::min<std::int64_t>(request.viewer_age / 1ms, UINT32_MAX));
-  return writer.append_mac(key);
+  if (request.required_rate >= DataRate::from_kbps(1))
+    writer.write_extension(ExtensionType::kRequiredRate, [&] { writer.write_varint_rate(request.required_rate); });
+  return finish_message(writer, key);
 }
 
 void read_message(WireReader& reader, Request& request) {
-  read_type(reader, MessageType::kRequest);
+  read_header(reader, MessageType::kRequest);
   request.connection_id = reader.read_u64();
   request.sequence = reader.read_u32();
   bool has_opening = false;
@@ -102,13 +97,7 @@ void read_message(WireReader& reader, Request& request) {
   request.desired_rate = reader.read_varint_rate();
   request.pacing_rate = reader.read_varint_rate();
   request.report = {read_loss(reader), read_loss(reader), reader.read_u8(), reader.read_u8(), has_corrupt_packet};
-  auto job_count = reader.read_bounded(kRequiredRateTag);
-  if (job_count == kRequiredRateTag) {
-    request.required_rate = reader.read_varint_rate();
-    reader.require_condition(request.required_rate > DataRate{});
-    job_count = reader.read_bounded(kMaxRequestJobCount);
-  }
-  request.jobs.resize(job_count);
+  request.jobs.resize(reader.read_bounded(kMaxRequestJobCount));
   SegmentNumber previous_segment = 0;
   for (Job& job : request.jobs) {
     job = {reader.read_u16(), reader.read_delta(previous_segment), reader.read_u8(),
@@ -117,12 +106,18 @@ void read_message(WireReader& reader, Request& request) {
     reader.require_condition(job.part_index < kMaxPartCount || job.part_index == kCommitPartIndex);
     previous_segment = job.segment;
   }
-  request.canceled_jobs.resize(reader.read_bounded(kMaxPendingJobCount));
+  request.canceled_jobs.resize(reader.read_bounded(kMaxRequestJobCount));
   for (JobId& id : request.canceled_jobs) id = reader.read_u16();
   if (has_timing) read_timing(reader, request.timing.emplace(), request.jobs);
   request.known_segment = reader.read_delta(previous_segment);
   if (has_opening) request.session_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
   if (has_viewer_age(request)) request.viewer_age = std::chrono::milliseconds{reader.read_varint(UINT32_MAX)};
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    if (type != ExtensionType::kRequiredRate) return false;
+    request.required_rate = value.read_varint_rate();
+    value.require_condition(request.required_rate > DataRate{});
+    return true;
+  });
   reader.skip_mac();
 }
 

@@ -46,7 +46,9 @@ void write_data_packets(PacketHeader header, ByteView ciphertext, MutableByteVie
 SegmentSealer::SegmentSealer(const SegmentDescriptor& descriptor, const Salt& salt, const Secret& content_secret,
                              const Signer& signer)
     : signer_(&signer),
-      manifest_{.descriptor = descriptor, .header = {.segment = descriptor.segment}, .salt = salt},
+      manifest_{.descriptor = descriptor,
+                .header = {.segment = descriptor.segment, .stream = descriptor.stream},
+                .salt = salt},
       digest_key_(derive_digest_key(content_secret)) {
   const SegmentKey key = derive_segment_key(content_secret, manifest_);
   cipher_key_ = key.cipher_key;

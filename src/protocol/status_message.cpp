@@ -44,8 +44,8 @@ void read_sent_jobs(WireReader& reader, absl::InlinedVector<JobId, kStatusJobCou
 
 }  // namespace
 
-ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(MessageType::kStatus, buffer);
+ByteView encode_message(const Status& status, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(MessageType::kStatus, key.stream, buffer);
   writer.write_u32(status.sequence);
   writer.write_u32(status.send_time_us);
   writer.write_u32(status.request_sequence);
@@ -69,13 +69,13 @@ ByteView encode_message(const Status& status, const MacKey& key, MessageBuffer& 
   write_sent_jobs(writer, status.sent_jobs);
   if (status.commit) writer.write_commit(*status.commit);
   if (status.holdings) write_holdings(writer, *status.holdings, status.edge.segment);
-  if (status.ingest_record) write_ingest_record(writer, *status.ingest_record, status.edge.segment);
+  if (status.ingest_record) writer.write_ingest_record(*status.ingest_record);
   write_corruption_flags(writer, status.corruption_flags);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
 void read_message(WireReader& reader, Status& status) {
-  read_type(reader, MessageType::kStatus);
+  read_header(reader, MessageType::kStatus);
   status.sequence = reader.read_u32();
   status.send_time_us = reader.read_u32();
   status.request_sequence = reader.read_u32();
@@ -102,8 +102,10 @@ void read_message(WireReader& reader, Status& status) {
   reader.require_condition(status.burst_job_count <= status.sent_jobs.size());
   if (has_commit) status.commit = reader.read_commit();
   if (has_holdings) read_holdings(reader, status.holdings.emplace(), status.edge.segment);
-  if (has_ingest_record) status.ingest_record = read_ingest_record(reader, status.edge.segment);
-  read_corruption_flags(reader, status.corruption_flags);
+  if (has_ingest_record) status.ingest_record = reader.read_ingest_record();
+  reader.read_extensions([&](ExtensionType type, WireReader& value) {
+    return read_corruption_flags(type, value, status.corruption_flags);
+  });
   reader.skip_mac();
 }
 

@@ -70,10 +70,10 @@ std::optional<Revocation> decode_revocation(ByteView bytes) {
   return revocation;
 }
 
-MacKey derive_revocation_key(const Secret& issuer_secret) { return derive_mac_key(issuer_secret, "revocation"); }
+MessageKey derive_revocation_key(const Secret& issuer_secret) { return {derive_mac_key(issuer_secret, "revocation")}; }
 
-ByteView encode_message(const RevocationMessage& message, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(static_cast<MessageType>(ControlType::kRevocation), buffer);
+ByteView encode_message(const RevocationMessage& message, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kRevocation, key.stream, buffer);
   writer.write_u8(static_cast<std::uint8_t>(message.kind));
   writer.write_u64(message.cookie);
   // A full revocation leaves no space for unused fields.
@@ -92,18 +92,18 @@ ByteView encode_message(const RevocationMessage& message, const MacKey& key, Mes
     for (const std::uint64_t value : message.values) writer.write_u64(value);
   }
   if (message.kind >= Kind::kSubmission) {
-    writer.write_u64(message.submission_id);
+    writer.write_u32(message.submission_id);
     writer.write_u8(pack_flags(message.submitter.has_value()));
     if (message.submitter) writer.write_endpoint(*message.submitter);
   }
   if (has_revocation(message.kind)) write_revocation(writer, message.revocation);
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
 template <>
 std::optional<RevocationMessage> decode_control_message(ByteView payload) {
   WireReader reader(payload);
-  read_type(reader, static_cast<MessageType>(ControlType::kRevocation));
+  read_header(reader, ControlType::kRevocation);
   RevocationMessage message{.kind = reader.read_bounded(Kind::kSaved), .cookie = reader.read_u64()};
   if (message.kind != Kind::kSubmission) {
     message.echoed_cookie = reader.read_u64();
@@ -114,19 +114,20 @@ std::optional<RevocationMessage> decode_control_message(ByteView payload) {
   if (has_values(message.kind)) message.values.resize(reader.read_bounded(HashRange::kChildCount));
   for (std::uint64_t& value : message.values) value = reader.read_u64();
   if (message.kind >= Kind::kSubmission) {
-    message.submission_id = reader.read_u64();
+    message.submission_id = reader.read_u32();
     bool is_relayed = false;
     reader.read_flags(is_relayed);
     if (is_relayed) message.submitter = reader.read_endpoint();
   }
   if (has_revocation(message.kind)) message.revocation = read_revocation(reader);
+  reader.skip_extensions();
   reader.skip_mac();
   if (!reader.is_complete()) return std::nullopt;
   return message;
 }
 
-ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(static_cast<MessageType>(ControlType::kViewerReport), buffer);
+ByteView encode_message(const ViewerReport& report, const MessageKey& key, MessageBuffer& buffer) {
+  WireWriter writer = begin_message(ControlType::kViewerReport, key.stream, buffer);
   writer.write_u8(pack_flags(report.is_reply));
   writer.write_u64(report.epoch);
   write_count(writer, "entry count", report.entries.size(), ViewerReport::kMaxEntryCount);
@@ -138,13 +139,13 @@ ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBu
     writer.write_time(entry.request_time);
     writer.write_time(entry.activity_start_time);
   }
-  return writer.append_mac(key);
+  return finish_message(writer, key);
 }
 
 template <>
 std::optional<ViewerReport> decode_control_message(ByteView payload) {
   WireReader reader(payload);
-  read_type(reader, static_cast<MessageType>(ControlType::kViewerReport));
+  read_header(reader, ControlType::kViewerReport);
   ViewerReport report;
   reader.read_flags(report.is_reply);
   report.epoch = reader.read_u64();
@@ -153,6 +154,7 @@ std::optional<ViewerReport> decode_control_message(ByteView payload) {
     entry = {reader.read_u64(),  reader.read_u32(),  reader.read_u8(),
              reader.read_time(), reader.read_time(), reader.read_time()};
   }
+  reader.skip_extensions();
   reader.skip_mac();
   if (!reader.is_complete()) return std::nullopt;
   return report;

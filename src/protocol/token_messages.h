@@ -78,15 +78,15 @@ struct RevocationMessage {
   std::uint64_t echoed_cookie = 0;    // Not in kSubmission.
   HashRange range;                    // In kRequest, kChildSums and kHashes.
   std::vector<std::uint64_t> values;  // In kChildSums and kHashes.
-  std::uint64_t submission_id = 0;    // In the last three kinds.
+  std::uint32_t submission_id = 0;    // In the last three kinds.
   std::optional<Endpoint> submitter;  // In those, between a server that relays a submission and its peer.
   Revocation revocation;              // In kEntry and kSubmission.
 
   bool operator==(const RevocationMessage&) const = default;
 };
 
-MacKey derive_revocation_key(const Secret& issuer_secret);
-ByteView encode_message(const RevocationMessage& message, const MacKey& key, MessageBuffer& buffer);
+MessageKey derive_revocation_key(const Secret& issuer_secret);
+ByteView encode_message(const RevocationMessage& message, const MessageKey& key, MessageBuffer& buffer);
 template <>
 std::optional<RevocationMessage> decode_control_message(ByteView payload);
 
@@ -116,7 +116,7 @@ struct ViewerReport {
   bool operator==(const ViewerReport&) const = default;
 };
 
-ByteView encode_message(const ViewerReport& report, const MacKey& key, MessageBuffer& buffer);
+ByteView encode_message(const ViewerReport& report, const MessageKey& key, MessageBuffer& buffer);
 template <>
 std::optional<ViewerReport> decode_control_message(ByteView payload);
 

@@ -49,13 +49,95 @@ Claims WireReader::read_claims() {
   return claims;
 }
 
+void WireWriter::write_scope_hashes(const ScopeHashes& scopes) {
+  write_u8(scopes.count);
+  for (const StreamNumber hash : scopes.get_hashes()) write_u32(hash);
+}
+
+ScopeHashes WireReader::read_scope_hashes() {
+  ScopeHashes scopes{read_bounded<std::uint8_t>(kMaxScopeCount)};
+  for (StreamNumber& hash : std::span(scopes.hashes).first(scopes.count)) hash = read_u32();
+  return scopes;
+}
+
+void WireWriter::write_stream_name(std::string_view name) {
+  write_u8(static_cast<std::uint8_t>(name.size()));
+  write_bytes(view_bytes(name));
+}
+
+std::string WireReader::read_stream_name() {
+  const ByteView bytes = read_bytes(read_u8());
+  const std::string name(bytes.begin(), bytes.end());
+  return require_condition(name.empty() || is_valid_stream_name(name)) ? name : "";
+}
+
+void WireWriter::write_stream_certificate(const StreamCertificate& certificate) {
+  write_stream_name(certificate.name);
+  write_u64(certificate.id);
+  write_u64(certificate.issue_unix_ms);
+  write_u64(certificate.expiry_unix_s);
+  write_bytes(certificate.public_key);
+  write_record_extensions(certificate.extensions);
+  write_bytes(certificate.signature);
+}
+
+StreamCertificate WireReader::read_stream_certificate() {
+  StreamCertificate certificate{read_stream_name(), read_u64(), read_u64(), read_u64(),
+                                read_array<sizeof(PublicKey)>()};
+  require_condition(!certificate.name.empty());
+  read_record_extensions(certificate.extensions);
+  certificate.signature = read_array<sizeof(Signature)>();
+  return certificate;
+}
+
 void WireWriter::write_descriptor(const SegmentDescriptor& descriptor) {
+  write_u32(descriptor.stream);
   write_u64(descriptor.segment);
   write_u64(descriptor.epoch);
   write_u64(descriptor.previous_epoch_last_segment);
   write_time(descriptor.ingest_time);
   write_u64(descriptor.timeline);
   write_duration(descriptor.position);
+  write_u16(static_cast<std::uint16_t>(descriptor.target_duration / 1ms));
+  write_record_extensions(descriptor.extensions);
+}
+
+SegmentDescriptor WireReader::read_descriptor() {
+  SegmentDescriptor descriptor{.stream = read_u32()};
+  descriptor.segment = read_u64();
+  descriptor.epoch = read_u64();
+  descriptor.previous_epoch_last_segment = read_u64();
+  descriptor.ingest_time = read_time();
+  descriptor.timeline = read_u64();
+  descriptor.position = read_duration();
+  descriptor.target_duration = read_u16() * 1ms;
+  require_condition(descriptor.target_duration > 0ms);
+  read_record_extensions(descriptor.extensions);
+  return descriptor;
+}
+
+void WireWriter::write_ingest_record(const IngestRecord& record) {
+  write_descriptor(record.descriptor);
+  write_bytes(record.signature);
+}
+
+IngestRecord WireReader::read_ingest_record() { return {read_descriptor(), read_array<sizeof(Signature)>()}; }
+
+void WireWriter::write_epoch_record(const EpochRecord& record) {
+  write_u32(record.stream);
+  write_u64(record.epoch);
+  write_u64(record.previous_epoch_last_segment);
+  write_record_extensions(record.extensions);
+  write_bytes(record.signature);
+}
+
+EpochRecord WireReader::read_epoch_record() {
+  EpochRecord record{.stream = read_u32()};
+  record.epoch = read_u64();
+  record.previous_epoch_last_segment = read_u64();
+  read_record_extensions(record.extensions);
+  record.signature = read_array<sizeof(Signature)>();
+  return record;
 }
 
 void WireWriter::write_commit(const Commit& commit) {
@@ -94,11 +176,12 @@ void WireWriter::write_commit(const Commit& commit) {
   }
   if (commit.file_fingerprint != 0) write_u64(commit.file_fingerprint);
   if (commit.broadcast_id != 0) write_u32(commit.broadcast_id);
+  write_record_extensions(commit.extensions);
   write_bytes(commit.signature);
 }
 
 Commit WireReader::read_commit() {
-  Commit commit{.descriptor = {read_u64(), read_u64(), read_u64(), read_time(), read_u64(), read_duration()},
+  Commit commit{.descriptor = read_descriptor(),
                 .ingest_duration = Duration{read_u32()},
                 .commit_delay = Duration{read_u32()},
                 .media_size = read_u32(),
@@ -131,19 +214,30 @@ Commit WireReader::read_commit() {
   if (is_named) commit.broadcast_id = read_u32();
   require_condition(has_error == (commit.position_error != PositionError{}) &&
                     is_file == (commit.file_fingerprint != 0) && is_named == (commit.broadcast_id != 0));
+  read_record_extensions(commit.extensions);
   commit.signature = read_array<sizeof(Signature)>();
   return commit;
 }
 
 void WireWriter::write_member_record(const MemberRecord& member) {
+  write_u32(member.stream);
   write_endpoint(member.endpoint);
   write_rate(member.upload_cap);
   write_time(member.issue_time);
+  write_u32(member.site);
+  write_record_extensions(member.extensions);
   write_bytes(member.signature);
 }
 
 MemberRecord WireReader::read_member_record() {
-  return {read_endpoint(), read_rate(), read_time(), read_array<sizeof(Signature)>()};
+  MemberRecord member{.stream = read_u32()};
+  member.endpoint = read_endpoint();
+  member.upload_cap = read_rate();
+  member.issue_time = read_time();
+  member.site = read_u32();
+  read_record_extensions(member.extensions);
+  member.signature = read_array<sizeof(Signature)>();
+  return member;
 }
 
 }  // namespace braidcast

@@ -16,10 +16,8 @@ namespace braidcast {
 static_assert(std::endian::native == std::endian::little, "integers are copied in host byte order");
 
 inline constexpr std::size_t kMacSize = 8;
-inline constexpr std::size_t kClaimsSize = 17;
+inline constexpr std::size_t kClaimsSize = 17;  // Without the scopes.
 inline constexpr std::size_t kEndpointSize = 18;
-inline constexpr std::size_t kCommitSize = 256;  // With all optional fields.
-inline constexpr std::size_t kMemberRecordSize = 94;
 
 // The largest magnitude of a decoded time, about 9,000 years, so that sums and differences of times cannot overflow.
 inline constexpr Duration kMaxWireDuration{std::int64_t{1} << 58};
@@ -75,18 +73,35 @@ class WireWriter {
 
   void write_endpoint(const Endpoint& endpoint);
   void write_claims(const Claims& claims);
+  void write_scope_hashes(const ScopeHashes& scopes);
+  void write_stream_name(std::string_view name);
+  void write_stream_certificate(const StreamCertificate& certificate);
   void write_descriptor(const SegmentDescriptor& descriptor);
+  void write_ingest_record(const IngestRecord& record);
+  void write_epoch_record(const EpochRecord& record);
   void write_commit(const Commit& commit);
   void write_member_record(const MemberRecord& member);
   // Segment numbers are deltas from `base`.
   void write_segment_set(const SegmentSet& segments, SegmentNumber base);
 
-  [[nodiscard]] ByteView get_written() const { return {begin_, position_}; }
-  // Appends the MAC of everything written, and returns the whole message. verify_mac checks it.
-  ByteView append_mac(const MacKey& key) {
-    write_u64(compute_mac(key, get_written()));
-    return get_written();
+  // `write_value` writes at most 255 bytes to this writer. Calls must have ascending types.
+  void write_extension(ExtensionType type, const auto& write_value) {
+    write_u8(static_cast<std::uint8_t>(type));
+    std::uint8_t* const size_byte = reserve_bytes(1);
+    write_value();
+    const auto size = static_cast<std::size_t>(position_ - size_byte - 1);
+    if (size > UINT8_MAX) throw_overflow(size, UINT8_MAX);
+    *size_byte = static_cast<std::uint8_t>(size);
   }
+  void end_extensions() { write_u8(static_cast<std::uint8_t>(ExtensionType::kEnd)); }
+  template <std::size_t kCapacity>
+  void write_record_extensions(const RecordExtensions<kCapacity>& extensions) {
+    write_bytes(ByteView(extensions.bytes).first(extensions.size));
+    end_extensions();
+  }
+
+  [[nodiscard]] ByteView get_written() const { return {begin_, position_}; }
+  [[nodiscard]] std::size_t get_remaining_size() const { return static_cast<std::size_t>(end_ - position_); }
 
  private:
   // The addend absorbs the floating-point error of a rate that was given as a decimal number.
@@ -94,8 +109,7 @@ class WireWriter {
   [[noreturn]] static void throw_overflow(std::size_t size, std::size_t remaining_size);
 
   std::uint8_t* reserve_bytes(std::size_t size) {
-    const auto remaining_size = static_cast<std::size_t>(end_ - position_);
-    if (size > remaining_size) throw_overflow(size, remaining_size);
+    if (size > get_remaining_size()) throw_overflow(size, get_remaining_size());
     position_ += size;
     return position_ - size;
   }
@@ -176,9 +190,37 @@ class WireReader {
 
   Endpoint read_endpoint();
   Claims read_claims();
+  ScopeHashes read_scope_hashes();
+  std::string read_stream_name();  // Valid or empty.
+  StreamCertificate read_stream_certificate();
+  SegmentDescriptor read_descriptor();
+  IngestRecord read_ingest_record();
+  EpochRecord read_epoch_record();
   Commit read_commit();
   MemberRecord read_member_record();
   SegmentSet read_segment_set(SegmentNumber base);
+
+  // Reads a list of extensions. `read_value` takes a type and a reader of the value. It either reads the whole value
+  // and returns true, or returns false for a type that it does not know.
+  void read_extensions(const auto& read_value) {
+    for (std::uint8_t previous_type = 0, type = read_u8(); type != 0; previous_type = type, type = read_u8()) {
+      WireReader value(read_bytes(read_u8()));
+      if (!require_condition(is_valid_ && type > previous_type)) return;
+      require_condition(read_value(ExtensionType{type}, value) ? value.is_complete() : type % 2 == 0);
+    }
+  }
+  void skip_extensions() {
+    read_extensions([](ExtensionType, WireReader&) { return false; });
+  }
+  template <std::size_t kCapacity>
+  void read_record_extensions(RecordExtensions<kCapacity>& extensions) {
+    const ByteView start = remaining_;
+    skip_extensions();
+    const std::size_t size = start.size() - remaining_.size() - 1;
+    if (!require_condition(is_valid_ && size <= kCapacity)) return;
+    extensions = {static_cast<std::uint8_t>(size)};
+    std::ranges::copy(start.first(size), extensions.bytes.begin());
+  }
 
   // Marks the reader as failed unless `condition` holds, and returns `condition`.
   bool require_condition(bool condition) {

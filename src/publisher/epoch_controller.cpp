@@ -40,7 +40,7 @@ EpochController::EpochController(const EpochConfig& config, const Signer& signer
     : config_(config),
       signer_(signer),
       registry_(registry),
-      verifier_(signer.get_public_key()),
+      verifier_(signer.get_public_key(), nullptr, signer.get_stream()),
       random_(config.random_seed) {}
 
 bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbeat) {

@@ -43,14 +43,12 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
     if (buckets_[index].change_count > known_count) changed_buckets.emplace_back(buckets_[index].change_count, index);
   }
   std::ranges::sort(changed_buckets);
-  if (changed_buckets.size() > kMaxDirectoryChangeCount) {
-    changed_buckets.resize(kMaxDirectoryChangeCount);
-    update.version.change_count = changed_buckets.back().first;
-  }
 
+  std::size_t page_size = 0;
+  std::uint32_t sent_count = 0;
   for (const auto& [change_count, index] : changed_buckets) {
     const std::vector<MemberRecord>& members = buckets_[index].members;
-    DirectoryChange& change = update.changes.emplace_back(DirectoryChange{static_cast<std::uint8_t>(index)});
+    DirectoryChange change{static_cast<std::uint8_t>(index)};
     if (own_record != nullptr && std::ranges::find(members, *own_record) != members.end()) {
       change.member = *own_record;
     } else if (!members.empty()) {
@@ -59,6 +57,14 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
       change.member = buckets_[index].former_member;
       change.has_left = true;
     }
+    page_size += change.get_encoded_size();
+    if (page_size > kMaxDirectoryPageSize || update.changes.size() == kMaxDirectoryChangeCount) {
+      update.version.change_count = sent_count;
+      update.is_partial = true;
+      break;
+    }
+    update.changes.push_back(change);
+    sent_count = change_count;
   }
   return update;
 }

@@ -149,7 +149,7 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     uplink_.receive_message(now, datagram.source, *count);
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     const auto relayed_heartbeat = authenticate_control_message<Heartbeat>(relay->message, control_key_);
-    if (!relayed_heartbeat) return;
+    if (!relayed_heartbeat || relayed_heartbeat->version != kProtocolVersion) return;
     const HeartbeatReply reply = handle_heartbeat(now, relay->seeder, *relayed_heartbeat, true);
     const ByteView message = encode_message(reply, control_key_, buffer);
     const Relay answer{.seeder = relay->seeder, .message = {message.begin(), message.end()}};
@@ -162,7 +162,8 @@ void Publisher::refuse_heartbeat(TimePoint now, const Endpoint& source, const He
   // A seeder of another version would take this for a wrong key. The Refusal of its Hello names the cause.
   const bool has_same_version = heartbeat.version == kProtocolVersion;
   if (has_same_version)
-    server_.send_message(now, source, encode_message(HeartbeatRefusal{heartbeat.session_id}, buffer));
+    server_.send_message(now, source,
+                         encode_message(HeartbeatRefusal{heartbeat.session_id, control_key_.stream}, buffer));
   if (now < next_key_warning_time_) return;
   next_key_warning_time_ = now + kWarningInterval;
   const std::string cause =

@@ -16,7 +16,7 @@
 namespace braidcast {
 
 struct PublisherConfig {
-  PublisherKey key;
+  StreamKey key;
   Secret entropy{};  // Fresh for each process.
   DataRate upload_cap = DataRate::from_mbps(1000);
   Duration unix_time_offset{};  // Unix time minus the node's time.
@@ -127,7 +127,7 @@ class Publisher : public Node {
   Duration clock_offset_;
   NodeOutput& output_;
   Signer signer_;
-  MacKey control_key_;
+  MessageKey control_key_;
   DeliveryMeter delivery_meter_;
   Server server_;
   RevocationExchange revocations_;  // So that they outlast the replacement of every seeder's machine.

@@ -316,13 +316,16 @@ void SeederRegistry::update_record(TimePoint now, Registration& registration) {
   const Heartbeat& heartbeat = registration.heartbeat;
   const bool is_listed = !heartbeat.is_draining && !heartbeat.is_leaving;
   if (is_listed && registration.record && registration.record->endpoint == registration.member_endpoint &&
-      registration.record->upload_cap == heartbeat.upload_cap) {
+      registration.record->upload_cap == heartbeat.upload_cap && registration.record->site == heartbeat.site &&
+      registration.record->extensions == heartbeat.member_extensions) {
     return;
   }
   remove_record(registration);
   if (!is_listed) return;
   MemberRecord record{registration.member_endpoint, heartbeat.upload_cap,
                       StreamTime{now.time_since_epoch() + config_.clock_offset}};
+  record.site = heartbeat.site;
+  record.extensions = heartbeat.member_extensions;
   sign_record(record, signer_);
   registration.bucket_index = directory_.add_member(record);
   registration.record = record;

@@ -56,7 +56,10 @@ void SegmentPipeline::open_segment(TimePoint ingest_time, SegmentNumber timeline
                                      epoch_record_.previous_epoch_last_segment,
                                      to_stream_time(ingest_time),
                                      timeline,
-                                     position};
+                                     position,
+                                     signer_.get_stream(),
+                                     kDefaultSegmentDuration,
+                                     SegmentDescriptor::Extensions::make_default()};
   open_commit_ = {.descriptor = descriptor, .previous_digest = is_contiguous ? previous_digest_ : 0};
   sealer_.emplace(descriptor, derive_salt(entropy_, descriptor.segment), content_secret_, signer_);
   output_.emit_event(IngestStartedEvent{descriptor});

@@ -34,7 +34,7 @@ constexpr Duration kInsufficiencyLifetime = 3s;      // Until the result of the 
 
 }  // namespace
 
-UplinkMonitor::UplinkMonitor(const MacKey& control_key, DataRate upload_cap, DeliveryMeter& meter, Server& server,
+UplinkMonitor::UplinkMonitor(const MessageKey& control_key, DataRate upload_cap, DeliveryMeter& meter, Server& server,
                              SeederRegistry& registry)
     : control_key_(control_key), upload_cap_(upload_cap), meter_(meter), server_(server), registry_(registry) {
   MessageBuffer buffer;

@@ -14,7 +14,7 @@ namespace braidcast {
 class UplinkMonitor {
  public:
   // The references must outlive the monitor. `server` sends through `meter`.
-  UplinkMonitor(const MacKey& control_key, DataRate upload_cap, DeliveryMeter& meter, Server& server,
+  UplinkMonitor(const MessageKey& control_key, DataRate upload_cap, DeliveryMeter& meter, Server& server,
                 SeederRegistry& registry);
 
   // Call it when an own epoch begins or ends.
@@ -50,7 +50,7 @@ class UplinkMonitor {
   void set_send_rate(TimePoint now, std::optional<DataRate> rate);
   [[nodiscard]] DataRate compute_max_probe_rate() const;
 
-  MacKey control_key_;
+  MessageKey control_key_;
   DataRate upload_cap_;
   DeliveryMeter& meter_;
   Server& server_;

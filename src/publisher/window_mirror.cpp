@@ -28,7 +28,7 @@ WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& 
     : server_(server),
       locator_(locator),
       fetcher_({.credential = derive_credential(key, {.role = Claims::Role::kSeeder}),
-                .verifier = Verifier(key.publisher_public_key),
+                .verifier = make_verifier(key),
                 .entropy = entropy},
                *this, *this) {}
 

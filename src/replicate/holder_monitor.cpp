@@ -29,8 +29,6 @@ constexpr std::size_t kMaxContactCount = 32;
 constexpr Duration kReplicationRequestLifetime = 500ms;
 // An echo may be this much older than the last exchange.
 constexpr Duration kMaxRtt = 1s;
-// The Hello that may follow a challenge counts toward the amplification limit.
-constexpr std::size_t kMaxHelloSize = 84;
 // Each fetches a share of the under-replicated segments and forwards it, so a holder's cap may be this many times
 // theirs.
 constexpr std::size_t kMaxGroupSize = Inventory::kMaxMemberCount - 3;
@@ -44,7 +42,7 @@ constexpr DataSize kChallengeBudgetSize = kMaxIpPacketSize * 128;
 
 }  // namespace
 
-HolderMonitor::HolderMonitor(const MacKey& control_key, DataRate upload_cap, const Secret& entropy,
+HolderMonitor::HolderMonitor(const MessageKey& control_key, DataRate upload_cap, const Secret& entropy,
                              const ReplicaStore& store, MemberTable& members, NodeOutput& output)
     : control_key_(control_key),
       upload_cap_(upload_cap),
@@ -249,7 +247,13 @@ bool HolderMonitor::send_challenge(TimePoint now, const Inventory& probe, const 
   challenge.sender = probe.recipient;
   challenge.echo = probe.cookie;
   MessageBuffer buffer;
-  while (encode_message(challenge, control_key_, buffer).size() + kMaxHelloSize > kAmplificationLimit * probe_size) {
+  // The Hello that follows the challenge of a replication request counts toward the amplification limit.
+  const std::size_t hello_size =
+      probe.under_replicated_segments.is_empty()
+          ? 0
+          : encode_message(Hello{.claims = {Claims::Role::kSeeder}}, control_key_, buffer).size();
+  fit_inventory(challenge);
+  while (encode_message(challenge, control_key_, buffer).size() + hello_size > kAmplificationLimit * probe_size) {
     if (challenge.members.empty()) return false;
     // A partial group would give its members other ranks than the whole one.
     challenge.members.erase(challenge.members.begin(),
@@ -288,7 +292,8 @@ Inventory HolderMonitor::make_inventory(TimePoint now, const MemberRecord& recip
   return inventory;
 }
 
-DataSize HolderMonitor::send_inventory(const Inventory& inventory) {
+DataSize HolderMonitor::send_inventory(Inventory inventory) {
+  fit_inventory(inventory);
   MessageBuffer buffer;
   const ByteView message = encode_message(inventory, control_key_, buffer);
   output_.send_message(inventory.recipient, message);

@@ -31,7 +31,7 @@ enum class InventoryResult : std::uint8_t {
 class HolderMonitor {
  public:
   // The references must outlive the monitor.
-  HolderMonitor(const MacKey& control_key, DataRate upload_cap, const Secret& entropy, const ReplicaStore& store,
+  HolderMonitor(const MessageKey& control_key, DataRate upload_cap, const Secret& entropy, const ReplicaStore& store,
                 MemberTable& members, NodeOutput& output);
 
   // `endpoint` is the address under which a publisher lists this seeder. Until then it believes its peers.
@@ -77,14 +77,14 @@ class HolderMonitor {
                       bool is_new);
   Inventory make_inventory(TimePoint now, const MemberRecord& recipient, Inventory::Kind kind);
   // Returns the size on the wire.
-  DataSize send_inventory(const Inventory& inventory);
+  DataSize send_inventory(Inventory inventory);
   [[nodiscard]] Contact* find_contact(const Endpoint& endpoint);
   [[nodiscard]] Duration get_probe_interval() const;
   [[nodiscard]] Duration get_probe_interval(const MemberRecord& peer) const;
   [[nodiscard]] Duration get_silence_timeout(const MemberRecord& peer) const;
   [[nodiscard]] bool is_responsive(TimePoint now, const Contact& contact) const;
 
-  MacKey control_key_;
+  MessageKey control_key_;
   DataRate upload_cap_;
   TokenBucket challenge_budget_;
   const ReplicaStore& store_;

@@ -30,8 +30,7 @@ void MemberTable::apply_update(TimePoint now, const DirectoryUpdate& update) {
       bucket.reset();
       if (member) add_unlisted_member(now, *member);
     } else if (member != bucket && verify_record(*member, verifier_)) {
-      if (!bucket && update.changes.size() == kMaxDirectoryChangeCount)
-        provisional_expiry_time_ = now + kProvisionalLifetime;
+      if (!bucket && update.is_partial) provisional_expiry_time_ = now + kProvisionalLifetime;
       bucket = member;
     }
   }

@@ -13,8 +13,8 @@ DataSize compute_ip_size(const Datagram& datagram) {
 
 }  // namespace
 
-DeliveryCounter::DeliveryCounter(const MacKey& control_key, DataRate upload_cap, std::span<const Endpoint> publishers,
-                                 NodeOutput& output)
+DeliveryCounter::DeliveryCounter(const MessageKey& control_key, DataRate upload_cap,
+                                 std::span<const Endpoint> publishers, NodeOutput& output)
     : control_key_(control_key), upload_cap_(upload_cap), output_(output) {
   set_publishers(publishers);
 }

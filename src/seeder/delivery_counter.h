@@ -12,7 +12,7 @@ namespace braidcast {
 class DeliveryCounter {
  public:
   // `output` must outlive the counter.
-  DeliveryCounter(const MacKey& control_key, DataRate upload_cap, std::span<const Endpoint> publishers,
+  DeliveryCounter(const MessageKey& control_key, DataRate upload_cap, std::span<const Endpoint> publishers,
                   NodeOutput& output);
 
   void set_publishers(std::span<const Endpoint> publishers);
@@ -21,7 +21,7 @@ class DeliveryCounter {
   void answer_query(TimePoint now, const Datagram& datagram, const DeliveryCount& query, bool is_from_origin);
 
  private:
-  MacKey control_key_;
+  MessageKey control_key_;
   DataRate upload_cap_;
   NodeOutput& output_;
   std::map<Endpoint, DataSize> received_sizes_;

@@ -122,10 +122,10 @@ void PublisherClient::receive_refusal(TimePoint now, const HeartbeatRefusal& ref
   }
 }
 
-void PublisherClient::receive_version_refusal(TimePoint now, const Endpoint& source) {
+void PublisherClient::receive_version_refusal(TimePoint now, const Endpoint& source, std::uint8_t version) {
   for (Route& route : routes_) {
     if (route.publisher != source) continue;
-    record_refusal(now, route, "it uses another protocol version; all roles must run releases with the same one");
+    record_refusal(now, route, describe_version_mismatch(version) + "; all roles must run releases with the same one");
   }
 }
 
@@ -284,6 +284,7 @@ void PublisherClient::send_heartbeat(TimePoint now, Route& route) {
   start_activity_timeout(now, route);
   update_acknowledgements(now);
   Heartbeat heartbeat = state_;
+  heartbeat.member_extensions = MemberRecord::Extensions::make_default();
   route.session.stamp_heartbeat(now, heartbeat);
   if (!route.publisher) heartbeat.process_token = compute_process_id(state_.process_token);
   heartbeat.corruption_reports = corruption_reports_.list_reports(now);

@@ -11,7 +11,7 @@
 namespace braidcast {
 
 struct PublisherClientConfig {
-  MacKey control_key{};
+  MessageKey control_key{};
   Secret entropy{};
   std::vector<Endpoint> publishers;
   Endpoint advertised_endpoint;
@@ -32,7 +32,7 @@ class PublisherClient {
   bool receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
   void receive_refusal(TimePoint now, const HeartbeatRefusal& refusal);
   // For a Hello that `source` refused because of its protocol version.
-  void receive_version_refusal(TimePoint now, const Endpoint& source);
+  void receive_version_refusal(TimePoint now, const Endpoint& source, std::uint8_t version);
   // Returns a publisher that has just been reported as silent. Only a Hello shows whether its version is the cause.
   std::optional<Endpoint> take_silent_publisher();
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
@@ -109,7 +109,7 @@ class PublisherClient {
   [[nodiscard]] const Route* find_relay_target(TimePoint now) const;
   [[nodiscard]] const Route* find_directory_source(TimePoint now) const;
 
-  MacKey control_key_;
+  MessageKey control_key_;
   const StreamPosition& position_;
   MemberTable& members_;
   NodeOutput& output_;

@@ -134,8 +134,9 @@ void Replica::handle_commit(TimePoint now, const Commit& commit) {
   has_changes_ = true;
 }
 
-void Replica::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
-  if (reason == Refusal::Reason::kUnsupportedVersion) publisher_client_.receive_version_refusal(now, source);
+void Replica::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
+  if (refusal.reason == Refusal::Reason::kUnsupportedVersion)
+    publisher_client_.receive_version_refusal(now, source, refusal.version);
 }
 
 bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {

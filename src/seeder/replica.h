@@ -86,7 +86,7 @@ class Replica : private FetchObserver {
 
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
-  void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
+  void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   bool receive_control_message(TimePoint now, const Datagram& datagram);
   void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
@@ -97,7 +97,7 @@ class Replica : private FetchObserver {
   const Server& server_;
   FetcherOutput fetcher_output_;
   Verifier verifier_;
-  MacKey control_key_;
+  MessageKey control_key_;
   ReplicaFetcher fetcher_;
   StreamPosition position_;
   MemberTable members_;

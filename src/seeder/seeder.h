@@ -78,7 +78,7 @@ class Seeder : public Node {
   NodeOutput& output_;
   CappedOutput capped_output_{*this};
   SeederConfig config_;
-  MacKey control_key_;
+  MessageKey control_key_;
   Server server_;
   std::vector<ContentSink*> sinks_{&server_};
   UplinkProber prober_;

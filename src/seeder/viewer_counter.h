@@ -11,7 +11,7 @@ namespace braidcast {
 // token's limit, by its own count or by another seeder's. The latest viewers stay, so that a restart always plays.
 class ViewerCounter {
  public:
-  ViewerCounter(const MacKey& control_key, NodeOutput& output) : control_key_(control_key), output_(output) {}
+  ViewerCounter(const MessageKey& control_key, NodeOutput& output) : control_key_(control_key), output_(output) {}
 
   void receive_report(TimePoint now, const Endpoint& source, const ViewerReport& report);
   // Call it at least once a second.
@@ -41,7 +41,7 @@ class ViewerCounter {
   void count_token_viewers(TimePoint now, StreamTime sample_time, std::uint64_t token_id, Token& token);
   void deny_viewer(TimePoint now, const ViewerKey& viewer);
 
-  MacKey control_key_;
+  MessageKey control_key_;
   NodeOutput& output_;
   SegmentNumber epoch_ = 0;
   TimePoint count_time_ = kDistantPast;

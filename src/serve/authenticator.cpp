@@ -30,10 +30,10 @@ Authenticator::Authenticator(const ServerConfig& config)
       connection_id_key_(derive_mac_key(config.entropy, "server connection id")),
       address_token_key_(derive_mac_key(config.entropy, "server address token")) {}
 
-std::variant<MacKey, Refusal::Reason> Authenticator::verify_hello(TimePoint now, const Datagram& datagram,
-                                                                  const Hello& hello) const {
+std::variant<MessageKey, Refusal::Reason> Authenticator::verify_hello(TimePoint now, const Datagram& datagram,
+                                                                      const Hello& hello) const {
   if (hello.version != kProtocolVersion) return Refusal::Reason::kUnsupportedVersion;
-  const MacKey key = derive_handshake_key(derive_credential(config_.key, hello.claims).secret);
+  const MessageKey key = derive_handshake_key(derive_credential(config_.key, hello.claims));
   if (!verify_mac(datagram.payload, key)) return Refusal::Reason::kWrongCredential;
   if (get_expiry_time(hello.claims) <= now) return Refusal::Reason::kExpiredToken;
   if (hello.claims.role == Claims::Role::kViewer && !config_.accepts_viewers) return Refusal::Reason::kWrongRole;
@@ -44,8 +44,8 @@ ConnectionId Authenticator::create_connection_id(TimePoint now, const Endpoint& 
   return compute_connection_id(get_period(now), source, {hello.nonce, hello.claims});
 }
 
-std::optional<MacKey> Authenticator::verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
-                                                    const ConnectionOpening& opening) {
+std::optional<MessageKey> Authenticator::verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
+                                                        const ConnectionOpening& opening) {
   expire_retired_ids(now);
   if (id != compute_connection_id(period_, datagram.source, opening) &&
       id != compute_connection_id(period_ - 1, datagram.source, opening)) {
@@ -54,7 +54,7 @@ std::optional<MacKey> Authenticator::verify_opening(TimePoint now, const Datagra
   if (retired_ids_.contains(id) || previous_retired_ids_.contains(id)) return std::nullopt;
   if (opening.claims.role == Claims::Role::kViewer && retired_ids_.size() >= kMaxRetiredIdCount) return std::nullopt;
   if (get_expiry_time(opening.claims) <= now) return std::nullopt;
-  const MacKey key = derive_connection_key(derive_credential(config_.key, opening.claims).secret, opening.nonce, id);
+  const MessageKey key = derive_connection_key(derive_credential(config_.key, opening.claims), opening.nonce, id);
   if (!verify_mac(datagram.payload, key)) return std::nullopt;
   return key;
 }

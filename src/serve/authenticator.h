@@ -20,13 +20,13 @@ class Authenticator {
   explicit Authenticator(const ServerConfig& config);
 
   // `datagram` is the encoded `hello`. Returns the handshake key, or why the Hello is refused.
-  [[nodiscard]] std::variant<MacKey, Refusal::Reason> verify_hello(TimePoint now, const Datagram& datagram,
-                                                                   const Hello& hello) const;
+  [[nodiscard]] std::variant<MessageKey, Refusal::Reason> verify_hello(TimePoint now, const Datagram& datagram,
+                                                                       const Hello& hello) const;
   [[nodiscard]] ConnectionId create_connection_id(TimePoint now, const Endpoint& source, const Hello& hello) const;
 
   // `datagram` is an encoded Request for `id`. Returns the connection key if it may open that connection.
-  [[nodiscard]] std::optional<MacKey> verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
-                                                     const ConnectionOpening& opening);
+  [[nodiscard]] std::optional<MessageKey> verify_opening(TimePoint now, const Datagram& datagram, ConnectionId id,
+                                                         const ConnectionOpening& opening);
   // Makes verify_opening reject `id`, so that a recorded opening cannot be replayed.
   void retire_connection_id(TimePoint now, TimePoint open_time, ConnectionId id);
 

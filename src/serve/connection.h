@@ -15,7 +15,7 @@ namespace braidcast {
 // The alignment saves one of its cache lines.
 struct alignas(kCacheLineSize) Connection {
   ConnectionId id = 0;
-  MacKey key{};
+  MessageKey key{};
   Endpoint endpoint;
   Claims::Role role = Claims::Role::kViewer;
   bool needs_status = false;
@@ -30,6 +30,7 @@ struct alignas(kCacheLineSize) Connection {
   std::uint32_t corruption_report_sequence = 0;
   // From `open_time` to ViewerActivity::activity_start_time. A TimePoint would take another cache line.
   std::chrono::duration<std::uint32_t, std::milli> activity_start_offset{};
+  std::uint8_t proven_part_index = 0;
   TimePoint corruption_report_time = kDistantPast;
   std::uint32_t report_interval = 0;  // For CapacityEstimator::add_report.
   std::uint32_t viewer_id = 0;
@@ -43,8 +44,8 @@ struct alignas(kCacheLineSize) Connection {
   ViewerSession session;
   TimePoint viewer_start_time;  // Orders the viewers of a token with a limit.
   SegmentNumber newest_sent_commit = 0;
-  SegmentNumber known_segment = 0;  // As in the newest request.
-  Edge proven_edge;                 // The latest that was sent with its ingest record.
+  SegmentNumber known_segment = 0;   // As in the newest request.
+  SegmentNumber proven_segment = 0;  // With `proven_part_index`, the latest edge that was sent with its ingest record.
   TimePoint proof_time = kDistantPast;
   Grant grant;
   TokenBucket committed_bucket;  // While it has tokens, the client is within its committed rate.

@@ -35,7 +35,7 @@ class ExpiredConnections {
   static constexpr std::size_t kMaxCount = 1 << 15;  // About 3 MB.
 
   struct Entry {
-    MacKey key{};
+    MessageKey key{};
     std::uint32_t request_sequence = 0;
     ReportTotals totals;
   };

@@ -15,6 +15,9 @@ std::vector<MemberRecord> MemberSampler::draw_members(const std::shared_ptr<cons
   if (ignores_caps) {
     std::ranges::sample(*members, std::back_inserter(sample), static_cast<std::ptrdiff_t>(count),
                         std::minstd_rand(random_.draw_bits()));
+    // The sample is in list order, and a Welcome may omit its end.
+    if (!sample.empty())
+      std::ranges::rotate(sample, sample.begin() + static_cast<std::ptrdiff_t>(random_.draw_index(sample.size())));
     return sample;
   }
   if (members != members_) {

@@ -36,7 +36,7 @@ void set_share(TokenBucket& bucket, TimePoint now, DataRate rate) {
 
 void PacedOutput::set_limit(TimePoint now, DataRate limit, DataRate grant_capacity) {
   const DataSize tolerance = limit * kTimerTolerance;
-  const DataSize depth = std::max(kMaxIpPacketSize + tolerance, limit * kBucketDuration);
+  const DataSize depth = std::max(kMaxIpMessageSize + tolerance, limit * kBucketDuration);
   max_burst_packet_count_ = std::min(kMaxBurstPacketCount, static_cast<int>((depth - tolerance) / kMaxIpPacketSize));
   // A bucket passes at most its depth plus its rate in 1 s, and a trailing Status may overdraw it. If the process is
   // paused between the clock reading and the system call, one more such batch moves into a later window.
@@ -149,7 +149,7 @@ TimePoint PacedOutput::get_train_time() const {
 }
 
 // A message of any size then overdraws the bucket by no more than a Status does.
-TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpPacketSize - kMaxStatusSize); }
+TimePoint PacedOutput::get_message_time() const { return bucket_.get_refill_time(kMaxIpMessageSize - kMaxStatusSize); }
 
 void PacedOutput::MessageQueue::push_message(TimePoint now, const Endpoint& destination, ByteView message) {
   if (!has_space()) return;

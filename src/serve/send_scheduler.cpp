@@ -383,8 +383,8 @@ void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& st
   const Edge& edge = stream.edge;
   if (edge.segment == 0 || connection.known_segment - edge.segment <= kMaxImpliedSegmentCount) return;
   // A viewer that is paced by announcements needs each new part.
-  const bool is_new = edge.segment != connection.proven_edge.segment ||
-                      (edge.part_index != connection.proven_edge.part_index && connection.needs_status);
+  const bool is_new = edge.segment != connection.proven_segment ||
+                      (edge.part_index != connection.proven_part_index && connection.needs_status);
   if (!is_new && now - connection.proof_time < kProofInterval) {
     status.edge = {};
     status.omits_edge = true;
@@ -392,7 +392,8 @@ void SendScheduler::prove_edge(TimePoint now, Connection& connection, Status& st
   }
   const Manifest& manifest = stream.content->window.find_part(edge.segment, edge.part_index)->get_manifest();
   status.ingest_record = {manifest.descriptor, manifest.ingest_signature};
-  connection.proven_edge = edge;
+  connection.proven_segment = edge.segment;
+  connection.proven_part_index = edge.part_index;
   connection.proof_time = now;
 }
 

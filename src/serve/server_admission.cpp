@@ -98,9 +98,10 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   MessageBuffer buffer;
   auto result = authenticator_.verify_hello(now, datagram, *hello);
   const auto denial = host_state_.denials.find_reason(hello->claims);
-  if (denial && std::holds_alternative<MacKey>(result)) result = *denial;
+  if (denial && std::holds_alternative<MessageKey>(result)) result = *denial;
   if (const auto* reason = std::get_if<Refusal::Reason>(&result)) {
-    output_.send_unauthenticated_reply(now, datagram.source, encode_message(Refusal{hello->nonce, *reason}, buffer));
+    output_.send_unauthenticated_reply(now, datagram.source,
+                                       encode_message(make_refusal(datagram.payload, *hello, *reason), buffer));
     return;
   }
 
@@ -109,18 +110,13 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   // A viewer also waits after an outage of its own link, or while the seeders start.
   if (is_viewer && hello->is_waiting && is_accepting(content) && is_below_stream_rate(available_rate, content.window))
     ++statistics_.refused_retry_count;
-  // A survey's sample is in list order, so removing its last member would hide the same seeder every time.
-  const bool has_media_rate = hello->is_survey && hello->member_count > 2;
-  const int omitted_count = !has_media_rate ? 0 : content.corruption_flags.empty() ? 1 : 2;
   Welcome welcome{.nonce = hello->nonce,
                   .connection_id = authenticator_.create_connection_id(now, datagram.source, *hello),
                   .upload_cap = upload_cap_,
                   .available_rate = available_rate,
                   .load = get_load(now),
                   .clock = content.read_clock(now),
-                  .members = member_sampler_.draw_members(
-                      content.members, std::min<int>(hello->member_count, kMaxWelcomeMemberCount) - omitted_count,
-                      hello->is_survey)};
+                  .members = member_sampler_.draw_members(content.members, hello->member_count, hello->is_survey)};
   const double max_rate = kMinRefusalRate + kRefusalRatePerConnection * statistics_.viewer_count;
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
@@ -135,23 +131,20 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   hello_filter_.record_welcome(now, datagram.source);
   if (is_budgeted) refusal_budget.add_event(now, max_rate);
   if (is_refusal) welcome.retry_delay = assign_retry_delay(now, hello->is_playing, max_rate / 2);
-  if (has_media_rate) {
-    welcome.media_rate = content.window.get_media_rate();
-    welcome.corruption_flags = content.corruption_flags;
-  } else if (!content.corruption_flags.empty() && welcome.members.size() > 1) {
-    welcome.members.pop_back();
-    welcome.corruption_flags = content.corruption_flags;
-  }
+  if (hello->is_survey) welcome.media_rate = content.window.get_media_rate();
+  if (hello->member_count > 0) welcome.corruption_flags = content.corruption_flags;
   if (const Commit* commit = content.window.get_newest_commit()) welcome.newest_commit = *commit;
-  const ByteView message = encode_message(welcome, std::get<MacKey>(result), buffer);
-  if (message.size() <= kAmplificationLimit * datagram.payload.size()) {
+  const ByteView message =
+      encode_welcome_within_limit(welcome, datagram.payload.size(), std::get<MessageKey>(result), buffer);
+  if (!message.empty()) {
     output_.send_handshake_reply(now, datagram.source, message);
   }
 }
 
 bool Server::verify_epoch_report(TimePoint now, const Datagram& datagram, const EpochReport& epoch_report) const {
   return epoch_report.recipient == process_id_ && !host_state_.denials.find_reason(epoch_report.claims) &&
-         std::holds_alternative<MacKey>(authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}));
+         std::holds_alternative<MessageKey>(
+             authenticator_.verify_hello(now, datagram, {.claims = epoch_report.claims}));
 }
 
 void Server::record_offer(TimePoint now, const Hello& hello, Duration hello_age) {

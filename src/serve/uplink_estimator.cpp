@@ -18,7 +18,7 @@ constexpr DataSize kMinSampleSize{450};
 // The gap is at least half of this, and the train fits a queue of a few milliseconds.
 constexpr Duration kTrainDuration = 4500us;
 constexpr Duration kConfirmingTrainDuration = 1250us;
-constexpr DataSize kMaxTrainSize = kMaxIpPacketSize * 32;
+constexpr DataSize kMaxTrainSize{40 << 10};
 constexpr DataSize kMaxConfirmingTrainSize = kMaxIpPacketSize * 4;  // Its error costs only a longer train.
 // About the longest train in the shortest gap.
 constexpr DataRate kMaxRate = DataRate::from_mbps(250);

@@ -17,7 +17,7 @@ namespace braidcast {
 class UplinkProber {
  public:
   // `output` must outlive the prober.
-  UplinkProber(const MacKey& control_key, DataRate upload_cap, const Secret& entropy, PacedOutput& output)
+  UplinkProber(const MessageKey& control_key, DataRate upload_cap, const Secret& entropy, PacedOutput& output)
       : control_key_(control_key),
         id_key_(derive_mac_key(entropy, "uplink probe IDs")),
         random_(derive_random_seed(entropy, "uplink probes")),
@@ -50,7 +50,7 @@ class UplinkProber {
   void charge_budget(TimePoint now, DataSize size);
   void schedule_train(TimePoint time);
 
-  MacKey control_key_;
+  MessageKey control_key_;
   MacKey id_key_;  // A peer that could predict an ID could answer in the name of all others.
   Random random_;
   PacedOutput& output_;

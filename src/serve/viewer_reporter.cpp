@@ -31,8 +31,9 @@ void ViewerReporter::send_due_reports(TimePoint now, std::span<const Connection>
   report_time_ = kNever;
   const std::vector<MemberRecord>& members = *content.members;
   std::vector<std::uint64_t> member_hashes(members.size());
-  std::ranges::transform(members, member_hashes.begin(),
-                         [this](const MemberRecord& member) { return hash_endpoint(control_key_, member.endpoint); });
+  std::ranges::transform(members, member_hashes.begin(), [this](const MemberRecord& member) {
+    return hash_endpoint(control_key_.mac_key, member.endpoint);
+  });
   const std::uint64_t period = content.read_clock(now).time.time_since_epoch() / kCounterPeriod;
   std::vector<ViewerReport> reports(members.size(), {.epoch = content.clock_epoch});
   const auto send_report = [&](std::size_t index) {

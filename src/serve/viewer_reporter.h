@@ -21,7 +21,7 @@ class ViewerReporter {
                         PacedOutput& output);
 
  private:
-  MacKey control_key_;
+  MessageKey control_key_;
   TimePoint report_time_ = kNever;
 };
 

@@ -15,23 +15,27 @@ constexpr std::size_t kMaxBootstrapQuorum = 3;
 // Only a seeder of the token's own pool gives these reasons.
 bool recognizes_token(Refusal::Reason reason) {
   using enum Refusal::Reason;
-  return reason == kExpiredToken || reason == kRevokedToken || reason == kViewerLimit;
+  return reason == kExpiredToken || reason == kRevokedToken || reason == kViewerLimit || reason == kStreamNotInToken;
 }
 
-std::string format_refusal(const Endpoint& source, Refusal::Reason reason) {
-  return fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(reason));
+std::string format_refusal(const Endpoint& source, const Refusal& refusal) {
+  return fmt::format("seeder {} refused this viewer: {}", format_endpoint(source), describe_refusal(refusal));
 }
 
 }  // namespace
 
-const char* describe_refusal(Refusal::Reason reason) {
-  switch (reason) {
+std::string describe_refusal(const Refusal& refusal) {
+  switch (refusal.reason) {
     case Refusal::Reason::kExpiredToken:
       return "the token has expired";
     case Refusal::Reason::kWrongRole:
       return "that address is a publisher, and viewers connect to seeders";
     case Refusal::Reason::kUnsupportedVersion:
-      return "it uses another protocol version";
+      return describe_version_mismatch(refusal.version);
+    case Refusal::Reason::kUnknownStream:
+      return "it does not carry that stream";
+    case Refusal::Reason::kStreamNotInToken:
+      return "the token does not cover that stream";
     case Refusal::Reason::kRevokedToken:
       return "the token was revoked";
     case Refusal::Reason::kViewerLimit:
@@ -41,13 +45,13 @@ const char* describe_refusal(Refusal::Reason reason) {
   }
 }
 
-void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
+void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
   refusal_time_ = std::min(refusal_time_, now);
-  std::erase_if(reasons_, [&](const auto& item) { return item.first == source; });
-  reasons_.emplace_back(source, reason);
-  if (!is_final_) message_ = format_refusal(source, reason);
+  std::erase_if(refusals_, [&](const auto& item) { return item.first == source; });
+  refusals_.emplace_back(source, refusal);
+  if (!is_final_) message_ = format_refusal(source, refusal);
   // In a large pool, only one of its senders may learn that a viewer exceeds the limit.
-  is_final_ |= has_viewer_limit_ && reason == Refusal::Reason::kViewerLimit;
+  is_final_ |= has_viewer_limit_ && refusal.reason == Refusal::Reason::kViewerLimit;
 }
 
 std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, TimePoint contact_time,
@@ -55,19 +59,19 @@ std::optional<std::string> RefusalMonitor::find_final_refusal(TimePoint now, Tim
   if (is_final_) return message_;
   if (contact_time > refusal_time_) {
     refusal_time_ = kNever;
-    reasons_.clear();
+    refusals_.clear();
     message_.clear();
   }
   if (now - refusal_time_ <= kRefusalTimeout) return std::nullopt;
   const bool was_accepted = contact_time != kDistantPast;
   // One seeder's wall clock may be wrong.
   std::size_t missing_count = was_accepted && candidate_count > 1 ? 2 : 1;
-  for (const auto& [source, reason] : reasons_) {
-    if (recognizes_token(reason) && --missing_count == 0) return format_refusal(source, reason);
+  for (const auto& [source, refusal] : refusals_) {
+    if (recognizes_token(refusal.reason) && --missing_count == 0) return format_refusal(source, refusal);
   }
   const std::size_t quorum =
       was_accepted ? candidate_count / 2 + 1 : std::min(bootstrap_count_ / 2 + 1, kMaxBootstrapQuorum);
-  return reasons_.size() >= quorum ? std::optional(message_) : std::nullopt;
+  return refusals_.size() >= quorum ? std::optional(message_) : std::nullopt;
 }
 
 }  // namespace braidcast

@@ -6,7 +6,7 @@
 
 namespace braidcast {
 
-const char* describe_refusal(Refusal::Reason reason);
+std::string describe_refusal(const Refusal& refusal);
 
 // Decides when Refusals end a viewer. They are not authenticated, and an address may belong to another pool by now.
 class RefusalMonitor {
@@ -15,7 +15,7 @@ class RefusalMonitor {
   RefusalMonitor(const Claims& claims, std::size_t bootstrap_count)
       : has_viewer_limit_(claims.viewer_limit > 0), bootstrap_count_(bootstrap_count) {}
 
-  void add_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason);
+  void add_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal);
   // Returns the error with which the viewer must finish, if any. `contact_time` is when a seeder last served it, or
   // kDistantPast.
   std::optional<std::string> find_final_refusal(TimePoint now, TimePoint contact_time, std::size_t candidate_count);
@@ -26,8 +26,8 @@ class RefusalMonitor {
   bool has_viewer_limit_;
   std::size_t bootstrap_count_;
   bool is_final_ = false;
-  TimePoint refusal_time_ = kNever;                            // Of the first refusal since the last contact.
-  std::vector<std::pair<Endpoint, Refusal::Reason>> reasons_;  // One per address, since that contact.
+  TimePoint refusal_time_ = kNever;                     // Of the first refusal since the last contact.
+  std::vector<std::pair<Endpoint, Refusal>> refusals_;  // One per address, since that contact.
   std::string message_;
 };
 

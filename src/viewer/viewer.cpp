@@ -136,8 +136,8 @@ void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const W
   epoch_reporter_.add_welcome(now, offer.endpoint, welcome);
 }
 
-void Viewer::handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) {
-  refusals_.add_refusal(now, source, reason);
+void Viewer::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
+  refusals_.add_refusal(now, source, refusal);
 }
 
 ViewerStatistics Viewer::get_statistics() const {

@@ -87,7 +87,7 @@ class Viewer : public Node, private FetchObserver {
   void handle_manifest(TimePoint now, const Manifest& manifest) override;
   void handle_edge(TimePoint now, const SegmentDescriptor& descriptor) override;
   void handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) override;
-  void handle_refusal(TimePoint now, const Endpoint& source, Refusal::Reason reason) override;
+  void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);
   void finish_viewer(TimePoint now, std::string error);

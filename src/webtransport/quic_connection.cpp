@@ -11,8 +11,9 @@
 namespace braidcast {
 namespace {
 
-// A media packet with the longest QUIC header.
-constexpr std::size_t kMaxPacketSize = 1280;
+// A media packet with the longest short header, a DATAGRAM frame's type and length, a quarter stream ID and the tag.
+constexpr std::size_t kMaxPacketSize = (1 + NGTCP2_MAX_CIDLEN + 4) + (1 + 2) + 1 + kPacketSize + 16;
+static_assert(kMaxPacketSize <= kMaxMessageSize, "a packet fits the IPv6 minimum MTU");
 // The limits of one UDP_SEGMENT message. With its headers it must stay below 64 kB, or the kernel segments it in
 // software. The longest burst fits if the peer's connection ID is empty, as Chromium's is.
 constexpr std::size_t kMaxBatchSize = 65'468;

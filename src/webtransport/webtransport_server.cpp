@@ -24,14 +24,11 @@ constexpr std::size_t kAddressBucketCount = 16'384;
 // Bounds a call to about 1 ms, so that the node's own timeouts are not delayed.
 constexpr int kMaxTimeoutCount = 256;
 
-bool is_viewer_message(ByteView message) {
-  const auto type = static_cast<MessageType>(message[0]);
-  if (type == MessageType::kHello) {
-    // Its Welcome authenticates the session, so it must not be one that was recorded from plain UDP.
-    const auto hello = decode_message<Hello>(message);
-    return hello && (hello->claims.is_in_session || hello->version != kProtocolVersion);
-  }
-  return type == MessageType::kRequest || type == MessageType::kCorruptionReport;
+bool is_allowed_in_session(ByteView message) {
+  if (!has_message_type(message, MessageType::kHello)) return is_viewer_message(message);
+  // Its Welcome authenticates the session, so it must not be one that was recorded from plain UDP.
+  const auto hello = decode_message<Hello>(message);
+  return hello && (hello->claims.is_in_session || hello->version != kProtocolVersion);
 }
 
 // A server sends only these two to a client without a valid credential.
@@ -148,7 +145,7 @@ class WebTransportServer::Session : private QuicObserver {
 
   void handle_datagram(ByteView payload) override {
     if (datagram_prefix_.empty() || take_quic_integer(payload) != get_quarter_stream_id()) return;
-    if (payload.empty() || payload.size() > kPacketSize || !is_viewer_message(payload)) return;
+    if (payload.size() > kMaxMessageSize || !is_allowed_in_session(payload)) return;
     server_.output_.deliver_datagram({.source = peer_, .payload = payload, .arrival_time = arrival_time_});
   }
 

@@ -14,7 +14,7 @@ SO_RCVBUFFORCE = 33
 SO_TIMESTAMPNS = 35
 HEADER_SIZE = 28  # IPv4 and UDP.
 MAX_PAYLOAD_SIZE = 1232
-MAX_QUIC_PAYLOAD_SIZE = 1280
+MEDIA_PACKET_SIZE = 1184
 QUIC_SHORT_HEADERS = range(0x40, 0x80)
 NETWORK_PREFIX = bytes([172, 28])
 MEDIA, WELCOME, REQUEST, STATUS = 1, 3, 5, 6
@@ -35,17 +35,16 @@ def capture_datagrams(capture_socket, stop_event, connection):
         # A UDP_SEGMENT burst crosses a veth pair unsplit. On a wire, each of its datagrams has headers.
         payload_size = size - HEADER_SIZE
         first_byte = buffer[HEADER_SIZE]
-        is_quic = first_byte >= QUIC_SHORT_HEADERS.start
         ip_size = payload_size + HEADER_SIZE * math.ceil(
-            payload_size / (MAX_QUIC_PAYLOAD_SIZE if is_quic else MAX_PAYLOAD_SIZE))
+            payload_size / (MEDIA_PACKET_SIZE if first_byte == MEDIA else MAX_PAYLOAD_SIZE))
         job_payload = bytes(buffer[HEADER_SIZE:size]) if first_byte == REQUEST else b""
-        segment = struct.unpack_from("<Q", buffer, HEADER_SIZE + 1)[0] if first_byte == MEDIA else 0
-        if first_byte in QUIC_SHORT_HEADERS and payload_size > MAX_PAYLOAD_SIZE:
+        segment = struct.unpack_from("<Q", buffer, HEADER_SIZE + 5)[0] if first_byte == MEDIA else 0
+        if first_byte in QUIC_SHORT_HEADERS and payload_size > MEDIA_PACKET_SIZE + 16:
             first_byte = MEDIA  # QUIC encrypts the message type, so the size identifies it.
         rows.append((seconds + nanoseconds / 1e9, buffer[14], buffer[18], ip_size, first_byte, segment, job_payload,
                      decode_newest_segment(buffer[HEADER_SIZE:size]) if first_byte in (WELCOME, STATUS) else 0))
         if first_byte == MEDIA and len(rows) % SAMPLE_INTERVAL == 0:
-            media_samples.append(bytes(buffer[HEADER_SIZE:]))
+            media_samples.append(bytes(buffer[HEADER_SIZE:HEADER_SIZE + MEDIA_PACKET_SIZE]))
     _, drop_count = struct.unpack("II", capture_socket.getsockopt(SOL_PACKET, PACKET_STATISTICS, 8))
     connection.send((rows, media_samples, drop_count))
 
@@ -82,11 +81,11 @@ def decode_varint(payload, offset):
 def decode_newest_segment(payload):
     """Returns the segment number of a Welcome's commit or a Status's newest part, or 0."""
     if payload[0] == WELCOME:
-        return struct.unpack_from("<Q", payload, 48)[0] if payload[44] & 2 else 0
-    offset = 39
+        return struct.unpack_from("<Q", payload, 56)[0] if payload[48] & 2 else 0
+    offset = 43
     for _ in range(4):  # The fourth is the segment number.
         delta, offset = decode_varint(payload, offset)
-    return struct.unpack_from("<Q", payload, 17)[0] + (-(delta + 1) // 2 if delta % 2 else delta // 2)
+    return struct.unpack_from("<Q", payload, 21)[0] + (-(delta + 1) // 2 if delta % 2 else delta // 2)
 
 
 def decode_request(payload):
@@ -107,10 +106,12 @@ def decode_request(payload):
         value, offset = decode_varint(payload, offset)
         return value
 
-    _, connection_id, _, flags = read_fields("BQIB")
+    _, _, connection_id, _, flags = read_fields("BIQIB")
     has_viewer_limit = flags & 1 and read_fields("QBQQ")[1] >> 2
     if has_viewer_limit:
         read_fields("I")  # The viewer ID.
+    if flags & 1:
+        read_fields("I" * read_fields("B")[0])  # The scopes.
     offset += 8 if flags & 2 else 0
     read_varint()
     read_varint()
@@ -130,6 +131,8 @@ def decode_request(payload):
         read_varint()  # The age of the session.
     if has_viewer_limit:
         read_varint()  # The age of the viewer.
+    while read_fields("B")[0]:  # An extension.
+        read_fields("B" * read_fields("B")[0])
     if offset + 8 != len(payload):
         raise ValueError(f"a Request has {len(payload)} bytes; docs/protocol.md implies {offset + 8}")
     return connection_id, jobs, canceled_ids

@@ -8,7 +8,7 @@ import collections
 import itertools
 import math
 
-from capture import HEADER_SIZE, MAX_PAYLOAD_SIZE, MEDIA, decode_request
+from capture import HEADER_SIZE, MEDIA, MEDIA_PACKET_SIZE, decode_request
 from deadline_check import check_deadline
 from media import find_media_event, list_played_segments, locate_publications
 from media_checks import MEDIA_CHECKS
@@ -23,7 +23,7 @@ EXPIRY_TOLERANCE_S = 2  # Expiry has a resolution of 1 s, and jobs that were acc
 CATCH_UP_SEGMENT_COUNT = 4
 MAX_VIEWER_MEMORY_MB = 30
 PART_DATA_PACKET_COUNT = 63
-PACKET_MEDIA_SIZE = 1220
+PACKET_MEDIA_SIZE = 1168
 
 
 def list_live_seeders(record, time):
@@ -147,7 +147,7 @@ def list_requested_bytes(record, requests):
             remaining_count = math.ceil(size / PACKET_MEDIA_SIZE) - part_index * PART_DATA_PACKET_COUNT
             existing_mask = 2**(min(remaining_count, PART_DATA_PACKET_COUNT) + 1) - 1 if remaining_count > 0 else 0
             jobs.setdefault((connection_id, job_id), (
-                request.time + delay_s, (mask & existing_mask).bit_count() * (MAX_PAYLOAD_SIZE + HEADER_SIZE)))
+                request.time + delay_s, (mask & existing_mask).bit_count() * (MEDIA_PACKET_SIZE + HEADER_SIZE)))
         for job_id in canceled_ids:
             if jobs.get((connection_id, job_id), (0, 0))[0] > request.time:
                 jobs[connection_id, job_id] = (0, 0)

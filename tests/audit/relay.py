@@ -22,7 +22,7 @@ CLOCK_ERROR_US = 60 * 10**6
 NARROW_LINK_PACKET_RATE = 50
 NARROW_LINK_QUEUE_S = 0.1
 RARE_CORRUPTION_RATIO = 0.005
-CORRUPT_PACKET_FLAG = 0x80  # In byte 13 of a Request.
+CORRUPT_PACKET_FLAG = 0x80  # In byte 17 of a Request.
 
 
 class Behaviors:
@@ -37,10 +37,10 @@ class Behaviors:
 
     def observe_payload(self, payload, client):
         if payload[0] == MEDIA:
-            self.old_packets.setdefault(payload[9:11], payload)
+            self.old_packets.setdefault(payload[13:15], payload)
         elif payload[0] == WELCOME:
             self.connection_keys.setdefault(client, []).append(
-                derive_secret(self.credential, "connection", payload[1:17])[:16])
+                derive_secret(self.credential, "connection", payload[5:21])[:16])
 
     def corrupt_media(self, payload, _):
         payload = bytearray(payload)
@@ -56,14 +56,14 @@ class Behaviors:
         return None if payload[0] == MEDIA else payload
 
     def replay_media(self, payload, _):
-        return self.old_packets[payload[9:11]] if payload[0] == MEDIA else payload
+        return self.old_packets[payload[13:15]] if payload[0] == MEDIA else payload
 
     def falsify_time(self, payload, client):
         """Affects the viewers alone, because the relay has only their keys."""
         if payload[0] not in (WELCOME, STATUS):
             return payload
-        offset, keys = (25, self.connection_keys.get(client, [])) if payload[0] == STATUS else (
-            36, [derive_secret(self.credential, "handshake")[:16]])
+        offset, keys = (29, self.connection_keys.get(client, [])) if payload[0] == STATUS else (
+            40, [derive_secret(self.credential, "handshake")[:16]])
         for key in reversed(keys):
             if compute_mac(key, payload[:-8]) == payload[-8:]:
                 message = bytearray(payload[:-8])
@@ -98,7 +98,7 @@ def run_relay(seeder_address, port, behaviors, alter_payload):
             payload, sender = key.fileobj.recvfrom(2048)
             if key.fileobj is listener:
                 if (alter_payload is Behaviors.conceal_corruption and payload[0] == REQUEST
-                        and payload[13] & CORRUPT_PACKET_FLAG):
+                        and payload[17] & CORRUPT_PACKET_FLAG):
                     continue
                 if sender not in upstream_sockets:
                     upstream_sockets[sender] = open_socket(0, sender)

@@ -20,24 +20,24 @@ class KeyRing {
  public:
   void observe_payload(ByteView payload) {
     if (const auto hello = decode_message<Hello>(payload)) {
-      add_key(derive_handshake_key(derive_credential(FuzzedNetwork::kSeederKey, hello->claims).secret));
+      add_key(derive_handshake_key(derive_credential(FuzzedNetwork::kSeederKey, hello->claims)));
     } else if (const auto request = decode_message<Request>(payload); request && request->opening) {
-      add_key(derive_connection_key(derive_credential(FuzzedNetwork::kSeederKey, request->opening->claims).secret,
+      add_key(derive_connection_key(derive_credential(FuzzedNetwork::kSeederKey, request->opening->claims),
                                     request->opening->nonce, request->connection_id));
     }
   }
 
-  [[nodiscard]] std::optional<MacKey> find_key(ByteView payload) const {
-    const auto key = std::ranges::find_if(keys_, [&](const MacKey& other) { return verify_mac(payload, other); });
+  [[nodiscard]] std::optional<MessageKey> find_key(ByteView payload) const {
+    const auto key = std::ranges::find_if(keys_, [&](const MessageKey& other) { return verify_mac(payload, other); });
     return key == keys_.end() ? std::nullopt : std::optional(*key);
   }
 
  private:
-  void add_key(const MacKey& key) {
+  void add_key(const MessageKey& key) {
     if (std::ranges::find(keys_, key) == keys_.end()) keys_.push_back(key);
   }
 
-  std::vector<MacKey> keys_{derive_control_key(FuzzedNetwork::kSeederKey)};
+  std::vector<MessageKey> keys_{derive_control_key(FuzzedNetwork::kSeederKey)};
 };
 
 class Adversary {
@@ -103,7 +103,7 @@ class Adversary {
   }
 
   void edit_payload(Bytes& payload) {
-    const std::optional<MacKey> key = keys_.find_key(payload);
+    const std::optional<MessageKey> key = keys_.find_key(payload);
     if (key) payload.resize(payload.size() - kMacSize);
     do {
       const auto offset = input_.ConsumeIntegralInRange<std::size_t>(0, payload.size());

@@ -19,7 +19,7 @@ inline Bytes generate_media(std::size_t size, std::uint64_t seed = 1) {
 }
 
 inline Segment seal_segment(ByteView media, const SegmentDescriptor& descriptor = kDescriptor,
-                            const PublisherKey& key = kPublisherKey, const Salt& salt = {5}) {
+                            const StreamKey& key = kPublisherKey, const Salt& salt = {5}) {
   const Signer signer = derive_signer(key);
   SegmentSealer sealer(descriptor, salt, derive_content_secret(key), signer);
   Segment segment{

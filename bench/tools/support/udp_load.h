@@ -3,7 +3,7 @@
 
 namespace braidcast::bench {
 
-inline constexpr int kDatagramSize = 1232;
-inline constexpr int kDatagramsPerSegment = 417;  // 410 with 1,220 media bytes each, and 7 manifests.
+inline constexpr int kDatagramSize = 1184;
+inline constexpr int kDatagramsPerSegment = 436;  // 429 with 1,168 media bytes each, and 7 manifests.
 
 }  // namespace braidcast::bench

@@ -26,7 +26,7 @@ constexpr std::size_t kRecordCount = 128;
 constexpr Duration kMaxResumeDelay = 10min;
 
 std::string format_commit(const std::optional<Commit>& commit) {
-  ByteArray<kCommitSize> buffer;
+  ByteArray<kMaxCommitSize> buffer;
   WireWriter writer(buffer);
   if (commit) writer.write_commit(*commit);
   return absl::Base64Escape(std::string(writer.get_written().begin(), writer.get_written().end()));

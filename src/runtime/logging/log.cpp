@@ -51,7 +51,7 @@ std::shared_ptr<spdlog::logger>& get_logger() {
 
 std::string sanitize_log_message(std::string_view message) {
   // Bounded repetition, because std::regex recurses once per character. The longest key has 156.
-  static const auto& kSecretPattern = *new std::regex(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,512})");
+  static const auto& kSecretPattern = *new std::regex(R"((braidcast-[a-z]{1,16}-v[0-9]{1,4}\.)[-\w]{16,2048})");
   // What a space or a line break has split off a key: a long word outside a path, with many letters of both cases.
   static const auto& kFragmentPattern = *new std::regex(
       R"((^|[ "]|\\[nrt])(?=(?:[-_a-z0-9]{0,64}[A-Z]){5})(?=(?:[-_A-Z0-9]{0,64}[a-z]){5})[-\w]{20,512}(?![-\w./]))");

@@ -23,8 +23,9 @@ PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
       hello_{.nonce = config.nonce,
              .claims = config.token.credential.claims,
              .member_count = kMaxWelcomeMemberCount,
-             .is_survey = true},
-      handshake_key_(derive_handshake_key(config.token.credential.secret)),
+             .is_survey = true,
+             .refusal_token = static_cast<std::uint32_t>(config.nonce >> 32)},
+      handshake_key_(derive_handshake_key(config.token.credential)),
       verifier_(config.token.publisher_public_key) {
   for (const Endpoint& endpoint : config.bootstrap_seeders) add_entry(endpoint);
 }
@@ -62,8 +63,9 @@ bool PoolSurvey::has_current_stream() const {
 void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   const auto entry = entries_.find(datagram.source);
   if (entry == entries_.end()) return;
-  if (const auto refusal = decode_message<Refusal>(datagram.payload); refusal && refusal->nonce == hello_.nonce) {
-    refusal_reason_ = refusal->reason;
+  if (const auto refusal = decode_message<Refusal>(datagram.payload);
+      refusal && refusal->token == hello_.refusal_token) {
+    refusal_ = refusal;
   }
   const auto welcome = decode_message<Welcome>(datagram.payload);
   if (!welcome || welcome->nonce != hello_.nonce || !verify_mac(datagram.payload, handshake_key_)) return;

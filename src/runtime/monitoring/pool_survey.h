@@ -35,7 +35,7 @@ class PoolSurvey : public Node {
   [[nodiscard]] DataRate compute_media_rate() const;
   // Whether a seeder has a segment of a stream that has not ended.
   [[nodiscard]] bool has_current_stream() const;
-  [[nodiscard]] const std::optional<Refusal::Reason>& get_refusal_reason() const { return refusal_reason_; }
+  [[nodiscard]] const std::optional<Refusal>& get_refusal() const { return refusal_; }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
   void process_timeouts(TimePoint now) override;
@@ -54,13 +54,13 @@ class PoolSurvey : public Node {
 
   NodeOutput& output_;
   Hello hello_;
-  MacKey handshake_key_;
+  MessageKey handshake_key_;
   Verifier verifier_;
   std::map<Endpoint, Entry> entries_;
   std::multimap<TimePoint, Endpoint> hello_queue_;
   std::map<SegmentNumber, Commit> commits_;
   SegmentNumber expiring_segment_ = 0;  // The newest that is about to leave the window.
-  std::optional<Refusal::Reason> refusal_reason_;
+  std::optional<Refusal> refusal_;
   TimePoint next_send_time_ = kDistantPast;
 };
 

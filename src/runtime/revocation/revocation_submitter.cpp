@@ -75,7 +75,7 @@ void RevocationSubmitter::fill_window(TimePoint now, const Endpoint& server, Pro
     progress.unanswered_send_times[index] = now;
     MessageBuffer buffer;
     const RevocationMessage message{.kind = Kind::kSubmission,
-                                    .submission_id = first_submission_id_ + index,
+                                    .submission_id = static_cast<std::uint32_t>(first_submission_id_ + index),
                                     .revocation = submissions_[index].revocation};
     output_.send_message(server, encode_message(message, key_, buffer));
   }

@@ -46,8 +46,8 @@ class RevocationSubmitter : public Node {
   void fill_window(TimePoint now, const Endpoint& server, Progress& progress);
 
   NodeOutput& output_;
-  MacKey key_;
-  std::uint64_t first_submission_id_;  // It is random, so that an old answer confirms nothing.
+  MessageKey key_;
+  std::uint32_t first_submission_id_;  // It is random, so that an old answer confirms nothing.
   std::vector<Submission> submissions_;
   std::map<Endpoint, Progress> servers_;
   bool has_answer_ = false;

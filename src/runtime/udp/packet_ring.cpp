@@ -100,9 +100,9 @@ PacketRing::PacketRing(const std::string& device)
   check_system_call(ioctl(socket_.get(), SIOCGIFMTU, &request), "ioctl(SIOCGIFMTU)");
   const int mtu = request.ifr_mtu;
   check_system_call(ioctl(socket_.get(), SIOCGIFHWADDR, &request), "ioctl(SIOCGIFHWADDR)");
-  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER || mtu < kMaxIpPacketSize.bytes) {
+  if (request.ifr_hwaddr.sa_family != ARPHRD_ETHER || mtu < kMaxIpMessageSize.bytes) {
     throw UserError("--packet-ring is \"{}\"; expected an Ethernet device with an MTU of at least {}", device,
-                    kMaxIpPacketSize.bytes);
+                    kMaxIpMessageSize.bytes);
   }
   std::memcpy(device_address_.data(), request.ifr_hwaddr.sa_data, device_address_.size());
 

@@ -95,7 +95,7 @@ RouteCache::Route RouteCache::query_route(const Endpoint& destination) const {
   const ByteView attributes = query.fetch_attributes(netlink_.get(), RTA_DST, view_address(destination));
   const auto mtu = read_value<int>(find_attribute(find_attribute(attributes, RTA_METRICS), RTAX_MTU));
   return {.is_usable = read_value<int>(find_attribute(attributes, RTA_OIF)) == device_index_ &&
-                       query.body.rtm_type == RTN_UNICAST && (mtu == 0 || mtu >= kMaxIpPacketSize.bytes) &&
+                       query.body.rtm_type == RTN_UNICAST && (mtu == 0 || mtu >= kMaxIpMessageSize.bytes) &&
                        find_attribute(attributes, RTA_VIA).empty() && find_attribute(attributes, RTA_ENCAP).empty(),
           .source = replace_address(destination, find_attribute(attributes, RTA_PREFSRC)),
           .next_hop = replace_address(destination, find_attribute(attributes, RTA_GATEWAY))};

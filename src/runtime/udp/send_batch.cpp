@@ -52,14 +52,15 @@ bool send_unsegmented(const UdpSocket& socket, const msghdr& burst, std::size_t 
 
 SendBatch::SendBatch() : slots_(kMessageCapacity), messages_(kMessageCapacity) {
   buffers_.reserve(kMessageCapacity * kMaxBurstDatagramCount);
-  copied_messages_.reserve(kMessageCapacity * kPacketSize);
+  copied_messages_.reserve(kMessageCapacity * kMaxMessageSize);
 }
 
 void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
   int packet_count = 0;
   for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
-  if (packet_count > kMaxBurstPacketCount || burst.message.size() > kPacketSize) {
-    throw std::length_error("a burst exceeds kMaxBurstPacketCount, or its message exceeds kPacketSize");
+  if (packet_count > kMaxBurstPacketCount ||
+      burst.message.size() > (packet_count > 0 ? kPacketSize : kMaxMessageSize)) {
+    throw std::length_error("a burst exceeds kMaxBurstPacketCount, or its message exceeds a datagram");
   }
   const int datagram_count = packet_count + (burst.message.empty() ? 0 : 1);
   if (datagram_count == 0) return;

@@ -13,26 +13,30 @@ void attach_steering_program(const UdpSocket& socket, std::uint32_t thread_count
   const auto to_operand = [](auto value) { return static_cast<std::uint32_t>(value); };
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
-      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kMinQuicLongHeaderByte, 11, 0),
-      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kMinQuicShortHeaderByte, 13, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kRequest), 5, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kCorruptionReport), 4, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kHello), 0, 6),
-      // X becomes the queue of a viewer, and A the byte with the role.
-      BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kHandshake)),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kMinQuicLongHeaderByte, 15, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, kMinQuicShortHeaderByte, 17, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kRequest), 7, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kCorruptionReport), 6, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, to_operand(MessageType::kHello), 0, 10),
+      // In each case, X becomes the queue of a viewer, and A the byte that selects the thread. First a Hello.
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHelloRoleOffset),
-      BPF_STMT(BPF_JMP | BPF_JA, 2),
-      BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kViewer)),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, to_operand(Claims::Role::kSeeder), 8, 0),
+      BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kHandshake)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kHelloThreadOffset),
+      BPF_STMT(BPF_JMP | BPF_JA, 11),
+      // A message of a connection.
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kConnectionRoleOffset),
-      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, to_operand(Claims::Role::kSeeder), 0, 5),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, to_operand(Claims::Role::kSeeder), 3, 0),
+      BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kViewer)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kConnectionThreadOffset),
+      BPF_STMT(BPF_JMP | BPF_JA, 6),
       BPF_STMT(BPF_RET | BPF_K, 0),
       // QUIC: a long header, then a short one.
       BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kHandshake)),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kQuicLongHeaderIdOffset),
       BPF_STMT(BPF_JMP | BPF_JA, 2),
       BPF_STMT(BPF_LDX | BPF_IMM, to_operand(ReceiveQueue::kViewer)),
-      // The first byte of the nonce or of the connection ID selects the thread.
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 1),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kQuicShortHeaderIdOffset),
       BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, thread_count),
       BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kReceiveQueues.size()),
       BPF_STMT(BPF_ALU | BPF_ADD | BPF_X, 0),

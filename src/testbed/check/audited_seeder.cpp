@@ -46,7 +46,7 @@ class AuditedSeeder::AuditClient {
       if (has_connection_) return;
       request_.connection_id = welcome->connection_id;
       request_.opening = {welcome->nonce, credential_.claims};
-      connection_key_ = derive_connection_key(credential_.secret, welcome->nonce, welcome->connection_id);
+      connection_key_ = derive_connection_key(credential_, welcome->nonce, welcome->connection_id);
       request_.desired_rate = kAuditRate;
       request_.sequence = 0;
       has_connection_ = true;
@@ -67,8 +67,8 @@ class AuditedSeeder::AuditClient {
     MessageBuffer buffer;
     if (!has_connection_) {
       const Hello hello{.nonce = ++nonce_, .claims = credential_.claims};
-      seeder.receive_datagram(
-          now, {kAuditorEndpoint, encode_message(hello, derive_handshake_key(credential_.secret), buffer)});
+      seeder.receive_datagram(now,
+                              {kAuditorEndpoint, encode_message(hello, derive_handshake_key(credential_), buffer)});
     }
     request_.jobs.clear();
     for (auto entry = audits_.begin(); entry != audits_.end() && request_.jobs.size() < kMaxJobCount;) {
@@ -118,7 +118,7 @@ class AuditedSeeder::AuditClient {
   TimePoint request_time_ = kNever;  // Of an attempt that began with a Hello, and would otherwise request nothing.
   std::uint64_t nonce_ = 0;
   bool has_connection_ = false;
-  MacKey connection_key_{};
+  MessageKey connection_key_{};
   Request request_;
   JobId next_job_id_ = 0;
 };

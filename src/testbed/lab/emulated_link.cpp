@@ -138,7 +138,7 @@ void EmulatedLink::receive_datagram(TimePoint now, const Datagram& datagram) {
   if (config_.observe_arrival) config_.observe_arrival(now, datagram.source, ip_size);
   replay_timeouts(now);
   const PathProfile path = get_path(datagram.source);
-  if (is_blocked(datagram.source) || datagram.payload.size() > kPacketSize ||
+  if (is_blocked(datagram.source) || datagram.payload.size() > kMaxMessageSize ||
       (path.loss_ratio > 0 && random_.draw_bernoulli(path.loss_ratio))) {
     return;
   }

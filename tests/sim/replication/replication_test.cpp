@@ -158,7 +158,7 @@ class FalseReplicationRequester : public WrappedNode {
   }
 
  private:
-  MacKey key_ = derive_control_key(derive_seeder_key(get_context().world.derive_publisher_key()));
+  MessageKey key_ = derive_control_key(derive_seeder_key(get_context().world.derive_publisher_key()));
 };
 
 TEST(ReplicationTest, FalseReplicationRequestsDelayNoSegment) {

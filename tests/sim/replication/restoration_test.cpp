@@ -268,8 +268,8 @@ TEST(RestorationBoundTest, LoadIsTheWindowOverWhatTheHolderCanSendInTwoSeconds) 
   const std::vector<Deficit> deficits = bound.find_deficits();
   ASSERT_EQ(deficits.size(), 1);
   EXPECT_EQ(deficits[0].start_time, 31800ms);
-  // 28 segments of 417 packets of 1,260 bytes.
-  EXPECT_NEAR(bound.compute_load(deficits[0].start_time, {}), 117.7 / (40 * 2), 0.01);
+  // 28 segments of 436 packets of 1,212 bytes.
+  EXPECT_NEAR(bound.compute_load(deficits[0].start_time, {}), 118.4 / (40 * 2), 0.01);
   EXPECT_EQ(deficits[0].overdue_count, result.report.violations.counts[static_cast<int>(Promise::kReplication)]);
 }
 

@@ -55,7 +55,7 @@ class LyingSeeder : public WrappedNode {
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override {
     if (const std::optional<Hello> hello = decode_message<Hello>(datagram.payload)) {
-      clients_[datagram.source].handshake_key = derive_handshake_key(derive_credential(key_, hello->claims).secret);
+      clients_[datagram.source].handshake_key = derive_handshake_key(derive_credential(key_, hello->claims));
     } else if (const std::optional<Request> request = decode_message<Request>(datagram.payload)) {
       if (lie_.resets_connections && get_true_time() >= kLieTime) {
         MessageBuffer buffer;
@@ -64,8 +64,8 @@ class LyingSeeder : public WrappedNode {
       Client& client = clients_[datagram.source];
       client.desired_rate = request->desired_rate;
       if (const std::optional<ConnectionOpening>& opening = request->opening) {
-        client.connection_key = derive_connection_key(derive_credential(key_, opening->claims).secret, opening->nonce,
-                                                      request->connection_id);
+        client.connection_key =
+            derive_connection_key(derive_credential(key_, opening->claims), opening->nonce, request->connection_id);
       }
     }
     WrappedNode::receive_datagram(now, datagram);
@@ -86,8 +86,8 @@ class LyingSeeder : public WrappedNode {
 
  private:
   struct Client {
-    MacKey handshake_key{};
-    MacKey connection_key{};
+    MessageKey handshake_key{};
+    MessageKey connection_key{};
     DataRate desired_rate;
   };
 

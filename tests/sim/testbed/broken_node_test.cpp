@@ -50,7 +50,7 @@ class GreedyViewer : public WrappedNode {
     for (JobId id = 20'000; request->jobs.size() < kMaxRequestJobCount; ++id)
       request->jobs.push_back({id, 1, 0, ~PacketMask{0}});
     MessageBuffer buffer;
-    WrappedNode::send_burst({burst.destination, {}, encode_message(*request, MacKey{}, buffer)});
+    WrappedNode::send_burst({burst.destination, {}, encode_message(*request, MessageKey{}, buffer)});
   }
 
  private:

@@ -116,7 +116,7 @@ std::vector<NodeLog> run_one_viewer(std::string_view viewer_keys, std::string_vi
   return run_scripted_nodes(
       fmt::format(R"(
     duration_s = 10
-    seeders = [{{name = "first", count = 1, upload_cap_mbps = 100, uplink_mbps = 100.8, rtt_ms = 10}},
+    seeders = [{{name = "first", count = 1, upload_cap_mbps = 100, uplink_mbps = 96.96, rtt_ms = 10}},
                {{name = "second", count = 1, upload_cap_mbps = 100}}]
     viewers = [{{name = "home", count = 1, rtt_ms = 80, {}}}]
     {})",
@@ -131,10 +131,10 @@ std::vector<Reception> select_receptions(const NodeLog& log, NodeIndex source, T
   return receptions;
 }
 
-constexpr std::string_view kPlainViewer = "downlink_mbps = 10.08";
+constexpr std::string_view kPlainViewer = "downlink_mbps = 9.696";
 
 TEST(EngineTest, DelaysEachPacketByPropagationAndSerialization) {
-  const std::vector<NodeLog> logs = run_one_viewer("downlink_mbps = 10.08, uplink_mbps = 2.32, path_rtt_ms = 6");
+  const std::vector<NodeLog> logs = run_one_viewer("downlink_mbps = 9.696, uplink_mbps = 2.32, path_rtt_ms = 6");
   // The ping has 29 bytes, which take 0.1 ms. A media packet takes 0.1 ms to leave and 1 ms to arrive.
   EXPECT_THAT(to_milliseconds(select_receptions(logs[kSeeder], kViewer, 0s, 1s).at(0).time), DoubleNear(48.1, 0.002));
   for (int index = 0; index < kBurstPacketCount; ++index) {

@@ -16,7 +16,7 @@ TEST_F(OvertakenStatusTest, StillAnnouncesItsEdge) {
   ViewerFetcher viewer_fetcher({.verifier = Verifier(signer.get_public_key())}, output, *this);
   const ConnectionOffer offer = make_offer(kStartTime, 1);
   viewer_fetcher.add_sender(kStartTime, offer, DataRate::from_mbps(1));
-  const MacKey key = derive_connection_key(Credential{}.secret, offer.nonce, offer.connection_id);
+  const MessageKey key = derive_connection_key(Credential{}, offer.nonce, offer.connection_id);
   IngestRecord record{sample::kDescriptor};
   sign_record(record, signer);
   for (const Status& status : {Status{.sequence = 2, .omits_edge = true},

@@ -22,7 +22,7 @@ class PathDelayTest : public testing::Test {
                         .burst_job_count = 1,
                         .sent_jobs = {job_id}};
     MessageBuffer buffer;
-    const MacKey key = derive_connection_key(Credential{}.secret, 0, 0);
+    const MessageKey key = derive_connection_key(Credential{}, 0, 0);
     ASSERT_TRUE(path.receive_status(send_time + kOneWayDelay, encode_message(status, key, buffer)));
   }
 

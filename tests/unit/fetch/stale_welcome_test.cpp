@@ -16,7 +16,7 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
     ADD_FAILURE() << "a Welcome for no recent Hello gave an offer";
   }
 
-  void receive_welcome(const MacKey& key, const SegmentDescriptor& descriptor = sample::kDescriptor) {
+  void receive_welcome(const MessageKey& key, const SegmentDescriptor& descriptor = sample::kDescriptor) {
     const Welcome welcome{.upload_cap = DataRate::from_mbps(1),
                           .newest_commit = sample::seal_segment({}, descriptor).commit};
     MessageBuffer buffer;
@@ -30,14 +30,14 @@ class StaleWelcomeTest : public testing::Test, public FetchObserver {
 };
 
 TEST_F(StaleWelcomeTest, DeliversItsCommitOnlyWithAValidMac) {
-  receive_welcome(MacKey{1});
+  receive_welcome(MessageKey{{1}});
   EXPECT_EQ(commit_count, 0);
-  receive_welcome(derive_handshake_key(Credential{}.secret));
+  receive_welcome(derive_handshake_key(Credential{}));
   EXPECT_EQ(commit_count, 1);
 }
 
 TEST_F(StaleWelcomeTest, AnnouncesACommitOfAnEarlierEpoch) {
-  const MacKey key = derive_handshake_key(Credential{}.secret);
+  const MessageKey key = derive_handshake_key(Credential{});
   receive_welcome(key);
   receive_welcome(key, {.segment = 105, .epoch = 100});
   EXPECT_EQ(commit_count, 1);

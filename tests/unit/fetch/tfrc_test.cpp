@@ -62,7 +62,7 @@ TEST(TfrcTest, SlowStartBeginsAtInitialWindowAndDoubles) {
   TfrcFlow flow;
   EXPECT_DOUBLE_EQ(flow.get_allowed_rate(1s).bytes_per_second, 4380);
   flow.add_burst(TimePoint{}, 1s, 10, 10, false);
-  EXPECT_DOUBLE_EQ(flow.get_allowed_rate(1s).bytes_per_second, 2 * 10 * 1280);
+  EXPECT_DOUBLE_EQ(flow.get_allowed_rate(1s).bytes_per_second, 2 * 10 * 1232);
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace braidcast {
 namespace {
 
-constexpr MacKey kKey{7};
+constexpr MessageKey kKey{{7}};
 constexpr EpochRecord kEpochRecord{sample::kEpoch, 99, {3}};
 const MemberRecord kMember{Endpoint::from_ipv4(1, 2), DataRate::from_mbps(3), StreamTime{4s}, {5}};
 
@@ -23,7 +23,7 @@ void expect_authenticated_round_trip(const Message& message) {
   Bytes payload = encode_bytes(message);
   EXPECT_TRUE(is_control_message(payload));
   EXPECT_TRUE(authenticate_control_message<Message>(payload, kKey) == message);
-  EXPECT_FALSE(authenticate_control_message<Message>(payload, MacKey{8}));
+  EXPECT_FALSE(authenticate_control_message<Message>(payload, MessageKey{{8}}));
   for (std::size_t index = 0; index < payload.size(); ++index) {
     EXPECT_FALSE(authenticate_control_message<Message>(ByteView(payload).first(index), kKey)) << index;
     payload[index] ^= 1;
@@ -113,6 +113,8 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
                       .clock_id = 5};
   for (SegmentNumber segment = INT64_MAX; inventory.segments.append_segment(segment);) segment -= 2;
   inventory.under_replicated_segments = inventory.segments;
+  fit_inventory(inventory);
+  EXPECT_EQ(inventory.members.size(), Inventory::kMaxMemberCount - 1);
   expect_authenticated_round_trip(inventory);
   inventory.group_size = Inventory::kMaxMemberCount + 1;
   EXPECT_FALSE(decode_control_message<Inventory>(encode_bytes(inventory)));
@@ -122,7 +124,7 @@ TEST(ControlMessageTest, UplinkProbeHasAnySizeUpToADatagram) {
   const UplinkProbe answer{UplinkProbe::Kind::kAnswer, 1, TimePoint{2s}};
   expect_authenticated_round_trip(answer);
   EXPECT_EQ(encode_bytes(answer).size(), UplinkProbe::kMinSize);
-  expect_authenticated_round_trip(UplinkProbe{.padding_size = kPacketSize - UplinkProbe::kMinSize});
+  expect_authenticated_round_trip(UplinkProbe{.padding_size = kMaxMessageSize - UplinkProbe::kMinSize});
   expect_authenticated_round_trip(DeliveryCount{DeliveryCount::Kind::kAnswer, 1, TimePoint{2s}, DataSize{3}});
 }
 

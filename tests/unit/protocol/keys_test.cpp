@@ -58,7 +58,7 @@ TEST(KeyTest, ErrorsNameTheCause) {
   EXPECT_THAT(get_parse_error(" \n"), HasSubstr("is empty"));
   EXPECT_THAT(get_parse_error("hello"), HasSubstr("not a viewer token"));
   EXPECT_THAT(get_parse_error(read_fixture("seeder.key")), HasSubstr("is a seeder key; expected a viewer token"));
-  EXPECT_THAT(get_parse_error("braidcast-viewer-v2.AAAA"), HasSubstr("format version"));
+  EXPECT_THAT(get_parse_error("braidcast-viewer-v3.AAAA"), HasSubstr("format version"));
   EXPECT_THAT(get_parse_error(text.substr(0, 80)), HasSubstr("truncated"));
   EXPECT_THAT(get_parse_error(std::string_view("\xFF\xFE"
                                                "b\0r\0",

@@ -8,7 +8,7 @@
 namespace braidcast {
 namespace {
 
-constexpr MacKey kKey{7};
+constexpr MessageKey kKey{{7}};
 constexpr Claims kClaims{Claims::Role::kSeeder, 11, 12};
 
 // Also checks that the decoder rejects every other length, and that the MAC covers every byte.
@@ -17,7 +17,7 @@ Message transcode_message(const Message& message) {
   MessageBuffer buffer{};
   const ByteView payload = encode_message(message, kKey, buffer);
   EXPECT_TRUE(verify_mac(payload, kKey));
-  EXPECT_FALSE(verify_mac(payload, MacKey{8}));
+  EXPECT_FALSE(verify_mac(payload, MessageKey{{8}}));
   EXPECT_FALSE(decode_message<Message>(ByteView(buffer).first(payload.size() + 1)));
   for (std::size_t size = 0; size < payload.size(); ++size) {
     EXPECT_FALSE(decode_message<Message>(payload.first(size))) << size;
@@ -60,11 +60,28 @@ TEST(MessageTest, WelcomeIsAtMostThreeTimesItsHello) {
   EXPECT_THROW(compute_size(welcome), std::length_error);
 }
 
-TEST(MessageTest, HelloOfAnotherVersionYieldsItsNonce) {
-  const Bytes payload{2, 9, 0, 0, 0, 0, 0, 0, 0, kProtocolVersion + 1, 0xFF, 0xFF};
+std::string refuse_hello(std::uint8_t version) {
+  const Bytes payload{2, 1, 2, 3, 4, 5, 6, 7, 8, version, 0xFF, 0xFF};
   const Hello hello = decode_message<Hello>(payload).value();
-  EXPECT_EQ(hello.nonce, 9);
-  EXPECT_EQ(hello.version, kProtocolVersion + 1);
+  EXPECT_EQ(hello.version, version);
+  MessageBuffer buffer;
+  return format_hex(encode_message(make_refusal(payload, hello, Refusal::Reason::kUnsupportedVersion), buffer));
+}
+
+TEST(MessageTest, RefusalOfAnotherVersionHasTheLayoutOfEveryVersion) {
+  EXPECT_EQ(refuse_hello(3), "04010203040506070803");
+  EXPECT_EQ(refuse_hello(5), "0401020304050607080304");
+  MessageBuffer buffer;
+  EXPECT_EQ(format_hex(encode_message(Hello{.refusal_token = 9}, kKey, buffer).first(10)), "02000000000900000004");
+  const auto describe_refusal = [](const Bytes& payload) {
+    const Refusal refusal = decode_message<Refusal>(payload).value();
+    EXPECT_EQ(refusal.token, 9);
+    return describe_version_mismatch(refusal.version);
+  };
+  EXPECT_EQ(describe_refusal({4, 0, 0, 0, 0, 9, 0, 0, 0, 3}),
+            "it uses protocol version 3 or earlier, and this release uses version 4");
+  EXPECT_EQ(describe_refusal({4, 0, 0, 0, 0, 9, 0, 0, 0, 3, 5, 0xFF}),
+            "it uses protocol version 5, and this release uses version 4");
 }
 
 TEST(MessageTest, RequestHasTheDocumentedLayout) {
@@ -80,19 +97,19 @@ TEST(MessageTest, RequestHasTheDocumentedLayout) {
   MessageBuffer buffer;
   const ByteView payload = encode_message(request, kKey, buffer);
   EXPECT_EQ(format_hex(payload.first(payload.size() - kMacSize)),
-            "0502010000000000000300000014ac020064000200060702"
+            "050000000002010000000000000300000014ac020064000200060702"
             "0800c80101f00000000000000009000a0003"
             "090001ff00000000000000000000000000"
             "010400"
-            "04");
+            "0400");
 }
 
 TEST(MessageTest, RequestTimingHasTheDocumentedLayout) {
   MessageBuffer buffer;
   const ByteView payload =
       encode_message(Request{.jobs = {{}, {.is_train = true}}, .timing = RequestTiming{0x01020304, 5us}}, kKey, buffer);
-  EXPECT_EQ(payload[13], 0x40);
-  EXPECT_EQ(format_hex(payload.last(9 + kMacSize).first(9)), "010403020105000200");
+  EXPECT_EQ(payload[17], 0x40);
+  EXPECT_EQ(format_hex(payload.last(10 + kMacSize).first(9)), "010403020105000200");
 }
 
 TEST(MessageTest, RejectsAJobOfAnUnknownPriority) {
@@ -103,25 +120,26 @@ TEST(MessageTest, RejectsAJobOfAnUnknownPriority) {
 
 TEST(MessageTest, LargestRequestRoundTrips) {
   Random random(1);
-  Request request{1,
-                  2,
-                  ConnectionOpening{3, kClaims},
-                  4,
-                  DataRate::from_kbps(UINT32_MAX),
-                  DataRate::from_kbps(1 << 30),
-                  false,
-                  true,
-                  false,
-                  true,
-                  {0.5F, 1, 1, 2, true}};
+  Request request{
+      1,
+      2,
+      ConnectionOpening{3, {.is_issued = true, .viewer_limit = 1, .viewer_id = 2, .scopes = {kMaxScopeCount, {3, 4}}}},
+      4,
+      DataRate::from_kbps(UINT32_MAX),
+      DataRate::from_kbps(1 << 30),
+      false,
+      true,
+      false,
+      true,
+      {0.5F, 1, 1, 2, true}};
   for (int index = 0; index < kMaxRequestJobCount; ++index) {
     request.jobs.push_back({static_cast<JobId>(index - 5), static_cast<SegmentNumber>(index + 1) << 63,
                             static_cast<std::uint8_t>(index), random.draw_bits(), index * 1ms, 65s, index % 3 == 0,
                             static_cast<JobPriority>(index % 6)});
   }
-  request.canceled_jobs.assign(kMaxPendingJobCount, 65'535);
+  request.canceled_jobs.assign(kMaxRequestJobCount, 65'535);
   request.known_segment = std::uint64_t{1} << 63;
-  request.session_age = std::chrono::milliseconds{UINT32_MAX};
+  request.viewer_age = request.session_age = std::chrono::milliseconds{UINT32_MAX};
   request.timing = {UINT32_MAX, kMaxTrainInterval};
   request.required_rate = DataRate::from_kbps(UINT32_MAX);
 
@@ -173,7 +191,7 @@ TEST(MessageTest, StatusRoundTripsAndIsSmall) {
                 16,
                 2,
                 {2, 1, 0, 65'535, 3, 65'533, 65'532, 65'531}};
-  EXPECT_LE(compute_size(status), 72);
+  EXPECT_LE(compute_size(status), 77);
 
   status.commit = sample::seal_segment({}).commit;
   status.ingest_record = {sample::kDescriptor, {9}};
@@ -203,7 +221,7 @@ TEST(MessageTest, SmallMessagesRoundTrip) {
   EXPECT_FALSE(decode_message<Refusal>(reset));
   const ByteView refusal = encode_message(Refusal{79, Refusal::Reason::kExpiredToken}, buffer);
   EXPECT_EQ(decode_message<Refusal>(refusal).value().reason, Refusal::Reason::kExpiredToken);
-  buffer[9] = 6;
+  buffer[9] = 8;
   EXPECT_FALSE(decode_message<Refusal>(refusal));
 }
 

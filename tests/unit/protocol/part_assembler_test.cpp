@@ -67,9 +67,9 @@ TEST_F(PartAssemblerTest, RejectsAChangeToAnyByte) {
 
 TEST_F(PartAssemblerTest, ForgedHeaderCostsOnlyItsPacket) {
   Bytes beyond_end(part->get_packets(1).begin(), part->get_packets(1).end());
-  beyond_end[10] = 63;
-  beyond_end[11] = 64;
-  EXPECT_EQ(add_corrupt_copy(1, 11, 6), 0);  // Claims a packet count of 2.
+  beyond_end[14] = 63;
+  beyond_end[15] = 64;
+  EXPECT_EQ(add_corrupt_copy(1, 15, 6), 0);  // Claims a packet count of 2.
   EXPECT_EQ(add_bytes(beyond_end), 0);
   EXPECT_EQ(add_copy(3), 0);
   EXPECT_EQ(add_copy(0), 0b10 | PacketMask{1} << 63);

@@ -18,7 +18,7 @@ TEST(StreamHistoryTest, EveryCommitOfAStreamNamesTheEndOfThePreviousOne) {
   const Commit second = append_commit(append_commit(last, 2, 0s), 2, 1s);
   EXPECT_EQ(second.history, (StreamHistory{1, 10s}));
 
-  ByteArray<kCommitSize> buffer;
+  ByteArray<kMaxCommitSize> buffer;
   WireWriter(buffer).write_commit(second);
   EXPECT_EQ(WireReader(buffer).read_commit(), second);
 }
@@ -32,7 +32,7 @@ TEST(StreamHistoryTest, MeasuresAnyNumberOfEndedStreams) {
     EXPECT_EQ(measure_ended_streams(first, commit), 10s + 3h * static_cast<int>(timeline - 2));
   }
   commit.history.input_origin = -2h;
-  ByteArray<kCommitSize> buffer;
+  ByteArray<kMaxCommitSize> buffer;
   WireWriter(buffer).write_commit(commit);
   EXPECT_EQ(WireReader(buffer).read_commit(), commit);
 }

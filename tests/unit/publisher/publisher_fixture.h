@@ -92,7 +92,7 @@ class PublisherTest : public testing::Test {
   [[nodiscard]] std::vector<PublishedEvent> get_published() const { return output_.get_events<PublishedEvent>(); }
 
   const Bytes media_ = sample::generate_media(1000);
-  MacKey key_ = derive_control_key(derive_seeder_key(sample::kPublisherKey));
+  MessageKey key_ = derive_control_key(derive_seeder_key(sample::kPublisherKey));
   TimePoint now_{};
   Duration socket_delay_{};  // Of each datagram.
   ControlOutput output_;

@@ -212,14 +212,17 @@ TEST_F(HolderMonitorTest, FollowsAReplicationRequestOnlyAfterItsSenderHasAnswere
 TEST_F(HolderMonitorTest, AnswersAnUnvalidatedProbeWithAtMostThreeTimesItsSize) {
   for (int index = 1; index < 8; ++index) holds_segment_[make_member(index).endpoint] = false;
   answer_probes();
-  for (int member_count = 0; member_count < 3; ++member_count) {
+  for (int index = 0; index < 6; ++index) {
     const Inventory probe{.sender = make_member(1).endpoint,
                           .recipient = make_member(0).endpoint,
-                          .members = std::vector(member_count, make_member(1))};
-    deliver_inventory(probe);
+                          .under_replicated_segments = SegmentSet::from_range(sample::kEpoch, index % 2),
+                          .members = std::vector(index / 2, make_member(1))};
+    const bool sends_hello = deliver_inventory(probe) == InventoryResult::kUnverifiedReplicationRequest;
+    EXPECT_EQ(sends_hello, index % 2 == 1);
     const auto answers = output_.take_messages<Inventory>();
     ASSERT_EQ(answers.size(), 1);
-    EXPECT_LE(get_encoded_size(answers[0].second) + get_encoded_size(Hello{}), 3 * get_encoded_size(probe));
+    EXPECT_LE(get_encoded_size(answers[0].second) + (sends_hello ? get_encoded_size(Hello{}) : 0),
+              3 * get_encoded_size(probe));
   }
 }
 

@@ -22,8 +22,7 @@ class PoolSurveyTest : public testing::Test, private NodeOutput {
             welcome.process_id = 2;
             MessageBuffer buffer;
             survey_.receive_datagram(
-                seeder_.now,
-                {address, encode_message(welcome, derive_handshake_key(token_.credential.secret), buffer)});
+                seeder_.now, {address, encode_message(welcome, derive_handshake_key(token_.credential), buffer)});
           }
           continue;
         }

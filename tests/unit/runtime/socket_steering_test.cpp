@@ -24,11 +24,14 @@ TEST(SocketSteeringTest, SelectsTheQueueOfClassifyDatagram) {
   ReceiveBatch batch;
   Random random(1);
   for (int index = 0; index < 4000; ++index) {
-    Bytes payload(1 + random.draw_index(16));
+    Bytes payload(1 + random.draw_index(28));
     for (std::uint8_t& byte : payload) byte = static_cast<std::uint8_t>(random.draw_bits());
     if (index % 2 == 0) payload[0] %= 10;
     const auto queue_index = static_cast<std::size_t>(classify_datagram(payload));
-    const std::size_t id_offset = payload[0] >= kMinQuicLongHeaderByte ? kQuicLongHeaderIdOffset : 1;
+    const std::size_t id_offset = payload[0] >= kMinQuicLongHeaderByte             ? kQuicLongHeaderIdOffset
+                                  : payload[0] >= kMinQuicShortHeaderByte          ? 1
+                                  : has_message_type(payload, MessageType::kHello) ? 10
+                                                                                   : 5;
     const std::size_t thread_index = queue_index == 0 ? 0 : payload[id_offset] % kThreadCount;
     const UdpSocket& expected_socket = sockets[thread_index * kReceiveQueues.size() + queue_index];
 

@@ -153,6 +153,7 @@ TEST_F(MemberTableTest, StaysFullWhileANewPublisherSendsOnePageASecond) {
       DirectoryUpdate update{.version = {directory_id, index}};
       for (; update.changes.size() < kMaxDirectoryChangeCount && index < kDirectoryBucketCount; ++index)
         update.changes.push_back({index, make_member(index + 1)});
+      update.is_partial = index < kDirectoryBucketCount;
       table_.apply_update(now, update);
       table_.expire_provisional_members(now);
       EXPECT_THAT(*table_.get_members(), SizeIs(directory_id == 1 ? index : kDirectoryBucketCount));

@@ -50,7 +50,7 @@ class SeederTest : public testing::Test {
   }
 
   void report_no_revocations(const Endpoint& server) {
-    const MacKey key = derive_revocation_key(derive_issuer_secret(key_));
+    const MessageKey key = derive_revocation_key(derive_issuer_secret(key_));
     MessageBuffer buffer;
     seeder_.receive_datagram(now_, {server, encode_message(RevocationMessage{}, key, buffer)});
     const RevocationMessage summary{.kind = RevocationMessage::Kind::kFinalSummary,
@@ -65,7 +65,7 @@ class SeederTest : public testing::Test {
   }
 
   const SeederKey key_ = derive_seeder_key(sample::kPublisherKey);
-  const MacKey control_key_ = derive_control_key(key_);
+  const MessageKey control_key_ = derive_control_key(key_);
   TimePoint now_{};
   ControlOutput output_;
   Seeder seeder_{{.key = key_, .publishers = {kPublisher}, .upload_cap = DataRate::from_mbps(10)}, output_};
@@ -147,9 +147,9 @@ TEST_F(SeederTest, DrainsBeforeItLeaves) {
 }
 
 TEST_F(SeederTest, ForwardsTheIngestRecordOfAnAuthenticEpochReportOnly) {
-  const MacKey key = derive_handshake_key(derive_credential(key_, {}).secret);
+  const MessageKey key = derive_handshake_key(derive_credential(key_, {}));
   const ProcessId own_id = seeder_.get_server().get_process_id();
-  deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record()}, MacKey{1});
+  deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record()}, MessageKey{{1}});
   deliver_message(EpochReport{.recipient = own_id + 1, .ingest_record = make_ingest_record()}, key);
   deliver_message(EpochReport{.recipient = own_id, .ingest_record = make_ingest_record({{9}})}, key);
   EXPECT_EQ(wait_for_heartbeat().epoch, 0);

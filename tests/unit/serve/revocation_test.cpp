@@ -41,7 +41,7 @@ void finish_catch_ups(GossipPool& pool) {
 // Returns how many servers confirm `revocation` within 3 s, while it is repeated as by `braidcast revoke`.
 std::size_t count_confirmations(GossipPool& pool, int index, const Revocation& revocation) {
   const auto server_ids = std::make_shared<std::set<std::uint64_t>>();
-  const std::uint64_t id = revocation.compute_hash();
+  const auto id = static_cast<std::uint32_t>(revocation.compute_hash());
   pool.handle_other_message = [server_ids, id](const GossipPool::Message& datagram) {
     const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
     if (message.kind == Kind::kSaved && message.submission_id == id) server_ids->insert(message.server_id);
@@ -280,7 +280,7 @@ TEST(RevocationTest, KeepsAnswersToReplaysWithinTheAmplificationLimit) {
 TEST(RevocationTest, EncodesTheLargestMessages) {
   const RevocationMessage submission{.kind = Kind::kSubmission,
                                      .cookie = 6,
-                                     .submission_id = UINT64_MAX,
+                                     .submission_id = UINT32_MAX,
                                      .submitter = kOutsider,
                                      .revocation = make_revocation(1, Revocation::kMaxTokenCount)};
   const RevocationMessage hashes{.kind = Kind::kHashes,

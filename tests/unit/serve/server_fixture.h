@@ -38,7 +38,7 @@ struct TestClient {
   Claims claims;
   std::uint64_t nonce = 0;
   ConnectionId id = 0;
-  MacKey key{};
+  MessageKey key{};
   DataRate desired_rate;
   std::uint32_t sequence = 0;
   JobId next_job_id = 0;
@@ -114,13 +114,13 @@ class ServerHarness : public NodeOutput {
     ++client_count_;
     return {Endpoint::from_ipv4(0xC0000201, client_count_), claims, 0x123456789ULL * client_count_};
   }
-  static Secret derive_client_secret(const TestClient& client) {
-    return derive_credential(derive_seeder_key(kPublisherKey), client.claims).secret;
+  static Credential derive_client_credential(const TestClient& client) {
+    return derive_credential(derive_seeder_key(kPublisherKey), client.claims);
   }
   static Bytes encode_hello(const TestClient& client, std::uint8_t member_count = 0) {
     MessageBuffer buffer;
     const ByteView hello = encode_message(Hello{client.nonce, client.claims, member_count},
-                                          derive_handshake_key(derive_client_secret(client)), buffer);
+                                          derive_handshake_key(derive_client_credential(client)), buffer);
     return {hello.begin(), hello.end()};
   }
   Welcome perform_handshake(TestClient& client, std::uint8_t member_count = 0) {
@@ -128,7 +128,7 @@ class ServerHarness : public NodeOutput {
     while (get_messages<Welcome>(client).empty()) advance_time(1ms);
     Welcome welcome = get_messages<Welcome>(client).back();
     client.id = welcome.connection_id;
-    client.key = derive_connection_key(derive_client_secret(client), client.nonce, client.id);
+    client.key = derive_connection_key(derive_client_credential(client), client.nonce, client.id);
     return welcome;
   }
   // Clears `sent`. The Status that answered the opening is left in `opening_status`.
@@ -201,9 +201,10 @@ class ServerHarness : public NodeOutput {
 // Asks for `rate` during the next `interval`.
 inline void request_rate(ServerHarness& harness, TestClient& client, DataRate rate, Duration interval,
                          Duration deadline, JobPriority priority = JobPriority::kLive) {
+  constexpr int kJobSize = kMaxBurstPacketCount / 2;
   Request request;
-  for (int count = static_cast<int>(rate * interval / kMaxIpPacketSize); count > 0; count -= 26) {
-    request.jobs.push_back(client.make_job(0, make_prefix_mask(std::min(count, 26)), {}, deadline));
+  for (int count = static_cast<int>(rate * interval / kMaxIpPacketSize); count > 0; count -= kJobSize) {
+    request.jobs.push_back(client.make_job(0, make_prefix_mask(std::min(count, kJobSize)), {}, deadline));
     request.jobs.back().priority = priority;
   }
   harness.send_request(client, request);

@@ -187,7 +187,7 @@ TEST(GrantTest, OffersTheFailoverReserveOnlyToPlayingViewers) {
     const Hello hello{.nonce = client.nonce, .claims = client.claims, .is_playing = is_playing};
     harness.deliver_datagram(
         client.endpoint,
-        encode_message(hello, derive_handshake_key(ServerHarness::derive_client_secret(client)), buffer));
+        encode_message(hello, derive_handshake_key(ServerHarness::derive_client_credential(client)), buffer));
     harness.advance_time(10ms);
     EXPECT_NEAR(harness.get_messages<Welcome>(client).at(0).available_rate.to_mbps(), is_playing ? 6 : 0, 0.002);
   }

@@ -26,7 +26,7 @@ TEST_F(ServerSecurityTest, SendsAtMostThreeTimesTheHelloAndKeepsNoState) {
     EXPECT_EQ(welcome.connection_id & 0xFF, client.nonce & 0xFF);
     ASSERT_THAT(get_bursts(client), SizeIs(1));
     EXPECT_LE(sent.back().message.size(), 3 * encode_hello(client, member_count).size());
-    EXPECT_TRUE(verify_mac(sent.back().message, derive_handshake_key(derive_client_secret(client))));
+    EXPECT_TRUE(verify_mac(sent.back().message, derive_handshake_key(derive_client_credential(client))));
   }
   EXPECT_EQ(server.get_statistics().viewer_count, 0);
   EXPECT_EQ(server.get_next_timeout(), kNever);
@@ -59,19 +59,22 @@ TEST_F(ServerSecurityTest, AcceptsWelcomeForItsLifetimeOnly) {
 TEST_F(ServerSecurityTest, RefusesWrongCredentialExpiredTokenAndUnknownVersion) {
   const TestClient forged = make_client(kSeederClaims);
   MessageBuffer buffer;
-  const MacKey viewer_key = derive_handshake_key(derive_client_secret(make_client()));
+  const MessageKey viewer_key = derive_handshake_key(derive_client_credential(make_client()));
   deliver_datagram(forged.endpoint, encode_message(Hello{forged.nonce, forged.claims}, viewer_key, buffer));
   const TestClient expired = make_client({.expiry_unix_s = 100});
   deliver_datagram(expired.endpoint, encode_hello(expired));
   const TestClient future = make_client();
   deliver_datagram(future.endpoint,
-                   encode_message(Hello{.nonce = future.nonce, .version = kProtocolVersion + 1}, viewer_key, buffer));
+                   encode_message(Hello{.version = kProtocolVersion + 1, .refusal_token = 77}, viewer_key, buffer));
 
   EXPECT_THAT(sent, SizeIs(3));
   for (const auto& [client, reason] : {std::pair{forged, Refusal::Reason::kWrongCredential},
                                        {expired, Refusal::Reason::kExpiredToken},
                                        {future, Refusal::Reason::kUnsupportedVersion}}) {
-    EXPECT_THAT(get_messages<Refusal>(client), ElementsAre(testing::FieldsAre(client.nonce, reason)));
+    const bool has_nonce = reason != Refusal::Reason::kUnsupportedVersion;
+    EXPECT_THAT(get_messages<Refusal>(client),
+                ElementsAre(testing::FieldsAre(has_nonce ? client.nonce : 0, reason, kDefaultStream, has_nonce ? 0 : 77,
+                                               kProtocolVersion)));
   }
 }
 

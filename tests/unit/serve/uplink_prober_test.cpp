@@ -9,8 +9,15 @@
 namespace braidcast {
 namespace {
 
-constexpr MacKey kKey{3};
+constexpr MessageKey kKey{{3}};
 constexpr Endpoint kOwnEndpoint = Endpoint::from_ipv4(0xC0000201, 1);
+
+// Rounding the time of each packet to microseconds would change the rate of a fast link by up to 2%.
+using ExactTime = std::chrono::time_point<TimePoint::clock, std::chrono::duration<double, std::micro>>;
+
+ExactTime::duration compute_duration(DataSize size, double rate_mbps) {
+  return ExactTime::duration{static_cast<double>(size.bytes) * 8 / rate_mbps};
+}
 
 // A seeder behind a drop-tail link, and two peers 40 ms away that each have a downlink.
 class ProbedLink : public NodeOutput {
@@ -27,10 +34,11 @@ class ProbedLink : public NodeOutput {
                     .message = {burst.message.begin(), burst.message.end()},
                     .size = size});
     if (uplink_time_ - now_ > queue_duration) return;
-    uplink_time_ = std::max(uplink_time_, now_) + size / DataRate::from_mbps(uplink_mbps);
+    uplink_time_ = std::max<ExactTime>(uplink_time_, now_) + compute_duration(size, uplink_mbps);
     if (!is_control_message(burst.message)) return;
-    TimePoint& arrival_time = downlink_times_[burst.destination.port];
-    arrival_time = std::max(arrival_time, uplink_time_) + size / DataRate::from_mbps(downlink_mbps);
+    ExactTime& downlink_time = downlink_times_[burst.destination.port];
+    downlink_time = std::max(downlink_time, uplink_time_) + compute_duration(size, downlink_mbps);
+    const TimePoint arrival_time = std::chrono::floor<Duration>(downlink_time);
     const UplinkProbe probe = authenticate_control_message<UplinkProbe>(burst.message, kKey).value();
     if (probe.kind != UplinkProbe::Kind::kRequest) return;
     const TimePoint read_time = TimePoint{(arrival_time.time_since_epoch() / poll_interval + 1) * poll_interval} +
@@ -75,10 +83,10 @@ class ProbedLink : public NodeOutput {
 
   UplinkProber prober_;
   TimePoint now_{};
-  TimePoint uplink_time_{};
+  ExactTime uplink_time_{};
   Duration false_delay_{};
   std::vector<MemberRecord> members_;
-  std::map<std::uint16_t, TimePoint> downlink_times_;
+  std::map<std::uint16_t, ExactTime> downlink_times_;
   std::multimap<TimePoint, UplinkProbe> answers_;
 };
 

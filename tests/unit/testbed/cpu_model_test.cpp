@@ -37,7 +37,7 @@ TEST(ServerLoopTest, DropsAtAFullBufferAndChargesForWhatItReads) {
   ServerLoop loop({.core_count = 1, .receive_buffer_datagram_count = 4800}, {.receive_us = 5, .handshake_us = 95}, 0ns,
                   /*random_seed=*/1);
   MessageBuffer buffer;
-  const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MacKey{}, buffer);
+  const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MessageKey{}, buffer);
   for (int count = 0; count < 1000; ++count) loop.enqueue_datagram({.payload = hello, .arrival_time = {}});
   for (LinkTime now{}; (now = std::max(now, loop.get_next_step_time(kLinkNever))) < kLinkNever;) {
     if (loop.begin_step(now) != ServerLoop::Step::kReadDatagram) continue;
@@ -53,7 +53,7 @@ TEST(ServerLoopTest, DropsAtAFullBufferAndChargesForWhatItReads) {
 TEST(ServerLoopTest, ReadsControlMessagesBeforeHellosAndThenRunsTheTimers) {
   ServerLoop loop({.core_count = 1}, {}, 0ns, /*random_seed=*/1);
   MessageBuffer buffer;
-  const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MacKey{}, buffer);
+  const ByteView hello = encode_message(Hello{.claims = {Claims::Role::kViewer}}, MessageKey{}, buffer);
   for (int count = 0; count < 200; ++count) loop.enqueue_datagram({.payload = hello, .arrival_time = {}});
   const Bytes control_message(20, static_cast<std::uint8_t>(MessageType::kFirstControl));
   loop.enqueue_datagram({.payload = control_message, .arrival_time = {}});

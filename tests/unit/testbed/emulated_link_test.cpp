@@ -103,7 +103,7 @@ TEST_F(EmulatedLinkTest, WakesAPollIntervalEarlyToSendAnUplinkProbeOnTime) {
   EmulatedLink& long_link = create_link({.link = {.rtt = 20ms}});
   MessageBuffer buffer;
   const TimePoint start_time = read_clock();
-  long_link.send_message(kPeer, encode_message(UplinkProbe{UplinkProbe::Kind::kRequest}, MacKey{}, buffer));
+  long_link.send_message(kPeer, encode_message(UplinkProbe{UplinkProbe::Kind::kRequest}, MessageKey{}, buffer));
   EXPECT_LT(long_link.get_next_timeout(), read_clock() + 9ms);
   long_link.process_timeouts(long_link.get_next_timeout());
   EXPECT_EQ(probe.message_count, 1);
@@ -113,7 +113,7 @@ TEST_F(EmulatedLinkTest, WakesAPollIntervalEarlyToSendAnUplinkProbeOnTime) {
 TEST_F(EmulatedLinkTest, DelaysAndSerializesInboundPackets) {
   // 1 ms per packet, and a queue of 20.
   EmulatedLink& slow_link =
-      create_link({.link = {.downlink = DataRate::from_kbps(10'080), .queue_limit = 20500us, .rtt = 60ms}});
+      create_link({.link = {.downlink = DataSize{kPacketSize + 28} / 1ms, .queue_limit = 20500us, .rtt = 60ms}});
   for (int count = 0; count < 40; ++count) slow_link.receive_datagram(TimePoint{1s}, datagram);
   run_timers(slow_link);
   ASSERT_EQ(probe.arrival_times.size(), 21);

@@ -13,11 +13,14 @@ namespace {
 
 constexpr Endpoint kSeeder = Endpoint::from_ipv4(1, 1);
 // Exactly 100 packets per second.
-constexpr DataRate kCap = DataRate::from_kbps(1008);
+constexpr DataRate kCap = DataSize{kPacketSize + 28} * 100 / 1s;
+constexpr DataRate kAdvertisedCap = DataRate::from_kbps(970);  // Rounded up to the unit of the wire.
 
 class RecorderTest : public testing::Test {
  protected:
-  RecorderTest() { viewer.record_received(0s, {kSeeder, encode_message(Welcome{.upload_cap = kCap}, {}, buffer)}); }
+  RecorderTest() {
+    viewer.record_received(0s, {kSeeder, encode_message(Welcome{.upload_cap = kAdvertisedCap}, {}, buffer)});
+  }
 
   void send_job(TrueTime time, JobId id, int packet_count, Duration send_delay = {},
                 std::optional<JobId> canceled_id = {}) {

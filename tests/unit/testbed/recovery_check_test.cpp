@@ -105,7 +105,7 @@ TEST_F(RecoveryCheckTest, UtilizationFollowsTheSizesOfTheSegmentsWithinOneLiveDe
 
 TEST_F(RecoveryCheckTest, LostAndCorruptPacketsUseASeedersCapacity) {
   skip_segment(12);
-  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_mbps(1);  // 84%.
+  for (SeederRecord& seeder : records.seeders) seeder.profile.uplink_rate = DataRate::from_kbps(1005);  // 84%.
   records.seeders[1].profile.loss = 0.2F;
   FaultRecord& fault = add_fault(NodeRole::kSeeder, 2, 5s, 20s);
   fault.effect = FaultRecord::Effect::kDegraded;

@@ -13,7 +13,7 @@ int count_required_refusals(Refusal::Reason reason, TimePoint contact_time) {
   int count = 0;
   for (TimePoint now{10s}; count < 6 && !monitor.find_final_refusal(now, contact_time, 5); now += 60s) {
     const Endpoint source = Endpoint::from_ipv4(++count, 7000);
-    for (const Duration delay : {0s, 1s, 2s}) monitor.add_refusal(now + delay, source, reason);
+    for (const Duration delay : {0s, 1s, 2s}) monitor.add_refusal(now + delay, source, {.reason = reason});
   }
   return count;
 }

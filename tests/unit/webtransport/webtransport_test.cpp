@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/messages.h"
+#include "protocol/control_messages.h"
 #include "support/sample_segment.h"
 #include "webtransport/webtransport_client.h"
 #include "webtransport/webtransport_server.h"
@@ -18,7 +18,7 @@ constexpr Duration kOneWayDelay = 150ms;
 
 Bytes encode_hello(bool is_in_session) {
   MessageBuffer buffer;
-  const ByteView hello = encode_message(Hello{.claims = {.is_in_session = is_in_session}}, MacKey{}, buffer);
+  const ByteView hello = encode_message(Hello{.claims = {.is_in_session = is_in_session}}, MessageKey{}, buffer);
   return {hello.begin(), hello.end()};
 }
 
@@ -42,6 +42,7 @@ class WebTransportTest : public testing::Test, public TransportBudget {
       for (std::size_t offset = 0; offset < datagrams.size(); offset += segment_size) {
         const ByteView payload = datagrams.subspan(offset, std::min(segment_size, datagrams.size() - offset));
         sent_size += DataSize{std::ssize(payload)} + destination.get_header_size();
+        EXPECT_LE(payload.size() + 48, 1280U) << "exceeds the IPv6 minimum MTU";
         if (test.random.draw_bernoulli(test.loss)) continue;
         test.packets.push_back({test.now + kOneWayDelay, endpoint, destination, {payload.begin(), payload.end()}});
       }
@@ -136,6 +137,21 @@ TEST_F(WebTransportTest, FirstDatagramArrivesAfterTwoAndAHalfRoundTrips) {
   advance_time(5 * kOneWayDelay + 10ms);
   EXPECT_THAT(server_host.received, testing::ElementsAre(testing::ElementsAreArray(kHello)));
   EXPECT_EQ(server_host.last_source, client.endpoint);
+}
+
+TEST_F(WebTransportTest, DeliversEveryMessageThatAViewerSends) {
+  Client& client = connect_client();
+  std::vector<Bytes> expected{kHello};
+  const auto send_message = [&](const auto& message) {
+    MessageBuffer buffer;
+    const ByteView payload = encode_message(message, MessageKey{}, buffer);
+    client.send_message(expected.emplace_back(payload.begin(), payload.end()));
+  };
+  send_message(Request{});
+  send_message(CorruptionReport{});
+  send_message(EpochReport{.commit = segment.commit});
+  advance_time(1s);
+  EXPECT_EQ(server_host.received, expected);
 }
 
 TEST_F(WebTransportTest, BurstIsOneMessageAndEveryByteCountsAgainstTheCap) {
