@@ -246,6 +246,13 @@ void read_fields(WireReader& reader, DeliveryCount& count) {
 
 }  // namespace
 
+std::size_t compute_directory_page_size(HeartbeatReply reply, bool is_relayed) {
+  reply.directory_update.emplace();
+  MessageBuffer buffer;
+  const std::size_t relay_size = is_relayed ? encode_message(Relay{}, MessageKey{}, buffer).size() : 0;
+  return kMaxMessageSize - relay_size - encode_message(reply, MessageKey{}, buffer).size();
+}
+
 void fit_inventory(Inventory& inventory) {
   std::vector<MemberRecord> members = std::exchange(inventory.members, {});
   MessageBuffer buffer;

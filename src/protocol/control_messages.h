@@ -117,9 +117,7 @@ struct Heartbeat {
 
 // A seeder knows one member from each bucket of the directory, and so every member of a pool up to this size.
 inline constexpr int kDirectoryBucketCount = 128;
-// The changes of one reply. With this many bytes of them, the largest relayed reply fits one datagram.
-inline constexpr std::size_t kMaxDirectoryPageSize = 630;
-inline constexpr int kMaxDirectoryChangeCount = kMaxDirectoryPageSize / (2 + kMinMemberRecordSize);
+inline constexpr int kMaxDirectoryChangeCount = 10;  // In one reply. See compute_directory_page_size.
 
 struct DirectoryChange {
   std::uint8_t bucket_index = 0;
@@ -170,6 +168,9 @@ struct HeartbeatReply {
 
   bool operator==(const HeartbeatReply&) const = default;
 };
+
+// The bytes that one datagram leaves for the directory changes of `reply`, which has none yet.
+[[nodiscard]] std::size_t compute_directory_page_size(HeartbeatReply reply, bool is_relayed);
 
 // Answers a heartbeat with a wrong MAC. It has no MAC itself: only `session_id` authenticates it.
 struct HeartbeatRefusal {

@@ -8,7 +8,7 @@ namespace braidcast {
 namespace {
 
 // A new member spares the records of former ones in this many buckets, which a restarted seeder gets in two replies.
-constexpr int kFormerMemberBucketCount = 2 * kMaxDirectoryChangeCount;
+constexpr int kFormerMemberBucketCount = 16;
 
 }  // namespace
 
@@ -32,7 +32,7 @@ void MemberDirectory::remove_member(int bucket_index, const MemberRecord& member
 }
 
 DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_version, std::uint64_t session_id,
-                                            const MemberRecord* own_record) const {
+                                            const Endpoint& own_endpoint, std::size_t max_size) const {
   DirectoryUpdate update{.version = version_};
   if (known_version == version_) return update;
   const std::uint32_t known_count =
@@ -49,7 +49,8 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
   for (const auto& [change_count, index] : changed_buckets) {
     const std::vector<MemberRecord>& members = buckets_[index].members;
     DirectoryChange change{static_cast<std::uint8_t>(index)};
-    if (own_record != nullptr && std::ranges::find(members, *own_record) != members.end()) {
+    if (const auto own_record = std::ranges::find(members, own_endpoint, &MemberRecord::endpoint);
+        own_record != members.end()) {
       change.member = *own_record;
     } else if (!members.empty()) {
       change.member = members[Random(session_id + index).draw_index(members.size())];
@@ -58,7 +59,7 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
       change.has_left = true;
     }
     page_size += change.get_encoded_size();
-    if (page_size > kMaxDirectoryPageSize || update.changes.size() == kMaxDirectoryChangeCount) {
+    if (page_size > max_size || update.changes.size() == kMaxDirectoryChangeCount) {
       update.version.change_count = sent_count;
       update.is_partial = true;
       break;

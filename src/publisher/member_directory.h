@@ -18,10 +18,10 @@ class MemberDirectory {
   int add_member(const MemberRecord& member);
   void remove_member(int bucket_index, const MemberRecord& member);
 
-  // Returns the oldest changes after `known_version`. A seeder that passes its record as `own_record` receives that
-  // record for its own bucket.
+  // Returns the oldest changes after `known_version`. They have at most `max_size` bytes. The seeder that is listed as
+  // `own_endpoint` receives its own record for its bucket.
   [[nodiscard]] DirectoryUpdate get_update(const DirectoryVersion& known_version, std::uint64_t session_id,
-                                           const MemberRecord* own_record) const;
+                                           const Endpoint& own_endpoint, std::size_t max_size) const;
   [[nodiscard]] const DirectoryVersion& get_version() const { return version_; }
 
  private:

@@ -143,14 +143,16 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     const Duration queue_delay = now - std::min(datagram.arrival_time, now);
     if (auto& age = heartbeat->newest_commit_age) *age += queue_delay;
     if (queue_delay > kFastHeartbeatInterval) heartbeat->is_epoch_stopped = false;
-    const HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
+    HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
+    registry_.add_directory_update(*heartbeat, false, reply);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
   } else if (const auto count = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
     uplink_.receive_message(now, datagram.source, *count);
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     const auto relayed_heartbeat = authenticate_control_message<Heartbeat>(relay->message, control_key_);
     if (!relayed_heartbeat || relayed_heartbeat->version != kProtocolVersion) return;
-    const HeartbeatReply reply = handle_heartbeat(now, relay->seeder, *relayed_heartbeat, true);
+    HeartbeatReply reply = handle_heartbeat(now, relay->seeder, *relayed_heartbeat, true);
+    registry_.add_directory_update(*relayed_heartbeat, true, reply);
     const ByteView message = encode_message(reply, control_key_, buffer);
     const Relay answer{.seeder = relay->seeder, .message = {message.begin(), message.end()}};
     server_.send_message(now, datagram.source, encode_message(answer, control_key_, buffer));

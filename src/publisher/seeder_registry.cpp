@@ -92,14 +92,15 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   reply.fed_count = static_cast<std::uint16_t>(std::min(fed_count_, UINT16_MAX));
   reply.heartbeat_interval = registration.heartbeat_interval;
   reply.member_endpoint = registration.member_endpoint;
-  if (heartbeat.directory_version && *heartbeat.directory_version != directory_.get_version()) {
-    reply.directory_update = directory_.get_update(*heartbeat.directory_version, heartbeat.session_id,
-                                                   registration.record ? &*registration.record : nullptr);
-    if (reply.directory_update->version != directory_.get_version()) {
-      reply.directory_interval = compute_directory_page_interval();
-    }
-  }
   return reply;
+}
+
+void SeederRegistry::add_directory_update(const Heartbeat& heartbeat, bool is_relayed, HeartbeatReply& reply) const {
+  if (!reply.is_registered || !heartbeat.directory_version || *heartbeat.directory_version == directory_.get_version())
+    return;
+  reply.directory_update = directory_.get_update(*heartbeat.directory_version, heartbeat.session_id,
+                                                 reply.member_endpoint, compute_directory_page_size(reply, is_relayed));
+  if (reply.directory_update->is_partial) reply.directory_interval = compute_directory_page_interval();
 }
 
 bool SeederRegistry::is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const {

@@ -23,6 +23,8 @@ class SeederRegistry {
   // Records an authenticated `heartbeat` from `source`, unless it is a replay or lacks a fresh cookie. Returns a reply
   // with the registration and membership fields.
   HeartbeatReply accept_heartbeat(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat, bool is_relayed);
+  // Call it last: the changes that `heartbeat` asks for take the rest of the datagram.
+  void add_directory_update(const Heartbeat& heartbeat, bool is_relayed, HeartbeatReply& reply) const;
   // Whether `heartbeat` has waited for so long that its sender would discard the reply, as after a pause.
   [[nodiscard]] bool is_stale(TimePoint now, const Endpoint& source, const Heartbeat& heartbeat) const;
   // Raises the quorum until the seeders that reach only the active publisher, through relays, have had time to

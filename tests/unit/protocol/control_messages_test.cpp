@@ -50,7 +50,7 @@ HeartbeatReply make_largest_reply() {
           9,
           kEpochRecord,
           commit,
-          DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(kMaxDirectoryChangeCount, {127, kMember})},
+          DirectoryUpdate{{10, 11}, std::vector<DirectoryChange>(6, {127, kMember})},
           12ms,
           13,
           true,

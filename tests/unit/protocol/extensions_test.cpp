@@ -205,15 +205,17 @@ TEST_F(LargestRecordTest, RelayedHeartbeatAndReplyFitADatagramWithTheReserve) {
   HeartbeatReply reply{.standby_id = kEndOfInputFlag,
                        .epoch_record = epoch_record,
                        .newest_commit = segment.commit,
-                       .directory_update = DirectoryUpdate{}};
+                       .corruption_flags = flags};
   const std::size_t commit_size = encode_bytes(Notice{.commit = segment.commit}).size() - encode_bytes(Notice{}).size();
   const auto compute_max_size = [&](const Relay& relay) {
     return encode_bytes(relay).size() - commit_size + kMaxCommitSize + kMessageExtensionReserve;
   };
-  EXPECT_LE(compute_max_size({.message = encode_bytes(reply)}) + kMaxDirectoryPageSize, kMaxMessageSize);
-  const std::size_t empty_size = encode_bytes(reply).size();
-  reply.directory_update->changes = {{0, member}};
-  EXPECT_EQ(encode_bytes(reply).size(), empty_size + reply.directory_update->changes[0].get_encoded_size());
+  const DirectoryChange change{0, member};
+  const std::size_t page_size = compute_directory_page_size(reply, true);
+  EXPECT_GE(page_size, 2 * change.get_encoded_size() + kMaxCommitSize - commit_size);
+  reply.directory_update = {.changes = {change}};
+  EXPECT_EQ(encode_bytes(Relay{.message = encode_bytes(reply)}).size() - change.get_encoded_size() + page_size,
+            kMaxMessageSize);
 
   const Heartbeat heartbeat{.loss = 1,
                             .directory_version = DirectoryVersion{},

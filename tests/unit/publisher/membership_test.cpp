@@ -17,7 +17,7 @@ struct Replica {
   std::size_t synchronize_with(const MemberDirectory& directory) {
     std::size_t change_count = 0;
     while (version != directory.get_version()) {
-      const DirectoryUpdate update = directory.get_update(version, session_id, nullptr);
+      const DirectoryUpdate update = directory.get_update(version, session_id, {}, 900);
       version = update.version;
       change_count += update.changes.size();
       for (const auto& [bucket_index, member, has_left] : update.changes) {
