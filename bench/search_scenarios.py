@@ -12,6 +12,7 @@ from pathlib import Path
 from harness.environment import REPOSITORY_DIRECTORY
 from search.brief_generator import BriefScenarioGenerator
 from search.continuity_generator import ContinuityScenarioGenerator, add_feed_draws
+from search.fade_generator import FadeGenerator
 from search.generator import ScenarioGenerator
 from search.link_change_generator import LinkChangeGenerator
 from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
@@ -23,7 +24,7 @@ from search.takeover_generator import TakeoverScenarioGenerator
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
               "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
-              "continuity": ContinuityScenarioGenerator}
+              "fades": FadeGenerator, "continuity": ContinuityScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -59,7 +60,7 @@ def main() -> int:
     parser.add_argument("--ranges", choices=GENERATORS, default="hostile",
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
-                        "a split network with a second failure, links that change, "
+                        "a split network with a second failure, links that change, links that fade, "
                         "or failures of publishers on looping feeds and late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")

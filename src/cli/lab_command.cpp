@@ -13,6 +13,7 @@
 #include "testbed/lab/supervisor.h"
 #include "testbed/lab/worker.h"
 #include "testbed/report/file_io.h"
+#include "testbed/scenario/trace_files.h"
 
 namespace braidcast {
 namespace {
@@ -116,6 +117,7 @@ int run_lab_command(LabOptions& options) {
   const std::filesystem::path scenario_path = options.scenario.get_scenario_path();
   LabPlan plan{.scenario_name = scenario.name,
                .scenario_text = read_file(scenario_path),
+               .trace_texts = read_trace_files(scenario, scenario_path.parent_path()),
                .overrides = options.scenario.get_overrides(),
                .base_port = static_cast<std::uint16_t>(options.base_port),
                .has_dedicated_publisher = options.has_dedicated_publisher,

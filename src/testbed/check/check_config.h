@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -7,6 +8,7 @@
 #include "common/units.h"
 #include "protocol/crypto.h"
 #include "testbed/check/source_stream.h"
+#include "testbed/link/link_trace.h"
 
 namespace braidcast {
 
@@ -37,6 +39,8 @@ struct CheckConfig {
   Duration clock_tolerance{};        // The largest error between the true clocks of two records; 0 on one machine.
   // False for `load`, which has records of viewers only and no true clock in common with the publisher.
   bool observes_servers = true;
+  // By the index among all viewers.
+  std::function<TracedLink(int)> get_traced_link = [](int /*viewer_index*/) { return TracedLink{}; };
   int unobserved_seeder_count = 0;  // Seeders whose records are missing. They may have been holders.
 };
 

@@ -8,6 +8,7 @@
 #include "testbed/check/continuity_check.h"
 #include "testbed/check/diagnostics.h"
 #include "testbed/check/publication_outages.h"
+#include "testbed/check/reference_receivers.h"
 #include "testbed/check/stream_checks.h"
 
 namespace braidcast {
@@ -243,6 +244,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     total.add_viewer(timeline, viewer, outcome, checked_count);
     add_unaffected_viewer(timeline, viewer, outcome, unaffected);
     add_skip_details(timeline, viewer, outcome, report);
+    add_reference_skips(timeline, viewer.profile, outcome, report);
   }
   checker.report_violations(report.violations);
   report.diagnostics["exempt_skips/deadline/never_learned"] = static_cast<double>(unknown_segment_count);

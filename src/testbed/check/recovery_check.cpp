@@ -15,12 +15,16 @@ constexpr RecordTime kRecoveryWindow = 10s;
 constexpr RecordTime kRecoveryIngestLimit = 1s;
 constexpr std::size_t kMaxRecoverySkipCount = 2;
 constexpr double kRequiredLinkHeadroom = 1.25;
+constexpr LinkTime kRateWindow = 250ms;  // A traced link's rate is its lowest mean over this long.
 constexpr double kMaxUtilization = 0.9;
 
 // Beside TCP flows, a viewer's link carries one share for each of its senders.
-DataRate compute_link_share(const ViewerProfile& profile, const NodePeriod& period) {
-  return period.link_rate.value_or(profile.downlink_rate) * kPromisedMaxSenderCount /
-         (kPromisedMaxSenderCount + profile.tcp_flow_count);
+DataRate compute_link_share(const CheckConfig& config, const ViewerProfile& profile, const NodePeriod& period) {
+  DataRate rate = period.link_rate.value_or(profile.downlink_rate);
+  const TracedLink link = config.get_traced_link(profile.index);
+  for (LinkTime time = period.interval.start_time; link.trace && time < period.interval.end_time; time += kRateWindow)
+    rate = std::min(rate, link.trace->compute_mean_rate(time - link.start_time, time - link.start_time + kRateWindow));
+  return rate * kPromisedMaxSenderCount / (kPromisedMaxSenderCount + profile.tcp_flow_count);
 }
 
 // Utilization follows the real sizes of the segments that viewers fetch together with `segment`.
@@ -164,7 +168,8 @@ std::optional<RecoveryExemption> RecoveryChecker::find_exemption(const ViewerPro
   for (const NodePeriod& period :
        timeline_.list_periods(NodeRole::kViewer, profile.index, {segment.ingest_time, segment.deadline})) {
     const DataRate demand = timeline_.compute_demand(period.compute_link_loss(profile));
-    if (period.is_down || compute_link_share(profile, period) < demand * kRequiredLinkHeadroom) {
+    if (period.is_down ||
+        compute_link_share(timeline_.get_config(), profile, period) < demand * kRequiredLinkHeadroom) {
       return RecoveryExemption::kViewerLink;
     }
   }

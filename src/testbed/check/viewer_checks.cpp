@@ -58,9 +58,10 @@ class SegmentKnowledge {
 };
 
 // The end of the first kMaxLearnDuration from `segment` on in which segments were published without a break and no
-// fault affected the viewer, or kNoRecordTime.
+// fault or outage of its trace affected the viewer, or kNoRecordTime.
 RecordTime compute_learn_limit(const RunTimeline& timeline, const ViewerRecord& viewer, const StreamSegment& segment) {
   const std::span<const FaultRecord> faults = timeline.get_faults(NodeRole::kViewer, viewer.profile.index);
+  const TracedLink link = timeline.get_config().get_traced_link(viewer.profile.index);
   TimeInterval interval{segment.deadline, segment.deadline};
   for (const StreamSegment& later : timeline.find_numbered_segments(segment.segment, UINT64_MAX)) {
     // Of an earlier epoch, a viewer may never learn more than the last segment.
@@ -69,7 +70,10 @@ RecordTime compute_learn_limit(const RunTimeline& timeline, const ViewerRecord& 
     const auto overlaps_interval = [&](const FaultRecord& fault) {
       return interval.overlaps_interval({fault.start_time, fault.end_time});
     };
-    if (follows_gap || !later.is_published() || std::ranges::any_of(faults, overlaps_interval))
+    const bool is_link_down =
+        link.trace &&
+        link.find_position(later.deadline) - link.find_position(later.deadline - 1s) < kMaxIpPacketSize.bytes;
+    if (follows_gap || is_link_down || !later.is_published() || std::ranges::any_of(faults, overlaps_interval))
       interval.start_time = later.deadline;
     if (interval.end_time - interval.start_time >= kMaxLearnDuration) return interval.end_time;
   }
@@ -140,7 +144,7 @@ ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& v
   }
 
   const std::size_t begin_index = find_begin_index(timeline, viewer, std::min(first_played_index, end_index));
-  ViewerOutcome outcome;
+  ViewerOutcome outcome{.begin_index = begin_index};
   for (std::size_t index = begin_index; index < end_index; ++index) {
     ++outcome.segment_count;
     if (index > first_played_index) outcome.pause += segments[index].pause;

@@ -16,6 +16,7 @@ struct ViewerOutcome {
   std::int64_t segment_count = 0;
   MediaTime pause{};                           // The sum over the segments after its first.
   std::vector<MissedSegment> missed_segments;  // By segment index.
+  std::size_t begin_index = 0;                 // Of the first of the `segment_count` segments.
 };
 
 [[nodiscard]] ViewerOutcome compute_outcome(const RunTimeline& timeline, const ViewerRecord& viewer,

@@ -101,13 +101,18 @@ EmulatedLink::EmulatedLink(NodeOutput& output, EmulatedLinkConfig config)
       random_(config_.seed),
       resolution_(std::max<LinkTime>(kTimeResolution, 2 * config_.polling_delay)),
       uplink_(LinkDirection::Kind::kUplink, config_.condition.link, random_.draw_bits()),
-      downlink_(LinkDirection::Kind::kDownlink, config_.condition.link, random_.draw_bits()) {}
+      downlink_(LinkDirection::Kind::kDownlink, config_.condition.link, random_.draw_bits()) {
+  downlink_.set_trace(config_.downlink_trace);
+}
 
 void EmulatedLink::set_condition(const NodeCondition& condition) {
   config_.condition = condition;
   uplink_.set_profile(condition.link);
-  downlink_.set_profile(condition.link);
-  if (tcp_flows_) tcp_flows_->set_rtt(condition.link.rtt);
+  const DepartureShift shift = downlink_.change_downlink(to_link_time(read_clock()), condition.link);
+  for (InboundStep& delivery : deliveries_) delivery.time = shift.shift_time(delivery.time);
+  if (!tcp_flows_) return;
+  tcp_flows_->shift_acknowledgments(shift);
+  tcp_flows_->set_rtt(condition.link.rtt);
 }
 
 void EmulatedLink::start_tcp_flows(TimePoint now, int flow_count) {

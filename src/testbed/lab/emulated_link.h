@@ -12,6 +12,7 @@ namespace braidcast {
 
 struct EmulatedLinkConfig {
   NodeCondition condition;
+  TracedLink downlink_trace;  // Its `start_time` is on the clock of read_clock().
   std::uint64_t seed = 0;
   Duration polling_delay{};  // The mean time by which the driver reads a socket or runs a timer late.
   // Calls the node at each timeout that passed while the driver slept, with that time as `now`. A seeder's pacing loses

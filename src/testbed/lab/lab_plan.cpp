@@ -3,6 +3,7 @@
 #include "common/error.h"
 #include "runtime/loop/clock.h"
 #include "testbed/scenario/check_inputs.h"
+#include "testbed/scenario/trace_files.h"
 
 namespace braidcast {
 namespace {
@@ -10,11 +11,17 @@ namespace {
 // The publisher's and the standby's come first.
 constexpr int kFirstSeederPortOffset = 2;
 
+Scenario parse_planned_scenario(const LabPlan& plan) {
+  Scenario scenario = parse_scenario(plan.scenario_text, plan.scenario_name);
+  scenario.traces = parse_trace_files(plan.trace_texts);
+  return apply_overrides(std::move(scenario), plan.overrides);
+}
+
 }  // namespace
 
 LabLayout::LabLayout(LabPlan plan)
     : plan_(std::move(plan)),
-      world_(apply_overrides(parse_scenario(plan_.scenario_text, plan_.scenario_name), plan_.overrides)),
+      world_(parse_planned_scenario(plan_)),
       start_time_(plan_.start_unix_time - read_unix_time_offset()) {
   if (get_shared_host_count() < 1) {
     throw UserError("--dedicated-publisher is set; expected at least {} entries in --hosts",

@@ -11,6 +11,7 @@ namespace braidcast {
 struct LabPlan {
   std::string scenario_name;  // For a scenario that has none.
   std::string scenario_text;
+  std::map<std::string, std::string> trace_texts;  // By the file names in the scenario.
   ScenarioOverrides overrides;
   std::vector<Endpoint> hosts;  // With port 0. Empty in a records file, which needs only their count.
   int host_count = 1;

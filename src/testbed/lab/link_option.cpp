@@ -6,7 +6,9 @@
 #include <random>
 
 #include "common/error.h"
+#include "runtime/loop/clock.h"
 #include "testbed/lab/emulated_link.h"
+#include "testbed/scenario/trace_files.h"
 
 namespace braidcast {
 namespace {
@@ -40,6 +42,7 @@ std::shared_ptr<const World> create_world(const std::string& seeder_settings, co
       "viewers = [{{name = 'viewer', count = {}{}}}]",
       kDrawnSeederCount, format_suffix(seeder_settings), kDrawnViewerCount, format_suffix(viewer_settings));
   Scenario scenario = parse_scenario(text, "--emulate-link");
+  scenario.traces = parse_trace_files(read_trace_files(scenario, {}));
   scenario.seed = std::random_device{}();
   return std::make_shared<World>(std::move(scenario));
 }
@@ -51,8 +54,11 @@ LinkFactory make_link_factory(const std::shared_ptr<const World>& world, NodeRan
     const auto find_path = [world, node](const Endpoint& peer) {
       return world->get_path(node, world->get_seeders().begin + absl::Hash<Endpoint>{}(peer) % kDrawnSeederCount);
     };
+    TracedLink traced_link = world->get_traced_link(node);
+    traced_link.start_time += read_clock().time_since_epoch();
     return std::make_unique<EmulatedLink>(
         output, EmulatedLinkConfig{.condition = {.link = world->get_node(node).link},
+                                   .downlink_trace = std::move(traced_link),
                                    .seed = world->derive_seed(RandomPurpose::kPacket, link_index),
                                    .find_path = find_path});
   };

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::string_view kExtension = ".records";
 // Change it with any serialized type.
-constexpr std::string_view kSignature = "braidcast records 5\n";
+constexpr std::string_view kSignature = "braidcast records 6\n";
 // Higher levels gain a few percent, for several times the CPU time on a machine that is under load.
 constexpr int kCompressionLevel = 7;
 // About 5 million viewers, far more than one machine hosts.

@@ -102,6 +102,8 @@ class LabViewer : public ViewerSocket, private RecordedNode {
   // The callbacks run only after construction.
   EmulatedLinkConfig make_link_config(WorkerContext& context, const WorkerCommand& command) {
     EmulatedLinkConfig config = context.make_link_config(command.node, command.condition);
+    config.downlink_trace = context.get_world().get_traced_link(command.node);
+    config.downlink_trace.start_time += context.get_layout().get_start_time().time_since_epoch();
     config.find_path = [&context, node = command.node](const Endpoint& peer) {
       return context.get_world().get_path(node, context.find_server(peer).value_or(node));
     };

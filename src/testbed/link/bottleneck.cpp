@@ -22,6 +22,34 @@ void Bottleneck::configure_queue(DataRate rate, Duration queue_limit, QueueType 
   type_ = type;
 }
 
+DepartureShift Bottleneck::change_drain_rate(LinkTime now, DataRate rate) {
+  if (traced_link_.trace || type_ == QueueType::kPolicer || busy_until_ <= now) return {};
+  const double previous_nanoseconds_per_byte = nanoseconds_per_byte_;
+  configure_queue(rate, std::chrono::floor<Duration>(queue_limit_), type_);
+  const DepartureShift shift{now, busy_until_ - now, nanoseconds_per_byte_ / previous_nanoseconds_per_byte};
+  busy_until_ = shift.shift_time(busy_until_);
+  return shift;
+}
+
+LinkTime Bottleneck::enqueue_traced_packet(LinkTime now, DataSize size) {
+  const auto find_time = [&](double position) {
+    return std::max(now, traced_link_.start_time + traced_link_.trace->find_time(position));
+  };
+  const double head_position = traced_link_.find_position(now);
+  const double start_position = std::max(tail_position_, head_position);
+  if (start_position - head_position > static_cast<double>(traced_link_.queue_size.bytes) ||
+      busy_until_ - std::max(now, find_time(start_position)) > compute_serialization_time(traced_link_.queue_size))
+    return kLinkNever;
+  const LinkTime start = std::max(now, busy_until_);
+  if (type_ == QueueType::kCodel && should_codel_drop(start, start - now)) return kLinkNever;
+  const double end_position = start_position + static_cast<double>(size.bytes);
+  const LinkTime end = std::max(find_time(end_position), start + compute_serialization_time(size));
+  if (end >= kLinkNever / 2) return kLinkNever;
+  tail_position_ = end_position;
+  busy_until_ = end;
+  return type_ == QueueType::kPolicer ? now : end;
+}
+
 // A token bucket in its virtual scheduling form: `busy_until_` is when the bucket is full again.
 LinkTime Bottleneck::police_packet(LinkTime now, DataSize size) {
   const LinkTime refill_time = std::max(now, busy_until_) + compute_serialization_time(size);

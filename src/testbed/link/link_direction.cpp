@@ -23,6 +23,13 @@ void LinkDirection::set_profile(const LinkProfile& profile) {
   has_impairments_ = jitter_ > 0ns || reorder_ratio_ > 0 || duplicate_ratio_ > 0;
 }
 
+DepartureShift LinkDirection::change_downlink(LinkTime now, const LinkProfile& profile) {
+  const DepartureShift shift = bottleneck_.change_drain_rate(now, profile.downlink);
+  last_exit_time_ = shift.shift_time(last_exit_time_);
+  set_profile(profile);
+  return shift;
+}
+
 Transit LinkDirection::impair_packet(LinkTime departure_time) {
   const LinkTime delay{static_cast<std::int64_t>(static_cast<double>(jitter_.count()) * random_.draw_fraction())};
   last_exit_time_ = std::max(last_exit_time_, departure_time + delay);

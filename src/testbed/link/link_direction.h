@@ -31,7 +31,11 @@ class LinkDirection {
   enum class Kind : std::uint8_t { kUplink, kDownlink };
 
   LinkDirection(Kind kind, const LinkProfile& profile, std::uint64_t seed);
+  // Queued packets keep their exit times.
   void set_profile(const LinkProfile& profile);
+  // Queued packets leave at the new rate. The caller must apply the result to their exit times. Requires a downlink.
+  DepartureShift change_downlink(LinkTime now, const LinkProfile& profile);
+  void set_trace(TracedLink link) { bottleneck_.set_trace(std::move(link)); }
 
   // `size` includes the IP header. `now` must be non-decreasing.
   [[gnu::always_inline]] Transit transmit_packet(LinkTime now, DataSize size) {

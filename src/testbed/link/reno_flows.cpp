@@ -34,6 +34,17 @@ void RenoFlows::advance_to(LinkTime time, LinkDirection& downlink) {
   }
 }
 
+void RenoFlows::shift_acknowledgments(const DepartureShift& shift) {
+  if (shift.duration_ratio == 1) return;
+  const auto shift_time = [&](LinkTime& time) { time = shift.shift_time(time - rtt_) + rtt_; };
+  for (Flow& flow : flows_) shift_time(flow.last_acknowledgment_time);
+  for (auto events = std::exchange(events_, {}); !events.empty(); events.pop()) {
+    FlowEvent event = events.top();
+    if (event.sequence != FlowEvent::kTimer && event.sequence != FlowEvent::kStart) shift_time(event.time);
+    events_.push(event);
+  }
+}
+
 void RenoFlows::handle_acknowledgment(const FlowEvent& event, Flow& flow) {
   // RFC 6298, Section 2.
   const LinkTime rtt = event.time - event.send_time;

@@ -15,6 +15,7 @@ class RenoFlows {
 
   // The flows start at random times in the round trip after `start_time`, and send nothing from `end_time` on.
   RenoFlows(int flow_count, LinkTime start_time, LinkTime end_time, Duration rtt, std::uint64_t seed);
+  void shift_acknowledgments(const DepartureShift& shift);
   void set_rtt(Duration rtt) { rtt_ = rtt; }
 
   // Passes to `downlink` the packets that reach it before `time`.

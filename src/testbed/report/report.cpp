@@ -116,6 +116,11 @@ std::string format_report_summary(const Report& report) {
                         metrics.startup_ms.p99);
     if (metrics.unstarted_viewers > 0) text += fmt::format("; {} never started", metrics.unstarted_viewers);
     if (metrics.overhead_ratio) text += fmt::format("; overhead {:.1f}%", *metrics.overhead_ratio * 100);
+    if (const std::string prefix = "traces/" + name; report.diagnostics.contains(prefix + "/ideal_skips")) {
+      text += fmt::format("; the ideal receiver skips {} and the in-order receiver {}",
+                          report.diagnostics.at(prefix + "/ideal_skips"),
+                          report.diagnostics.at(prefix + "/in_order_skips"));
+    }
     text += '\n';
   }
   text += "  violations:";

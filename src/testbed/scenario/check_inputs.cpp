@@ -76,6 +76,8 @@ CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin
                      .stream_clock_origin = stream_clock_origin};
   for (const ViewerGroup& group : scenario.viewers)
     config.viewer_groups.push_back({group.name, group.limits, group.expects_refusals});
+  if (!scenario.traces.empty())
+    config.get_traced_link = [&world](int index) { return world.get_traced_link(world.get_viewers().begin + index); };
   for (const SeederGroup& group : scenario.seeders) config.seeder_group_names.push_back(group.name);
   return config;
 }

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "testbed/check/check_config.h"
-#include "testbed/link/link_profile.h"
+#include "testbed/link/link_trace.h"
 #include "testbed/scenario/cpu_settings.h"
 
 namespace braidcast {
@@ -50,6 +51,9 @@ struct ViewerGroup {
   ValueRange join_s;
   ValueRange watch_s{1e9};
   ValueRange downlink_mbps{50};
+  std::vector<std::string> downlink_traces;  // Keys of Scenario::traces. The viewers take them in turn.
+  ValueRange trace_offset_s;
+  std::optional<ValueRange> queue_kb;  // Without it, a traced downlink's queue holds `queue_ms` of the mean rate.
   ValueRange uplink_mbps{5};
   ValueRange queue_ms{100};
   ValueRange loss_percent;
@@ -111,6 +115,8 @@ struct Fault {
   CpuSettings cpu;
 };
 
+using LinkTraces = std::map<std::string, std::shared_ptr<const LinkTrace>>;
+
 struct Scenario {
   std::string name;
   std::uint64_t seed = 1;
@@ -123,6 +129,7 @@ struct Scenario {
   CpuSettings publisher_cpu;
   CpuCosts cpu_costs;
   PublisherSettings publisher;
+  LinkTraces traces;  // parse_scenario reads no file, and leaves it empty.
 };
 
 // Both throw a UserError that names the key and its value.

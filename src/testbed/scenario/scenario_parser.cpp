@@ -7,6 +7,7 @@
 #include "testbed/check/records.h"
 #include "testbed/scenario/encoder_periods.h"
 #include "testbed/scenario/table_reader.h"
+#include "testbed/scenario/trace_files.h"
 
 namespace braidcast {
 namespace {
@@ -140,6 +141,7 @@ ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, Tar
   reader.read_value("clock_offset_ms", {-1e12, 1e12}, group.clock_offset_ms);
   reader.read_value("clock_drift_ppm", {-1e5, 1e5}, group.clock_drift_ppm);
   group.queue_type = static_cast<QueueType>(reader.read_choice("queue_type", kQueueTypeNames));
+  read_trace_settings(reader, group);
   reader.read_value("tcp_flows", {0, 1000}, group.tcp_flows);
   reader.read_value("policy", group.policy);
   try {
@@ -276,7 +278,9 @@ Scenario parse_scenario(std::string_view toml_text, std::string_view source_name
 Scenario load_scenario(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) throw UserError("scenario {:?} is not a file", path.string());
   try {
-    return read_scenario(toml::parse_file(path.string()), path.stem());
+    Scenario scenario = read_scenario(toml::parse_file(path.string()), path.stem());
+    scenario.traces = parse_trace_files(read_trace_files(scenario, path.parent_path()));
+    return scenario;
   } catch (const toml::parse_error& error) {
     throw_syntax_error(path.string(), error);
   }

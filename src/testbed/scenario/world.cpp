@@ -130,6 +130,20 @@ std::string World::format_node(NodeIndex node) const {
   return node < seeders_.begin ? group.name : fmt::format("{}[{}]", group.name, node - group.nodes.begin);
 }
 
+TracedLink World::get_traced_link(NodeIndex node) const {
+  if (scenario_.traces.empty() || nodes_[node].role != NodeRole::kViewer) return {};
+  const ViewerGroup& group = scenario_.viewers[nodes_[node].group_index];
+  if (group.downlink_traces.empty()) return {};
+  const std::size_t index = node - find_group(group.name).begin;
+  TracedLink link{scenario_.traces.at(group.downlink_traces[index % group.downlink_traces.size()])};
+  Random random(derive_seed(RandomPurpose::kTrace, nodes_[node].group_index, index));
+  link.start_time = -from_seconds(draw_value(group.trace_offset_s, random));
+  link.queue_size = group.queue_kb
+                        ? DataSize{std::llround(draw_value(*group.queue_kb, random) * 1000)}
+                        : link.trace->compute_mean_rate(0s, link.trace->get_duration()) * nodes_[node].link.queue_limit;
+  return link;
+}
+
 PathProfile World::get_path(NodeIndex first, NodeIndex second) const {
   const NodeIndex server = std::min(first, second);
   const NodeIndex viewer = std::max(first, second);

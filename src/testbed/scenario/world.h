@@ -62,7 +62,8 @@ enum class RandomPurpose : std::uint8_t {
   kTcp,
   kDiagnostics,
   kCpu,
-  kFeed
+  kFeed,
+  kTrace
 };
 
 class World {
@@ -92,6 +93,8 @@ class World {
   // Returns "publisher", "standby", or the group's name and the index in it, as in "edge[3]".
   [[nodiscard]] std::string format_node(NodeIndex node) const;
 
+  // Without a trace unless `node` is a viewer with `downlink_trace`.
+  [[nodiscard]] TracedLink get_traced_link(NodeIndex node) const;
   // Symmetric, and zero unless one node is a viewer and the other is not.
   [[nodiscard]] PathProfile get_path(NodeIndex first, NodeIndex second) const;
 

@@ -12,8 +12,6 @@ constexpr int kViewerShardsPerThread = 3;
 // The viewers whose traffic makes a server shard's step, about 100 us, worth handing to another thread.
 constexpr int kViewersPerServerShard = 2000;
 constexpr int kMaxServerShardsPerThread = 2;
-// Above the time that one packet takes at the lowest rate of a downlink, plus kReorderDelay.
-constexpr Duration kMaxSerializationTime = 2s;
 
 int count_server_shards(const World& world, const SimulationOptions& options) {
   if (options.server_shard_count > 0) return options.server_shard_count;
@@ -33,10 +31,6 @@ Engine::Engine(const World& world, const SimulationOptions& options, const Fault
   const SharedContext shared{world, options, faults, network_, token, end_time};
   for (int index = 0; index < network_.get_shard_count(); ++index) {
     shards_.push_back(std::make_unique<Shard>(shared, index));
-  }
-  for (const NodeProfile& node : world.get_nodes()) {
-    max_downlink_delay_ =
-        std::max(max_downlink_delay_, node.link.queue_limit + node.link.jitter + kMaxSerializationTime);
   }
 }
 
@@ -74,7 +68,7 @@ void Engine::run_until(TrueTime time) {
                  .advance_window = advance_window})
       .run_windows(thread_count_);
   now_ = time;
-  for (const std::unique_ptr<Shard>& shard : shards_) shard->release_parts(now_ - max_downlink_delay_);
+  for (const std::unique_ptr<Shard>& shard : shards_) shard->release_parts(now_ - kPartRetentionDuration);
 }
 
 void Engine::apply_fault(const FaultChange& change) { get_shard(change.node).apply_fault(change); }

@@ -31,7 +31,6 @@ class Engine {
   const World& world_;
   int thread_count_;
   Network network_;
-  Duration max_downlink_delay_{};
   LinkTime now_ = -kWarmUpDuration;
   std::vector<std::unique_ptr<Shard>> shards_;
 };

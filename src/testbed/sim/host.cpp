@@ -168,7 +168,7 @@ void Host::set_paused(bool is_paused) {
 void Host::apply_fault(const FaultChange& change) {
   now_ = change.time;
   const NodeCondition condition = context_.faults.get_condition(index_);
-  ingress_.set_profile(condition.link);
+  ingress_.set_profile(now_, condition.link);
   egress_.set_condition(condition);
   context_.network.set_link_rtt(index_, condition.link.rtt);
   if (loop_) loop_->get_cpu().set_profile(now_, context_.faults.get_cpu_profile(index_));

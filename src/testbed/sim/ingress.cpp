@@ -20,6 +20,7 @@ Ingress::Ingress(const World& world, NodeIndex node)
                 world.derive_seed(RandomPurpose::kDownlink, node)) {
   const NodeProfile& profile = world.get_node(node);
   if (profile.role != NodeRole::kViewer) return;
+  downlink_.set_trace(world.get_traced_link(node));
   const int flow_count = world.get_scenario().viewers[profile.group_index].tcp_flows;
   if (flow_count == 0) return;
   const Duration end_time = std::min(profile.exit_time, world.get_stream_duration() + world.get_live_delay());
@@ -27,9 +28,15 @@ Ingress::Ingress(const World& world, NodeIndex node)
                                            world.derive_seed(RandomPurpose::kTcp, node));
 }
 
-void Ingress::set_profile(const LinkProfile& profile) {
-  downlink_.set_profile(profile);
-  if (tcp_flows_) tcp_flows_->set_rtt(profile.rtt);
+void Ingress::set_profile(LinkTime now, const LinkProfile& profile) {
+  const DepartureShift shift = downlink_.change_downlink(now, profile);
+  for (Delivery& delivery : std::span(deliveries_).subspan(next_delivery_index_)) {
+    delivery.time = shift.shift_time(delivery.time);
+    if (delivery.packet_index != Delivery::kMessageIndex) slots_[delivery.slot_index].retain_part();
+  }
+  if (!tcp_flows_) return;
+  tcp_flows_->shift_acknowledgments(shift);
+  tcp_flows_->set_rtt(profile.rtt);
 }
 
 void Ingress::prefetch_free_slot() const {
@@ -105,6 +112,8 @@ void Ingress::admit_next_train(LinkTime horizon) {
 [[gnu::always_inline]] inline void Ingress::admit_datagram(Delivery delivery, DataSize size, Slot& slot) {
   if (tcp_flows_) tcp_flows_->advance_to(delivery.time, downlink_);
   const Transit transit = downlink_.transmit_packet(delivery.time, size + kSimulatedHeaderSize);
+  if (transit.exit_time - delivery.time >= kPartRetentionDuration && delivery.packet_index != Delivery::kMessageIndex)
+    slot.retain_part();
   delivery.time = transit.exit_time;
   slot.reference_count += transit.copy_count;
   for (int copy = 0; copy < transit.copy_count; ++copy) {

@@ -24,7 +24,7 @@ struct Delivery {
 class Ingress {
  public:
   Ingress(const World& world, NodeIndex node);
-  void set_profile(const LinkProfile& profile);
+  void set_profile(LinkTime now, const LinkProfile& profile);
 
   void add_train(const PacketTrain& train, ByteView message);
   // These start to load into the cache what the next add_train writes, and all trains that have yet to arrive.
@@ -62,10 +62,15 @@ class Ingress {
   // Holds a train until its last datagram is delivered or dropped.
   struct Slot {
     PacketTrain train;
+    PartPointer retained_part;  // Only if a delivery is later than kPartRetentionDuration.
     int reference_count = 0;
     std::uint32_t next_free_index = kNoSlot;
     // May be longer than the message. The inline part holds the usual Status.
     absl::InlinedVector<std::uint8_t, 96> message;
+
+    void retain_part() {
+      if (!retained_part) retained_part = train.part->shared_from_this();
+    }
   };
   struct Arrival {
     LinkTime time{};
@@ -81,6 +86,7 @@ class Ingress {
   void release_slot(std::uint32_t index) {
     Slot& slot = slots_[index];
     if (--slot.reference_count > 0) return;
+    slot.retained_part.reset();
     slot.next_free_index = std::exchange(first_free_index_, index);
     if (slot.train.message_size > kMaxRetainedMessageSize) slot.message.clear();
   }

@@ -5,6 +5,9 @@
 
 namespace braidcast {
 
+// How long after a train's arrival its source keeps the part alive. A downlink that holds it longer takes a reference.
+inline constexpr LinkTime kPartRetentionDuration = 2s;
+
 // Datagrams that left one uplink back to back: packets of one part, then a message. They are one event until they reach
 // the receiver's downlink. Times are those of arrival there.
 struct PacketTrain {
