@@ -4,7 +4,9 @@
 #include "cli/publish_session.h"
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
+#include "protocol/wire.h"
 #include "runtime/revocation/revocation_file.h"
+#include "runtime/storage/commit_file.h"
 #include "runtime/storage/epoch_file.h"
 #include "runtime/viewer/live_delay.h"
 
@@ -17,13 +19,38 @@ struct PublishOptions {
   std::string state_directory;
   bool is_standby = false;
   int live_delay_ms = ViewerOptions{}.live_delay_ms;
+  int feed_delay_ms = 0;
+  const CLI::Option* feed_delay_option = nullptr;
+  std::string broadcast_name;
 };
+
+constexpr int kMaxFeedDelayMs = 12'000;
+
+BroadcastId derive_broadcast_id(const std::string& name) {
+  if (name.empty()) return 0;
+  return std::max<BroadcastId>(WireReader(compute_sha256(view_bytes(name))).read_u32(), 1);
+}
+
+int select_exit_status(const Publisher& publisher) {
+  // A supervisor should restart a file that has a remainder.
+  if (publisher.is_input_file() && !publisher.has_completed_file()) return kExitFailure;
+  switch (publisher.get_input_outcome()) {
+    case InputOutcome::kLate:
+      return kExitLate;
+    case InputOutcome::kUnknown:
+      return kExitUnknown;
+    default:
+      return publisher.is_input_file() ? kExitIncomplete : kExitFailure;
+  }
+}
 
 int run_publish_command(const PublishOptions& options) {
   PublisherConfig config{.key = read_publisher_key(options.server.key_path),
                          .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
                          .is_standby = options.is_standby,
-                         .live_delay = options.live_delay_ms * 1ms};
+                         .live_delay = options.live_delay_ms * 1ms,
+                         .broadcast_id = derive_broadcast_id(options.broadcast_name)};
+  if (options.feed_delay_option->count() > 0) config.feed_delay = options.feed_delay_ms * 1ms;
   const std::filesystem::path state_directory =
       select_state_directory(options.state_directory, options.server.key_path);
   const PublicKey public_key = derive_signer(config.key).get_public_key();
@@ -33,14 +60,15 @@ int run_publish_command(const PublishOptions& options) {
   EpochFile discontinuity_file(state_directory, public_key, "discontinuity-count", UINT32_MAX);
   config.saved_discontinuity_count = static_cast<std::uint32_t>(discontinuity_file.load_epoch());
   config.save_discontinuity_count = std::bind_front(&EpochFile::save_epoch, &discontinuity_file);
-  EpochFile end_file(state_directory, public_key, "end-segment");
-  config.saved_end_segment = end_file.load_epoch();
-  config.save_end_segment = std::bind_front(&EpochFile::save_epoch, &end_file);
+  config.saved_end_segment = EpochFile(state_directory, public_key, "end-segment").load_epoch();
+  CommitFile checkpoint_file(state_directory, public_key, "checkpoint");
+  for (const Commit& commit : checkpoint_file.load_commits()) config.checkpoint = commit;
+  config.save_checkpoint = [&](const Commit& commit) { checkpoint_file.save_commits({&commit, 1}); };
   RevocationFile revocation_file(state_directory, public_key);
   config.revocation_storage = &revocation_file;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);
   if (session.run_until_finished()) return kExitSuccess;
-  return session.has_completed_file() ? kExitCompletedWithError : kExitFailure;
+  return select_exit_status(session.get_publisher());
 }
 
 }  // namespace
@@ -58,6 +86,14 @@ CommandRunner configure_publish_command(CLI::App& parser) {
                   "Let the other publisher start first; any publisher stands by while another is active");
   add_number_option(parser, "--live-delay-ms", options->live_delay_ms, kMinLiveDelayMs, kMaxLiveDelayMs,
                     "The viewers' longest live delay; during an outage, segments wait while they could be played");
+  options->feed_delay_option =
+      add_number_option(parser, "--feed-delay-ms", options->feed_delay_ms, 0, kMaxFeedDelayMs,
+                        "Delay of a live feed from its encoder; by default the SRT latency, or 0")
+          ->default_str("");
+  parser
+      .add_option("--broadcast-id", options->broadcast_name,
+                  "Name of this broadcast; a restart continues only a stream with the same name")
+      ->type_name("NAME");
   parser.footer(
       "A file or pipe is read once three seeders are registered, in real time, and its end is the end of the "
       "stream.\n\n"

@@ -7,12 +7,21 @@ namespace {
 
 constexpr Duration kReadinessPollInterval = 20ms;
 
-PublisherConfig complete_config(PublisherConfig config, InputKind input_kind) {
-  config.is_input_finite = input_kind != InputKind::kNetwork;
-  config.can_pause_input = input_kind == InputKind::kFile;
+PublisherConfig complete_config(PublisherConfig config, const Input& input) {
+  config.is_input_finite = input.get_kind() != InputKind::kNetwork;
+  if (input.get_kind() == InputKind::kFile) {
+    // The key keeps seeders from recognizing a file that they know.
+    const MacKey key = derive_digest_key(derive_content_secret(config.key));
+    config.file = {std::max<std::uint64_t>(compute_mac(key, input.get_file_fingerprint()), 1), input.get_file_size()};
+  }
   config.entropy = generate_secret();
   config.unix_time_offset = read_unix_time_offset();
   return config;
+}
+
+Junction select_junction(InputBreak::Kind kind) {
+  if (kind == InputBreak::Kind::kSilence) return Junction::kSameRun;
+  return kind == InputBreak::Kind::kOverlap ? Junction::kNextByte : Junction::kBreak;
 }
 
 // The publisher dates commits by the arrival of heartbeats, which may wait in the socket through a pause.
@@ -26,8 +35,7 @@ NodeHostConfig enable_timestamps(NodeHostConfig config) {
 PublishSession::PublishSession(const RoleConfig& role, const PublisherConfig& config, const std::string& input_location)
     : process_(role, kBusyPollInterval),
       input_(std::make_unique<Input>(input_location, read_clock, make_input_handler())),
-      publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()),
-                 complete_config(config, input_->get_kind())),
+      publisher_(process_.get_loop(), enable_timestamps(process_.make_host_config()), complete_config(config, *input_)),
       readiness_timer_(process_.get_loop(), [this] { update_reading(); }) {
   log_server_socket(*publisher_.get_socket());
 }
@@ -58,11 +66,12 @@ void PublishSession::update_reading() {
 
 void PublishSession::update_file_reading() {
   const ReadRequest request = publisher_.get_node().get_read_request(read_clock());
-  if (request.needs_restart) {
+  if (request.seek_offset) {
     ++restart_count_;
     input_duration_ = {};
-    input_ = std::make_unique<Input>(*input_, 0, read_clock, make_input_handler());
-    return publisher_.get_node().restart_input();
+    input_ = std::make_unique<Input>(*input_, *request.seek_offset, read_clock, make_input_handler());
+    publisher_.get_node().restart_input();
+    return update_file_reading();
   }
   input_->read_unpaced(input_duration_ + request.unpaced_duration);
   input_->set_reading(!request.is_paused);
@@ -82,8 +91,13 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     });
     input_duration_ += end->duration;
     if (input_->get_kind() == InputKind::kFile) update_file_reading();
-  } else if (const auto* gap = std::get_if<InputBreak>(&event); gap != nullptr && gap->duration > 0s) {
-    publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_gap(now, gap->duration); });
+  } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
+    publisher_.call_node([&](TimePoint now) {
+      publisher_.get_node().add_input_gap(now, {gap->duration, gap->min_duration, gap->max_duration},
+                                          select_junction(gap->kind));
+    });
+  } else if (const auto* transport = std::get_if<InputTransport>(&event)) {
+    publisher_.get_node().set_input_transport(transport->is_verified, transport->delay);
   } else if (std::holds_alternative<InputLoss>(event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });
   } else if (const auto* hold = std::get_if<InputHold>(&event)) {
@@ -96,9 +110,10 @@ void PublishSession::handle_input_event(const InputEvent& event) {
 }
 
 MonitorSnapshot PublishSession::take_snapshot() {
-  MonitorSnapshot snapshot =
-      make_publisher_snapshot(publisher_.get_node().get_statistics(), publisher_.get_socket_statistics());
-  if (const std::string problem = input_->get_problem(); !problem.empty()) {
+  const PublisherStatistics statistics = publisher_.get_node().get_statistics();
+  MonitorSnapshot snapshot = make_publisher_snapshot(statistics, publisher_.get_socket_statistics());
+  for (const std::string& problem : {input_->get_problem(), statistics.feed_problem}) {
+    if (problem.empty()) continue;
     snapshot.health_problem += (snapshot.health_problem.empty() ? "" : "; ") + problem;
   }
   return snapshot;

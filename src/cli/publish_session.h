@@ -16,7 +16,7 @@ class PublishSession {
 
   // Returns whether the stream ended, or the publisher shut down, without an error.
   bool run_until_finished();
-  [[nodiscard]] bool has_completed_file() { return publisher_.get_node().has_completed_file(); }
+  [[nodiscard]] const Publisher& get_publisher() { return publisher_.get_node(); }
 
  private:
   [[nodiscard]] InputEventHandler make_input_handler();

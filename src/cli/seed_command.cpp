@@ -8,6 +8,7 @@
 #include "runtime/revocation/revocation_file.h"
 #include "runtime/seeder/seeder_process.h"
 #include "runtime/seeder/serving_threads.h"
+#include "runtime/storage/commit_file.h"
 
 namespace braidcast {
 namespace {
@@ -28,6 +29,10 @@ int run_seed_command(const SeedOptions& options) {
   RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
   config.revocation_storage = &revocation_file;
+  CommitFile final_commit_file(select_state_directory(options.state_directory, options.server.key_path),
+                               config.key.publisher_public_key, "final-commits");
+  config.final_commit_storage = {final_commit_file.load_commits(),
+                                 std::bind_front(&CommitFile::save_commits, &final_commit_file)};
   SeederAddressNames names{options.publishers};
   if (!options.advertised_address.empty()) {
     names.advertised = {options.advertised_address};

@@ -135,8 +135,10 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reply.sequence = reader.read_u32();
   bool has_update = false;
   bool is_partial = false;
+  bool has_missed_timeline = false;
   reader.read_flags(reply.is_registered, reply.is_fed, has_update, reply.needs_relays, reply.is_uplink_limited,
-                    reply.is_gateway, is_partial);
+                    reply.is_gateway, is_partial, has_missed_timeline);
+  if (has_missed_timeline) reply.missed_timeline = reader.read_u64();
   reader.require_condition(has_update || !is_partial);
   reply.heartbeat_interval = Duration{reader.read_u32()};
   reply.fed_count = reader.read_u16();
@@ -329,7 +331,9 @@ ByteView encode_message(const HeartbeatReply& reply, const MessageKey& key, Mess
   writer.write_u32(reply.sequence);
   writer.write_u8(pack_flags(reply.is_registered, reply.is_fed, reply.directory_update.has_value(), reply.needs_relays,
                              reply.is_uplink_limited, reply.is_gateway,
-                             reply.directory_update && reply.directory_update->is_partial));
+                             reply.directory_update && reply.directory_update->is_partial,
+                             reply.missed_timeline.has_value()));
+  if (reply.missed_timeline) writer.write_u64(*reply.missed_timeline);
   write_interval(writer, reply.heartbeat_interval);
   writer.write_u16(reply.fed_count);
   writer.write_u8(reply.site_count);

@@ -161,10 +161,11 @@ struct HeartbeatReply {
   bool needs_relays = false;         // Too few seeders reach it directly to begin an epoch.
   CorruptionFlags corruption_flags;  // Empty with `epoch_record`, whose room they take.
   ProcessId process_id = 0;
-  bool is_uplink_limited = false;            // Its link carries no more feeds than `fed_count`.
-  MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
-  bool is_gateway = false;                   // The seeder may fetch from other sites.
-  std::uint8_t site_count = 0;               // The sites with live seeders.
+  bool is_uplink_limited = false;                // Its link carries no more feeds than `fed_count`.
+  MediaTimestamp standby_end_timestamp = 0;      // Only with kEndOfInputFlag in `standby_id`.
+  bool is_gateway = false;                       // The seeder may fetch from other sites.
+  std::uint8_t site_count = 0;                   // The sites with live seeders.
+  std::optional<SegmentNumber> missed_timeline;  // Asks for a Notice with each final commit from this timeline on.
 
   bool operator==(const HeartbeatReply&) const = default;
 };

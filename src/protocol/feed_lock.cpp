@@ -38,10 +38,27 @@ std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& 
   if (matches.empty()) return lock;
   if (covers_window(kDatingTolerance))
     return make_lock(matches.size() == 1 ? Evidence::kDelayed : Evidence::kAmbiguous, matches.back());
-  if (lock && lock->evidence != Evidence::kTentative) return lock;
+  if (lock) return lock;
   // If the feed loops, the segment's own iteration is in the missing input, and an earlier one would repeat media.
   if (matches.size() > 1 || matches[0].lag < 0s) return std::nullopt;
   return make_lock(Evidence::kTentative, matches[0]);
+}
+
+std::optional<FeedLock> restrict_lock_to_loop(std::optional<FeedLock> lock,
+                                              const std::optional<FeedLock>& previous_lock, const Commit& commit,
+                                              const SearchResult& result, Duration period) {
+  if (lock && lock->evidence == Evidence::kDelayed) {
+    const bool precedes_loop = lock == previous_lock && lock->lag > 0s;
+    if (!precedes_loop) lock->evidence = Evidence::kAmbiguous;
+    return lock;
+  }
+  if (lock && (lock->evidence != Evidence::kTentative || abs(lock->lag) <= kDatingTolerance)) return lock;
+  for (const Match& match : result.matches) {
+    const Duration phase = abs(match.lag) % period;
+    if (std::min(phase, period - phase) > kDatingTolerance)
+      return FeedLock{.run = commit.run, .evidence = Evidence::kAmbiguous, .lag = match.lag};
+  }
+  return std::nullopt;
 }
 
 }  // namespace braidcast

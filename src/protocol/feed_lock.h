@@ -51,4 +51,11 @@ struct FeedLock {
 // Returns the lock on the run of `commit`. `lock` is the result for the previous known commit of that run.
 std::optional<FeedLock> update_lock(std::optional<FeedLock> lock, const Commit& commit, const SearchResult& result);
 
+// Corrects the result `lock` of update_lock for a stream whose commits repeat after `period`. A match outside the
+// window may then be any iteration, so it only tests the declared delay. `previous_lock` was the argument of
+// update_lock.
+std::optional<FeedLock> restrict_lock_to_loop(std::optional<FeedLock> lock,
+                                              const std::optional<FeedLock>& previous_lock, const Commit& commit,
+                                              const SearchResult& result, Duration period);
+
 }  // namespace braidcast

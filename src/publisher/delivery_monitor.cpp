@@ -26,6 +26,7 @@ void DeliveryMonitor::check_confirmations(TimePoint now, const SeederRegistry& r
     const UnconfirmedCommit& commit = unconfirmed_commits_.front();
     const auto has_commit = [&](const Heartbeat& each) { return each.newest_commit_segment >= commit.segment; };
     if (registry.count_live_seeders(has_commit) < kMinHolderCount) return;
+    confirmed_segment_ = commit.segment;
     const auto had_commit_in_time = [&](const auto& entry) {
       return has_commit(entry.second.heartbeat) && compute_commit_arrival_time(entry.second) <= commit.deadline;
     };

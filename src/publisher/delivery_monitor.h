@@ -19,6 +19,8 @@ class DeliveryMonitor {
   void end_epoch();
 
   [[nodiscard]] std::uint64_t get_late_size() const { return late_size_; }
+  // The newest that three seeders have.
+  [[nodiscard]] SegmentNumber get_confirmed_segment() const { return confirmed_segment_; }
 
  private:
   struct UnconfirmedCommit {
@@ -29,6 +31,7 @@ class DeliveryMonitor {
 
   Duration max_segment_age_;
   std::deque<UnconfirmedCommit> unconfirmed_commits_;
+  SegmentNumber confirmed_segment_ = 0;
   std::uint64_t late_size_ = 0;
 };
 

@@ -33,6 +33,10 @@ constexpr SegmentNumber kEpochStride = 180'000;
 // How far the saved discontinuity count leads that of the stream. The minimum leaves time for the write.
 constexpr std::uint32_t kMinDiscontinuityMargin = 2;
 constexpr std::uint32_t kMaxDiscontinuityMargin = 12;
+// Each costs two fsync calls. A stale checkpoint is harmless, because viewers drop the offsets that they have played.
+constexpr Duration kCheckpointInterval = 500ms;
+// Exceeds a reboot. A file that is published again later has a new audience, which needs its start.
+constexpr Duration kMaxResumeDelay = 10min;
 
 }  // namespace
 
@@ -68,7 +72,7 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
       record->descriptor.segment > announced_segment_.segment && verify_record(*record, verifier_)) {
     announced_segment_ = record->descriptor;
   }
-  save_confirmed_end(heartbeat);
+  save_checkpoint(heartbeat);
   // The seeders that have only just learned of that epoch may be the first to report it.
   is_higher_epoch_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
@@ -108,7 +112,7 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
   // Without another publisher, a slow link is better than none, and it may have recovered.
   if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
   if (is_higher_epoch_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) &&
-      retry_delay_ == 0s) {
+      retry_delay_ == 0s && !input.is_in_missed_stream) {
     begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
   } else if (is_restarting || should_begin_epoch(now, input)) {
     begin_epoch(stream_time, get_newest_commit_segment());
@@ -230,12 +234,27 @@ void EpochController::raise_epoch(SegmentNumber epoch) {
   save_number(epoch);
 }
 
-// Before a seeder has the end, a restart must still continue the stream.
-void EpochController::save_confirmed_end(const Heartbeat& heartbeat) {
-  if (!newest_commit_ || !newest_commit_->flags.is_end_of_stream || !config_.save_end_segment) return;
-  const SegmentNumber segment = newest_commit_->descriptor.segment;
-  if (segment > saved_end_segment_ && segment == heartbeat.newest_commit_segment)
-    config_.save_end_segment(saved_end_segment_ = segment);
+void EpochController::restore_checkpoint(StreamTime stream_time) {
+  if (!config_.checkpoint || registry_.get_live_count() < kMinHolderCount) return;
+  const Commit commit = std::exchange(config_.checkpoint, std::nullopt).value();
+  const bool is_abandoned =
+      !commit.flags.is_end_of_stream && stream_time - commit.descriptor.ingest_time > kMaxResumeDelay;
+  if (is_abandoned && (commit.broadcast_id == 0 || commit.broadcast_id != config_.broadcast_id)) return;
+  if (!is_reported(PublisherActivity::kIdle) && commit.descriptor.epoch >= highest_epoch_ &&
+      commit.descriptor.segment > get_newest_commit_segment())
+    set_newest_commit(commit);
+}
+
+// Before a seeder has a commit, a restart must still publish its media.
+void EpochController::save_checkpoint(const Heartbeat& heartbeat) {
+  if (!config_.save_checkpoint || !newest_commit_) return;
+  const SegmentDescriptor& newest = newest_commit_->descriptor;
+  const bool is_due = newest_commit_->flags.is_end_of_stream || newest.epoch != saved_checkpoint_.epoch ||
+                      newest.ingest_time - saved_checkpoint_.ingest_time >= kCheckpointInterval;
+  if (!is_due || newest.segment <= saved_checkpoint_.segment || newest.segment != heartbeat.newest_commit_segment)
+    return;
+  saved_checkpoint_ = newest;
+  config_.save_checkpoint(*newest_commit_);
 }
 
 void EpochController::set_newest_commit(const Commit& commit) {

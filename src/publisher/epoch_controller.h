@@ -16,8 +16,10 @@ struct EpochConfig {
   std::function<void(SegmentNumber)> save_epoch;
   std::function<void(std::uint32_t)> save_discontinuity_count;
   SegmentNumber saved_end_segment = 0;
-  std::function<void(SegmentNumber)> save_end_segment;
+  std::optional<Commit> checkpoint;
+  std::function<void(const Commit&)> save_checkpoint;
   Duration live_delay = 4s;
+  BroadcastId broadcast_id = 0;
 };
 
 struct InputState {
@@ -58,6 +60,8 @@ class EpochController {
 
   // Learns from the signed records in `heartbeat`. Returns whether they ended the own epoch.
   bool observe_heartbeat(TimePoint now, const Heartbeat& heartbeat);
+  // Takes the checkpoint for the newest commit, if the pool has no active publisher and no later one.
+  void restore_checkpoint(StreamTime stream_time);
   // Returns the record of an own epoch that began. Call it periodically while there is none.
   std::optional<EpochRecord> update_state(TimePoint now, StreamTime stream_time, const InputState& input,
                                           bool has_sufficient_uplink);
@@ -78,6 +82,7 @@ class EpochController {
   [[nodiscard]] std::optional<Duration> estimate_commit_clock_offset() const;
   // Whether the seeders that still send heartbeats have enough copies of a segment, as far as they tell.
   [[nodiscard]] bool is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const;
+  [[nodiscard]] bool verify_commit(const Commit& commit) const { return verify_record(commit, verifier_); }
   [[nodiscard]] SegmentNumber get_highest_epoch() const { return highest_epoch_; }
   // Present while active.
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
@@ -96,7 +101,7 @@ class EpochController {
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
-  void save_confirmed_end(const Heartbeat& heartbeat);
+  void save_checkpoint(const Heartbeat& heartbeat);
   void set_newest_commit(const Commit& commit);
   void raise_epoch(SegmentNumber epoch);
   void begin_epoch(StreamTime stream_time, SegmentNumber previous_segment);
@@ -111,7 +116,7 @@ class EpochController {
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber saved_number_ = config_.saved_epoch;
   std::uint32_t saved_discontinuity_count_ = 0;
-  SegmentNumber saved_end_segment_ = config_.saved_end_segment;
+  SegmentDescriptor saved_checkpoint_;
   SegmentNumber highest_epoch_ = 0;
   std::optional<Commit> newest_commit_;
   SegmentDescriptor announced_segment_;

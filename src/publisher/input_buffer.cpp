@@ -3,31 +3,36 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/media_timestamp.h"
+#include "common/assert.h"
+#include "protocol/media_digest.h"
 
 namespace braidcast {
 namespace {
 
 // Different media never shares a position.
 constexpr Duration kMinSegmentDuration = 1ms;
-// Bounds the memory for a stream whose timestamps do not advance.
-constexpr std::size_t kMaxSegmentCount = 128;
+// A file that is paused keeps its few segments for any time.
+constexpr std::size_t kMinTimedSegmentCount = 128;
 // A later end of a segment, counted from its last chunk, is that of a timeout or of a pause of the process.
 constexpr Duration kMaxFinishDelay = 250ms;
 
 }  // namespace
 
-std::optional<Duration> InputSegment::compute_timestamp_offset(const Commit& commit) const {
-  if (commit.end_timestamp == 0 || end_timestamp == 0) return std::nullopt;
-  return commit.get_end_position() + subtract_media_timestamps(end_timestamp, commit.end_timestamp) -
-         get_end_position();
+TimePoint InputSegment::find_arrival_time(InputOffset byte_offset) const {
+  const auto arrival = std::ranges::upper_bound(arrivals, byte_offset, {}, &Arrival::end_offset);
+  return std::min(arrival, arrivals.end() - 1)->time;
 }
 
 void InputBuffer::append_media(TimePoint ingest_time, ByteView media) {
   if (segments_.empty() || segments_.back().is_finished()) {
-    const Duration end_position = segments_.empty() ? 0s : segments_.back().get_end_position();
-    segments_.push_back({.offset = get_end_offset(), .gap = gap_, .position = end_position + gap_});
-    gap_ = {};
+    const bool begins_run = segments_.empty() || gap_;
+    segments_.push_back({.offset = get_end_offset(),
+                         .gap = gap_,
+                         .junction = std::exchange(junction_, Junction::kSameRun),
+                         .input_run = begins_run ? get_end_offset() : segments_.back().input_run,
+                         .input_run_start_time = begins_run ? ingest_time : segments_.back().input_run_start_time,
+                         .position = get_finished_position() + gap_.value_or(kNoGap).duration});
+    gap_.reset();
   }
   InputSegment& segment = segments_.back();
   segment.media.insert(segment.media.end(), media.begin(), media.end());
@@ -43,13 +48,30 @@ void InputBuffer::finish_segment(TimePoint now, SegmentFlags flags, Duration dur
   InputSegment& segment = segments_.back();
   if (segment.media.empty() && !flags.is_end_of_stream) {
     gap_ = segment.gap;
+    junction_ = segment.junction;
     return segments_.pop_back();
   }
   segment.finish_time = std::min(now, segment.arrivals.back().time + kMaxFinishDelay);
-  segment.end_timestamp = end_timestamp;
-  segment.flags = split_duration > 0s ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream} : flags;
+  // Timestamps that stand still measure no gap.
+  if (std::exchange(last_timestamp_, end_timestamp) != end_timestamp || duration < kCutTolerance)
+    segment.end_timestamp = end_timestamp;
+  segment.flags = split_duration > 0s
+                      ? SegmentFlags{.is_end_of_stream = flags.is_end_of_stream, .is_unverified = flags.is_unverified}
+                      : flags;
   if (!segment.media.empty())
     segment.duration = std::clamp(duration - split_duration, kMinSegmentDuration, kMaxCommitDuration);
+}
+
+void InputBuffer::add_gap(const Gap& gap, Junction junction) {
+  const Gap earlier = gap_.value_or(kNoGap);
+  gap_ = Gap{earlier.duration + gap.duration, earlier.min_duration + gap.min_duration};
+  if (earlier.max_duration && gap.max_duration) gap_->max_duration = *earlier.max_duration + *gap.max_duration;
+  junction_ = std::max(junction_, gap.duration > 0s ? Junction::kBreak : junction);
+}
+
+void InputBuffer::restart_at(InputOffset offset) {
+  *this = InputBuffer(retention_duration_);
+  start_offset_ = offset;
 }
 
 void InputBuffer::split_segment(InputOffset offset, Duration position) {
@@ -57,14 +79,17 @@ void InputBuffer::split_segment(InputOffset offset, Duration position) {
   if (head == segments_.end() || (head->is_finished() && head->get_end_offset() == offset)) return;
   const Duration head_duration = std::max(position - head->position, kMinSegmentDuration);
   const auto tail_arrival = std::ranges::upper_bound(head->arrivals, offset, {}, &InputSegment::Arrival::end_offset);
-  InputSegment tail{.offset = offset,
-                    .media = copy_media(offset, head->get_end_offset()),
-                    .arrivals = {tail_arrival, head->arrivals.end()},
-                    .position = head->position + head_duration,
-                    .finish_time = head->finish_time,
-                    .duration = std::max(head->duration - head_duration, kMinSegmentDuration),
-                    .flags = {.is_end_of_stream = head->flags.is_end_of_stream},
-                    .end_timestamp = std::exchange(head->end_timestamp, 0)};
+  InputSegment tail{
+      .offset = offset,
+      .media = copy_media(offset, head->get_end_offset()),
+      .arrivals = {tail_arrival, head->arrivals.end()},
+      .input_run = head->input_run,
+      .input_run_start_time = head->input_run_start_time,
+      .position = head->position + head_duration,
+      .finish_time = head->finish_time,
+      .duration = std::max(head->duration - head_duration, kMinSegmentDuration),
+      .flags = {.is_end_of_stream = head->flags.is_end_of_stream, .is_unverified = head->flags.is_unverified},
+      .end_timestamp = std::exchange(head->end_timestamp, 0)};
   if (!head->is_finished()) split_duration_ += head_duration;
   // After a cut in the last frame, the tail ends later than the whole segment did.
   const Duration excess_duration = tail.get_end_position() - head->get_end_position();
@@ -86,7 +111,11 @@ void InputBuffer::detach_end_marker() {
 Duration InputBuffer::get_finished_position() const {
   if (segments_.empty()) return 0s;
   const InputSegment& last = segments_.back();
-  return last.is_finished() ? last.get_end_position() : last.position - last.gap;
+  return last.is_finished() ? last.get_end_position() : last.position - last.gap.value_or(kNoGap).duration;
+}
+
+InputOffset InputBuffer::get_finished_offset() const {
+  return segments_.empty() || segments_.back().is_finished() ? get_end_offset() : segments_.back().offset;
 }
 
 const InputSegment* InputBuffer::find_timestamped_segment() const {
@@ -96,10 +125,34 @@ const InputSegment* InputBuffer::find_timestamped_segment() const {
 }
 
 void InputBuffer::remove_old_segments() {
-  while (segments_.size() > kMaxSegmentCount ||
-         (segments_.size() > 1 && segments_.back().position - segments_[1].position > retention_duration_)) {
+  // Arrival times bound the memory for a stream whose timestamps do not advance.
+  while (segments_.size() > 1 &&
+         (segments_.back().position - segments_[1].position > retention_duration_ ||
+          (segments_.size() > kMinTimedSegmentCount &&
+           segments_.back().get_ingest_time() - segments_[1].get_ingest_time() > retention_duration_))) {
     segments_.pop_front();
   }
+}
+
+const InputSegment& InputBuffer::get_segment_at(InputOffset offset) const {
+  BRAIDCAST_ASSERT(!segments_.empty() && offset >= get_begin_offset());
+  return std::ranges::upper_bound(segments_, offset, {}, &InputSegment::offset)[-1];
+}
+
+bool InputBuffer::contains_range(InputOffset offset, std::size_t size) const {
+  return !segments_.empty() && offset >= get_begin_offset() && offset <= get_end_offset() &&
+         size <= get_end_offset() - offset;
+}
+
+bool InputBuffer::has_head(const MacKey& key, const Commit& commit, InputOffset offset) const {
+  const std::size_t size = std::min<std::size_t>(commit.media_size, kHeadSize);
+  return contains_range(offset, size) &&
+         compute_head_digest(key, copy_media(offset, offset + size)) == commit.head_digest;
+}
+
+bool InputBuffer::has_gap_within(InputOffset input_run, InputOffset end_offset) const {
+  const auto next = std::ranges::upper_bound(segments_, input_run, {}, &InputSegment::input_run);
+  return next != segments_.end() && next->input_run < end_offset;
 }
 
 const InputSegment* InputBuffer::find_segment(InputOffset offset) const {

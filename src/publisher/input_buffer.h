@@ -3,16 +3,18 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/media_timestamp.h"
-#include "protocol/records.h"
+#include "protocol/feed_lock.h"
 
 namespace braidcast {
 
-// Counts the bytes of one publisher's input.
-using InputOffset = std::uint64_t;
+// How a segment follows the previous one, in descending order of certainty.
+enum class Junction : std::uint8_t {
+  kSameRun,   // No byte is lost.
+  kNextByte,  // Its bytes continue, without proof that they are of the same iteration of a loop.
+  kBreak,     // Viewers resume at a keyframe.
+};
 
-// A shorter range of media has no frame.
-inline constexpr Duration kMinFrameDuration = 5ms;
+inline constexpr Gap kNoGap{0s, 0s, 0s};
 
 struct InputSegment {
   struct Arrival {
@@ -23,8 +25,11 @@ struct InputSegment {
   InputOffset offset = 0;
   Bytes media;
   std::vector<Arrival> arrivals;  // One for each chunk, and never empty.
-  Duration gap{};                 // The media that is missing before it.
-  Duration position{};            // The media time of this input before it, gaps included.
+  std::optional<Gap> gap;         // Present if media may be missing before it.
+  Junction junction = Junction::kSameRun;
+  InputOffset input_run = 0;  // The offset of the last gap.
+  TimePoint input_run_start_time{};
+  Duration position{};  // The media time of this input before it, gaps included.
   TimePoint finish_time = kNever;
   Duration duration{};  // This and the next two are final once it is finished.
   SegmentFlags flags;
@@ -34,8 +39,8 @@ struct InputSegment {
   [[nodiscard]] TimePoint get_ingest_time() const { return arrivals.front().time; }
   [[nodiscard]] InputOffset get_end_offset() const { return offset + media.size(); }
   [[nodiscard]] Duration get_end_position() const { return position + duration; }
-  // The signed position minus that of the input, if this segment and `commit` have timestamps of one clock.
-  [[nodiscard]] std::optional<Duration> compute_timestamp_offset(const Commit& commit) const;
+  // Of the byte at `byte_offset`, or else of the nearest.
+  [[nodiscard]] TimePoint find_arrival_time(InputOffset byte_offset) const;
 };
 
 // The latest input of a publisher, whether it is active or not.
@@ -46,31 +51,47 @@ class InputBuffer {
 
   void append_media(TimePoint ingest_time, ByteView media);
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp);
-  void add_gap(Duration duration) { gap_ += duration; }
+  void add_gap(const Gap& gap, Junction junction);
   // Adds a cut at `offset`, which has media time `position`, unless there is one.
   void split_segment(InputOffset offset, Duration position);
   // Moves the end of the stream to an empty segment, unless it is in one. Requires has_ended.
   void detach_end_marker();
   void remove_old_segments();
-  void clear_segments() { *this = InputBuffer(retention_duration_); }
+  // Discards all input. The next byte has `offset`.
+  void restart_at(InputOffset offset);
 
   [[nodiscard]] const std::deque<InputSegment>& get_segments() const { return segments_; }
   // The first segment that begins at or after `offset`, or null.
   [[nodiscard]] const InputSegment* find_segment(InputOffset offset) const;
-  [[nodiscard]] InputOffset get_begin_offset() const { return segments_.empty() ? 0 : segments_.front().offset; }
-  [[nodiscard]] InputOffset get_end_offset() const { return segments_.empty() ? 0 : segments_.back().get_end_offset(); }
+  [[nodiscard]] InputOffset get_begin_offset() const {
+    return segments_.empty() ? start_offset_ : segments_.front().offset;
+  }
+  [[nodiscard]] InputOffset get_end_offset() const {
+    return segments_.empty() ? start_offset_ : segments_.back().get_end_offset();
+  }
+  // The last segment that begins at or before `offset`, which must exist.
+  [[nodiscard]] const InputSegment& get_segment_at(InputOffset offset) const;
   // The end of the last finished segment.
+  [[nodiscard]] InputOffset get_finished_offset() const;
   [[nodiscard]] Duration get_finished_position() const;
   [[nodiscard]] bool has_ended() const { return !segments_.empty() && segments_.back().flags.is_end_of_stream; }
   // The first segment with an end timestamp, or null.
   [[nodiscard]] const InputSegment* find_timestamped_segment() const;
+  [[nodiscard]] bool contains_range(InputOffset offset, std::size_t size) const;
+  // Whether the first bytes of `commit` are at `offset`.
+  [[nodiscard]] bool has_head(const MacKey& key, const Commit& commit, InputOffset offset) const;
+  // Whether the run that begins at `input_run` is known to end before `end_offset`.
+  [[nodiscard]] bool has_gap_within(InputOffset input_run, InputOffset end_offset) const;
   // Requires a range within the buffer.
   [[nodiscard]] Bytes copy_media(InputOffset begin_offset, InputOffset end_offset) const;
 
  private:
   Duration retention_duration_;
   std::deque<InputSegment> segments_;
-  Duration gap_{};             // Before the next segment.
+  InputOffset start_offset_ = 0;
+  std::optional<Gap> gap_;  // This and the next are of the next segment.
+  Junction junction_ = Junction::kSameRun;
+  MediaTimestamp last_timestamp_ = 0;
   Duration split_duration_{};  // Of what was split off the segment that the input has yet to finish.
 };
 

@@ -3,31 +3,20 @@
 #pragma once
 
 #include "publisher/delivery_monitor.h"
-#include "publisher/file_follower.h"
-#include "publisher/input_coverage.h"
-#include "publisher/missed_stream_tracker.h"
-#include "publisher/resume_point.h"
+#include "publisher/file_cursor.h"
 #include "publisher/segment_pipeline.h"
+#include "publisher/succession.h"
 
 namespace braidcast {
-
-struct SequencerConfig {
-  MacKey digest_key{};
-  Duration max_segment_age{};  // No viewer can play a segment that is published later after its first byte.
-  bool is_input_finite = false;
-  bool can_pause_input = false;
-  bool is_standby = false;
-};
 
 class InputSequencer {
  public:
   // The references must outlive the sequencer.
-  InputSequencer(const SequencerConfig& config, SegmentPipeline& pipeline, NodeOutput& output);
+  InputSequencer(const InputConfig& config, SegmentPipeline& pipeline, NodeOutput& output);
 
   [[nodiscard]] InputBuffer& get_buffer() { return buffer_; }
-  [[nodiscard]] DeliveryMonitor& get_delivery_monitor() { return delivery_monitor_; }
-  [[nodiscard]] CommitLocator& get_locator() { return locator_; }
-  [[nodiscard]] const CommitLocator& get_locator() const { return locator_; }
+  [[nodiscard]] StreamTracker& get_tracker() { return tracker_; }
+  [[nodiscard]] const StreamTracker& get_tracker() const { return tracker_; }
 
   // `is_held` tells whether the pool has enough copies of a segment. `clock_offset` is the clock of the newest commit
   // minus the node's, if it is known. The input has waited for a primary since `wait_start_time`, unless that is
@@ -39,10 +28,12 @@ class InputSequencer {
   // media too. Null if there is none, or if that epoch's newest commit is such a one.
   [[nodiscard]] const Commit* find_own_predecessor(TimePoint now) const;
   // Compares the input with the commits of other publishers, unless it has resumed.
-  void locate_commits(TimePoint now);
-  void restart_input();
+  void update_locks(TimePoint now);
+  void restart_input() { cursor_.record_seek(); }
   void record_input_start(TimePoint time) { start_time_ = time; }
-  void record_input_end();
+  void record_input_end() { has_input_ended_ = true; }
+  // Call it periodically, and before each commit.
+  void check_confirmations(TimePoint now, const SeederRegistry& registry);
   // See EpochController::get_announced_segment.
   void set_announced_segment(const SegmentDescriptor& descriptor) { announced_segment_ = descriptor; }
   void withdraw_stale_segments(TimePoint now);
@@ -50,7 +41,7 @@ class InputSequencer {
   void feed_pipeline(TimePoint now, bool may_open_segment, bool may_end_stream);
   void record_commit(TimePoint now, const Commit& commit);
   // The rest of the input will not be published.
-  void discard_input() { coverage_.record_discard(buffer_.get_end_offset()); }
+  void discard_input() { ranges_.record_discard(buffer_.get_end_offset()); }
 
   // Whether it has found the point at which its epoch continues the stream.
   [[nodiscard]] bool has_resumed() const { return offset_.has_value(); }
@@ -63,40 +54,46 @@ class InputSequencer {
   // Whether the media after the newest commit could still meet the deadline that an earlier feed adopts from it.
   // Requires a commit. `clock_offset` is as for begin_epoch.
   [[nodiscard]] bool can_keep_deadlines(TimePoint now, std::optional<Duration> clock_offset) const;
-  // See ResumePoint::is_input_short. `clock_offset` is as for begin_epoch.
+  // See Succession::is_input_short. `clock_offset` is as for begin_epoch.
   [[nodiscard]] bool is_input_short(TimePoint now, std::optional<Duration> clock_offset) const;
   // Whether its epoch has published nothing, and a lower one has begun a timeline of which it had not heard.
   [[nodiscard]] bool has_missed_timeline_start() const;
   // Whether a file is being read up to the end of the stream.
-  [[nodiscard]] bool is_seeking() const { return config_.can_pause_input && !has_resumed() && follower_.is_seeking(); }
+  [[nodiscard]] bool is_seeking() const {
+    return config_.file && !has_resumed() && !has_input_ended_ && cursor_.is_seeking();
+  }
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const {
-    return config_.can_pause_input && !has_resumed() ? follower_.get_read_request(now) : ReadRequest{};
+    return config_.file && !has_resumed() && !has_input_ended_ ? cursor_.get_read_request(now) : ReadRequest{};
   }
-  // The input bytes that the stream lacks.
-  [[nodiscard]] std::uint64_t get_discarded_size() const { return coverage_.get_missing_size(); }
-  // Those that it may lack. The bytes after the last published one count only with `includes_end`.
-  [[nodiscard]] std::uint64_t get_unconfirmed_size(bool includes_end) const {
-    return coverage_.get_unconfirmed_size(includes_end ? buffer_.get_end_offset() : 0);
-  }
-  [[nodiscard]] bool lacks_first_commits() const { return coverage_.lacks_first_commits(); }
+  // The input bytes that the stream lacks. Those after the last published one count only with `includes_end`.
+  [[nodiscard]] PublishedRanges::Shortfall compute_shortfall(bool includes_end) const;
+  [[nodiscard]] std::uint64_t get_late_size() const { return delivery_monitor_.get_late_size(); }
+  // Whether the final commit of a missed stream may yet show that it has more of this input.
+  [[nodiscard]] bool awaits_history(TimePoint now) const;
   // Whether all of the input so far belongs to a stream that another has followed.
-  [[nodiscard]] bool is_within_missed_stream() const {
-    return missed_stream_.contains_input() || follower_.omits_end();
-  }
-  [[nodiscard]] bool needs_mirror(TimePoint now) const { return !has_resumed() && missed_stream_.needs_mirror(now); }
+  [[nodiscard]] bool is_within_missed_stream() const;
+  // Whether the stream of its file has ended, and may have had any part of the file's rest.
+  [[nodiscard]] bool is_file_abandoned(TimePoint now) const;
 
  private:
-  struct PendingLocation : CommitLocator::Location {
+  struct PendingLocation : StreamTracker::Location {
     TimePoint offer_time{};  // When the pipeline got the start of the segment.
+    InputOffset input_run = 0;
   };
 
   void withdraw_all_segments();
   [[nodiscard]] Predecessor make_predecessor(TimePoint now, const Commit& commit,
                                              std::optional<Duration> clock_offset) const;
+  // The newest commit, or an earlier one if this input can replace the segments after it and they fail `is_held`.
+  [[nodiscard]] const Commit* select_predecessor(TimePoint now,
+                                                 const std::function<bool(const Commit&)>& is_held) const;
   bool resume_stream(TimePoint now);
+  void log_succession(const Commit& predecessor, const Succession& point);
+  // Accounts for the gap before `segment`, unless the succession has.
+  void add_segment_gap(const InputSegment& segment);
   // Whether viewers may have skipped the media after `predecessor` under the number that its publisher gave it.
   [[nodiscard]] bool is_continuation_overdue(TimePoint now, const Predecessor& predecessor) const;
-  void set_backlog_delay(TimePoint now, const ResumePoint& point);
+  void set_backlog_delay(TimePoint now, const Succession& point);
   void open_segment(TimePoint now, const InputSegment& segment);
   void finish_segment(TimePoint now, const InputSegment& segment);
   void skip_segment(const InputSegment& segment);
@@ -107,16 +104,16 @@ class InputSequencer {
   // Converts a time of arrival to the time that is signed.
   [[nodiscard]] TimePoint remove_input_lag(TimePoint time) const;
 
-  SequencerConfig config_;
+  InputConfig config_;
   SegmentPipeline& pipeline_;
   NodeOutput& output_;
   InputBuffer buffer_;
-  CommitLocator locator_;
-  FileFollower follower_{buffer_, locator_};
-  MissedStreamTracker missed_stream_{buffer_, locator_, config_.can_pause_input};
-  InputCoverage coverage_;
+  PublishedRanges ranges_;
+  StreamTracker tracker_{config_, buffer_, ranges_};
+  FileCursor cursor_{buffer_, tracker_};
   DeliveryMonitor delivery_monitor_{config_.max_segment_age};
   TimePoint start_time_ = kNever;  // Of the input.
+  bool has_input_ended_ = false;
   SegmentDescriptor announced_segment_;
 
   SegmentNumber epoch_ = 0;  // 0 outside an epoch.
@@ -129,9 +126,9 @@ class InputSequencer {
   std::optional<InputOffset> offset_;       // Of the open or the next segment. Absent until the resume point is found.
   std::size_t fed_size_ = 0;                // Of that segment.
   InputOffset resume_offset_ = UINT64_MAX;  // Until the first commit. A restart of the epoch keeps it.
-  SegmentNumber timeline_ = 0;
+  SegmentPlacement placement_;              // Of the open or the next segment.
+  InputOffset succession_offset_ = 0;
   Duration position_offset_{};  // The signed position minus that of the input.
-  bool is_contiguous_ = false;
   Duration input_lag_{};
   TimePoint wait_start_time_ = kNever;    // Since when the input has waited for the resume point.
   Duration backlog_delay_{};              // That wait, or the predecessor's delay, if it has cost a deadline.

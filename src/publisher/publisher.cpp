@@ -42,8 +42,12 @@ std::optional<DataRate> compute_input_rate(const InputBuffer& buffer) {
 
 Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
     : input_config_{derive_digest_key(derive_content_secret(config.key)),
-                    std::max(config.live_delay, kMinSegmentLifetime), config.is_input_finite, config.can_pause_input,
-                    config.is_standby},
+                    std::max(config.live_delay, kMinSegmentLifetime),
+                    config.unix_time_offset,
+                    config.is_input_finite,
+                    config.file,
+                    config.is_standby,
+                    config.broadcast_id},
       clock_offset_(config.unix_time_offset),
       output_(output),
       signer_(derive_signer(config.key)),
@@ -61,14 +65,18 @@ Publisher::Publisher(const PublisherConfig& config, NodeOutput& output)
       registry_({config.entropy, config.upload_cap, clock_offset_}, signer_),
       uplink_(control_key_, config.upload_cap, delivery_meter_, server_, registry_),
       handover_(static_cast<StandbyId>(derive_random_seed(config.entropy, "standby ID"))),
-      epoch_controller_({config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
-                         config.saved_epoch, config.save_epoch, config.save_discontinuity_count,
-                         config.saved_end_segment, config.save_end_segment, input_config_.max_segment_age},
-                        signer_, registry_),
+      epoch_controller_(
+          {config.is_standby, handover_.get_own_id(), derive_random_seed(config.entropy, "epoch jitter"),
+           config.saved_epoch, config.save_epoch, config.save_discontinuity_count, config.saved_end_segment,
+           config.checkpoint, config.save_checkpoint, input_config_.max_segment_age, config.broadcast_id},
+          signer_, registry_),
       pipeline_(signer_, derive_content_secret(config.key), config.entropy, clock_offset_,
                 config.saved_discontinuity_count, output),
       mirror_(derive_seeder_key(config.key), derive_secret(config.entropy, "mirror"), server_,
-              sequencer_.get_locator()) {}
+              sequencer_.get_tracker()),
+      declared_feed_delay_(config.feed_delay) {
+  set_input_transport(true, 0s);
+}
 
 bool Publisher::is_ready() const {
   // The active publisher may have the seeders that a standby has lost.
@@ -91,6 +99,7 @@ PublisherStatistics Publisher::get_statistics() const {
           .published_count = published_count_,
           .unpublished_count = pipeline_.get_unpublished_count(),
           .stream_rate = pipeline_.get_window().get_media_rate(),
+          .feed_problem = feed_problem_,
           .server = server_.get_statistics()};
 }
 
@@ -114,6 +123,7 @@ void Publisher::process_timeouts(TimePoint now) {
     update_epoch(now);
     if (ready_time_ == kNever && is_ready()) ready_time_ = now;
     update_mirror(now);
+    update_feed_problem();
     pipeline_.evict_segments(now);
     check_progress(now);
     commit_acknowledged_segments(now);  // A failure may have lowered the quorum.
@@ -148,6 +158,12 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
   } else if (const auto count = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
     uplink_.receive_message(now, datagram.source, *count);
+  } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {
+    StreamTracker& tracker = sequencer_.get_tracker();
+    const std::optional<Commit>& commit = notice->commit;
+    if (commit && commit->flags.is_end_of_stream && now < next_final_request_time_ + kMaxReplyAge &&
+        !tracker.get_records().contains(commit->descriptor.segment) && epoch_controller_.verify_commit(*commit))
+      tracker.add_commit(*commit);
   } else if (auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     const auto relayed_heartbeat = authenticate_control_message<Heartbeat>(relay->message, control_key_);
     if (!relayed_heartbeat || relayed_heartbeat->version != kProtocolVersion) return;
@@ -185,7 +201,7 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
         LogEvent{LogEvent::Level::kWarning, "another publisher has a higher epoch; this one steps down to standby"});
   }
   if (const auto& commit = epoch_controller_.get_newest_commit(); commit && heartbeat.newest_commit) {
-    sequencer_.get_locator().add_commit(*commit);
+    sequencer_.get_tracker().add_commit(*commit);
   }
   sequencer_.set_announced_segment(epoch_controller_.get_announced_segment());
   if (heartbeat.standby_id != 0) handover_.record_standby();
@@ -204,6 +220,8 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
 
   reply.process_id = server_.get_process_id();
   reply.clock = read_clock(now);
+  if (reply.is_registered && !is_relayed && (get_epoch() == 0 || !reply.directory_update))
+    reply.missed_timeline = request_final_commits(now);
   if (get_epoch() == 0) {
     if (const SegmentNumber segment = get_newest_held_segment()) reply.next_segment = segment + 1;
     reply.standby_id = epoch_controller_.is_start_delayed() ? kStartingPrimaryId : get_offered_standby_id(now);
@@ -212,9 +230,10 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
     return reply;
   }
   if (registry_.get_live_count() >= kMinHolderCount) {
-    const bool is_idle =
-        (!input_.has_ended && now - std::max(input_.last_arrival_time, held_input_time_) > kIdleDelay) ||
-        handover_.needs_any_successor();
+    // A file is silent between still pictures, and no standby has more of it.
+    const bool is_idle = (!input_.has_ended && !input_config_.file &&
+                          now - std::max(input_.last_arrival_time, held_input_time_) > kIdleDelay) ||
+                         handover_.needs_any_successor();
     reply.activity = is_idle ? PublisherActivity::kIdle : PublisherActivity::kIngesting;
     if (progress_.should_yield(now)) reply.activity = PublisherActivity::kStalled;
   }
@@ -239,7 +258,7 @@ void Publisher::commit_acknowledged_segments(TimePoint now) {
   while (const auto segment = pipeline_.get_segment_awaiting_quorum()) {
     const int holder_count = count_holders(*segment);
     if (holder_count < registry_.get_quorum()) return;
-    sequencer_.get_delivery_monitor().check_confirmations(now, registry_);
+    sequencer_.check_confirmations(now, registry_);
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;
     progress_.record_commit(now, commit);
@@ -285,14 +304,20 @@ void Publisher::update_epoch(TimePoint now) {
   if (get_epoch() != 0 || !awaits_publication(now)) return;
   // A file or pipe is there from the start of the process, although it is read only later.
   const auto confirm_commit = [&] {
-    if (input_config_.can_pause_input || (input_config_.is_input_finite && !is_ready()))
-      sequencer_.get_locator().confirm_newest_commit(epoch_controller_.get_highest_epoch(),
-                                                     has_started_before_newest_commit());
+    if (input_config_.file || (input_config_.is_input_finite && !is_ready()))
+      sequencer_.get_tracker().join_stream(epoch_controller_.get_highest_epoch(), has_started_before_newest_commit());
   };
-  if (registry_.get_live_count() >= kMinHolderCount) confirm_commit();
-  sequencer_.locate_commits(now);
+  epoch_controller_.restore_checkpoint(read_clock(now).time);
+  const std::optional<Duration> commit_clock_offset = epoch_controller_.estimate_commit_clock_offset();
+  if (const auto& commit = epoch_controller_.get_newest_commit()) {
+    sequencer_.get_tracker().add_commit(*commit);
+    if (commit_clock_offset) sequencer_.get_tracker().set_clock_offset(commit->descriptor.epoch, *commit_clock_offset);
+  }
+  // Until the pool knows an epoch, a final commit may yet supersede the checkpoint.
+  if (registry_.get_live_count() >= kMinHolderCount && epoch_controller_.get_highest_epoch() != 0) confirm_commit();
+  sequencer_.update_locks(now);
   // The mirror may have a commit before the heartbeats do, and the epoch record must name the one that it continues.
-  if (const Commit* commit = sequencer_.get_locator().get_newest_commit()) epoch_controller_.record_commit(*commit);
+  if (const Commit* commit = sequencer_.get_tracker().get_newest_commit()) epoch_controller_.record_commit(*commit);
   update_input_state(now);
   const Commit* own_predecessor = sequencer_.find_own_predecessor(now);
   input_.own_predecessor = own_predecessor == nullptr ? 0 : own_predecessor->descriptor.segment;
@@ -343,11 +368,19 @@ void Publisher::update_mirror(TimePoint now) {
     newest_segment = has_live_predecessor ? record->previous_epoch_last_segment : 0;
   }
   // A large pool keeps three holders by itself, and its registrations need all of a new publisher's processor time.
-  const bool allows_large_pool = sequencer_.needs_mirror(now);
-  mirror_.set_large_pool_allowed(allows_large_pool);
-  if (registry_.get_live_count() > kDirectoryBucketCount && !allows_large_pool) newest_segment = 0;
+  if (registry_.get_live_count() > kDirectoryBucketCount) newest_segment = 0;
   mirror_.update_plan(now, registry_.get_registrations(), newest_segment, pipeline_.get_window());
   if (!mirror_.get_window().shares_all_entries(served_mirror_window_)) update_content(now);
+}
+
+std::optional<SegmentNumber> Publisher::request_final_commits(TimePoint now) {
+  std::optional<SegmentNumber> timeline = sequencer_.get_tracker().find_missed_timeline(now);
+  // Another publisher may have ended the stream of the checkpoint.
+  if (const auto& commit = epoch_controller_.get_newest_commit(); commit && epoch_controller_.get_highest_epoch() == 0)
+    timeline = commit->descriptor.timeline + (commit->flags.is_end_of_stream ? 1 : 0);
+  if (!timeline || now < next_final_request_time_) return std::nullopt;
+  next_final_request_time_ = now + kUpdateInterval;
+  return timeline;
 }
 
 void Publisher::update_content(TimePoint now) {

@@ -22,9 +22,11 @@ struct PublisherConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   // Every publisher stands by while another is active. With this, it also lets the other start first.
   bool is_standby = false;
-  Duration live_delay = 4s;      // The longest that its viewers use.
-  bool is_input_finite = false;  // A file or a pipe: it is published from its first byte, and losing any is an error.
-  bool can_pause_input = false;  // A file: the driver reads it by get_read_request, and nothing of it is discarded.
+  Duration live_delay = 4s;       // The longest that its viewers use.
+  bool is_input_finite = false;   // A file or a pipe: it is published from its first byte, and losing any is an error.
+  std::optional<InputFile> file;  // The driver reads it by get_read_request, and nothing of it is discarded.
+  std::optional<Duration> feed_delay;  // Of the path from the encoder. By default, that of set_input_transport.
+  BroadcastId broadcast_id = 0;        // If not 0, it continues only a stream with this ID.
   RevocationStorage* revocation_storage = nullptr;
   // The epoch that an earlier process has saved. Its own epochs are higher, whatever the wall clock says.
   SegmentNumber saved_epoch = 0;
@@ -32,9 +34,19 @@ struct PublisherConfig {
   // The same for a bound on the discontinuity counts of all HLS playlists. A new timeline starts at or above it.
   std::uint32_t saved_discontinuity_count = 0;
   std::function<void(std::uint32_t)> save_discontinuity_count;  // Optional. Called about every 20 s.
-  // The same for the last segment of a stream that has ended. It does not continue that stream.
+  // The last segment of an ended stream, as version 0.3.0 has saved it. It does not continue that stream.
   SegmentNumber saved_end_segment = 0;
-  std::function<void(SegmentNumber)> save_end_segment;  // Optional.
+  // The newest commit that an earlier process has saved, from which it continues after a restart of all servers.
+  std::optional<Commit> checkpoint;
+  std::function<void(const Commit&)> save_checkpoint;  // Optional. Called up to twice a second.
+};
+
+// What has become of the input of a publisher that has finished.
+enum class InputOutcome : std::uint8_t {
+  kComplete,    // Also for a requested stop without a loss.
+  kIncomplete,  // The stream lacks bytes of it, or its end.
+  kLate,        // The stream has all of it, but some viewers may have skipped a part.
+  kUnknown,     // The publisher has missed the commits that would tell.
 };
 
 struct PublisherStatistics {
@@ -50,6 +62,7 @@ struct PublisherStatistics {
   std::uint64_t published_count = 0;
   std::uint64_t unpublished_count = 0;  // Discarded segments that a later commit has passed over.
   DataRate stream_rate;
+  std::string feed_problem;  // Why a takeover would omit media, or empty.
   ServerStatistics server;
 };
 
@@ -64,12 +77,14 @@ class Publisher : public Node {
   [[nodiscard]] PublisherStatistics get_statistics() const;
   // For a file. It may change at each finish_segment and timeout.
   [[nodiscard]] ReadRequest get_read_request(TimePoint now) const;
+  [[nodiscard]] bool is_input_file() const { return input_config_.file.has_value(); }
   // Whether its input is a file of which nothing remains to be published.
   [[nodiscard]] bool has_completed_file() const {
-    return input_config_.can_pause_input && input_.has_ended && exit_condition_.is_confirmed() &&
-           !is_input_unpublished();
+    return input_config_.file && input_.has_ended && exit_condition_.is_confirmed() && !is_input_unpublished();
   }
-  // The next input is the first of the file.
+  // Valid after the FinishedEvent.
+  [[nodiscard]] InputOutcome get_input_outcome() const { return input_outcome_; }
+  // The next input begins at the requested `seek_offset` of the file.
   void restart_input() { sequencer_.restart_input(); }
 
   // Appends to the open segment, or opens one whose first byte arrived at `ingest_time`. A segment must stay within
@@ -80,8 +95,10 @@ class Publisher : public Node {
   // `duration` is in media time. With is_end_of_stream, a FinishedEvent follows once the seeders have the last commit
   // or another publisher continues the stream.
   void finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp = 0);
-  // Records that `duration` of media is missing at the input. No segment may be open.
-  void add_input_gap(TimePoint now, Duration duration);
+  // Records that media may be missing at the input. No segment may be open. Any estimate above 0 makes it a break.
+  void add_input_gap(TimePoint now, const Gap& gap, Junction junction = Junction::kBreak);
+  // `delay` is what the transport adds to the feed. Unless it `is_verified`, it cannot show every loss.
+  void set_input_transport(bool is_verified, Duration delay);
   // Records that packets are missing in the open segment, or else at the start of the next.
   void add_input_loss(TimePoint now);
   // Records that the input holds media back while it checks it for losses, and so is not idle.
@@ -111,7 +128,13 @@ class Publisher : public Node {
   void update_mirror(TimePoint now);
   void update_content(TimePoint now);
   void report_seeder_shortage(TimePoint now);
+  void end_input(TimePoint now, MediaTimestamp end_timestamp);
+  void update_feed_problem();
+  // Returns the timeline from which the next seeder is to send its final commits, if any.
+  std::optional<SegmentNumber> request_final_commits(TimePoint now);
   void finish_if_done(TimePoint now);
+  // Also returns the error message.
+  [[nodiscard]] std::pair<InputOutcome, std::string> assess_input(bool needs_confirmation) const;
   [[nodiscard]] int count_holders(SegmentNumber segment) const { return registry_.count_holders(get_epoch(), segment); }
   // The newest published segment of any epoch that it can serve, or 0.
   [[nodiscard]] SegmentNumber get_newest_held_segment() const;
@@ -123,7 +146,7 @@ class Publisher : public Node {
   [[nodiscard]] bool is_input_unpublished() const;
   [[nodiscard]] bool awaits_publication(TimePoint now) const;
 
-  SequencerConfig input_config_;
+  InputConfig input_config_;
   Duration clock_offset_;
   NodeOutput& output_;
   Signer signer_;
@@ -151,6 +174,11 @@ class Publisher : public Node {
   TimePoint next_renewal_time_ = kDistantPast;
   TimePoint standby_time_ = kDistantPast;  // When it was last on standby.
   InputState input_;
+  std::optional<Duration> declared_feed_delay_;
+  bool is_input_verified_ = true;
+  std::string feed_problem_;
+  InputOutcome input_outcome_ = InputOutcome::kComplete;
+  TimePoint next_final_request_time_ = kDistantPast;
   TimePoint held_input_time_ = kDistantPast;
   TimePoint lead_start_time_ = kNever;      // Since when a standby has had input, or its end, that is not published.
   SegmentNumber segment_before_input_ = 0;  // The newest published one when the input began.

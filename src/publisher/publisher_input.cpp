@@ -30,36 +30,57 @@ void Publisher::record_input_arrival(TimePoint arrival_time) {
   if (input_.last_arrival_time == kDistantPast) {
     segment_before_input_ = epoch_controller_.get_newest_commit_segment();
     // A pipe that was empty when it was first read begins only now.
-    if (!input_config_.can_pause_input && arrival_time - kMaxFeedOffset > ready_time_)
-      sequencer_.get_locator().clear_confirmations();
+    if (!input_config_.file) sequencer_.get_tracker().record_input_start(arrival_time - kMaxFeedOffset <= ready_time_);
   }
   input_.record_arrival(std::max(arrival_time, held_input_time_));
   sequencer_.record_input_start(input_.first_arrival_time);
 }
 
 void Publisher::append_filler(TimePoint now, TimePoint ingest_time, ByteView packets) {
+  if (input_.has_ended) return;
   sequencer_.get_buffer().append_media(ingest_time, packets);
   feed_pipeline(now);
 }
 
 void Publisher::finish_segment(TimePoint now, SegmentFlags flags, Duration duration, MediaTimestamp end_timestamp) {
   if (input_.has_ended) return;
+  flags.is_unverified = !is_input_verified_;
   sequencer_.get_buffer().finish_segment(now, flags, duration, end_timestamp);
-  sequencer_.locate_commits(now);
-  // A file that is being searched is read again.
-  input_.has_ended = flags.is_end_of_stream && !sequencer_.is_seeking();
-  if (input_.has_ended) {
-    sequencer_.record_input_end();
-    handover_.record_input_end(now, end_timestamp);
-    exit_condition_.record_input_end(now);
-  }
+  sequencer_.update_locks(now);
+  // A file that turns out to be another than the stream's is read again.
+  if (flags.is_end_of_stream && !sequencer_.is_seeking()) end_input(now, end_timestamp);
   feed_pipeline(now);
   sequencer_.get_buffer().remove_old_segments();
 }
 
-void Publisher::add_input_gap(TimePoint now, Duration duration) {
-  if (sequencer_.has_resumed()) handover_.record_input_gap(now);
-  sequencer_.get_buffer().add_gap(duration);
+void Publisher::end_input(TimePoint now, MediaTimestamp end_timestamp) {
+  input_.has_ended = true;
+  sequencer_.record_input_end();
+  handover_.record_input_end(now, end_timestamp);
+  exit_condition_.record_input_end(now);
+}
+
+void Publisher::add_input_gap(TimePoint now, const Gap& gap, Junction junction) {
+  if (sequencer_.has_resumed() && (junction == Junction::kBreak || gap.duration > 0s)) handover_.record_input_gap(now);
+  sequencer_.get_buffer().add_gap(gap, junction);
+}
+
+void Publisher::set_input_transport(bool is_verified, Duration delay) {
+  is_input_verified_ = is_verified;
+  sequencer_.get_tracker().set_feed_delay(declared_feed_delay_.value_or(delay));
+}
+
+void Publisher::update_feed_problem() {
+  const auto& records = sequencer_.get_tracker().get_records();
+  const std::optional<FeedLock> lock = records.empty() ? std::nullopt : records.rbegin()->second.lock;
+  if (!lock || lock->evidence != FeedLock::Evidence::kAmbiguous) return feed_problem_.clear();
+  if (!feed_problem_.empty()) return;
+  feed_problem_ = fmt::format(
+      "the feed loops, and matches the stream only at other delays than the declared {} ms, such as {} ms; a takeover "
+      "omits up to {} s; expected the path's delay in --feed-delay-ms",
+      sequencer_.get_tracker().get_feed_delay() / 1ms, (sequencer_.get_tracker().get_feed_delay() + lock->lag) / 1ms,
+      2 * kMaxCopyLag / 1s);
+  output_.emit_event(LogEvent{LogEvent::Level::kWarning, feed_problem_});
 }
 
 void Publisher::add_input_loss(TimePoint now) {
@@ -70,36 +91,37 @@ void Publisher::add_input_loss(TimePoint now) {
 
 ReadRequest Publisher::get_read_request(TimePoint now) const {
   ReadRequest request = sequencer_.get_read_request(now);
-  request.is_paused = !is_ready() || (request.is_paused && get_epoch() == 0);
+  request.is_paused = !is_ready() || input_.has_ended || (request.is_paused && get_epoch() == 0);
   return request;
 }
 
 void Publisher::update_input_state(TimePoint now) {
-  const CommitLocator& locator = sequencer_.get_locator();
-  input_.has_same_feed = locator.has_same_feed();
-  input_.is_behind_stream = input_.has_same_feed && !locator.has_reached_stream();
-  input_.is_in_missed_stream = sequencer_.is_within_missed_stream();
+  const StreamTracker& tracker = sequencer_.get_tracker();
+  input_.has_same_feed = tracker.has_same_feed();
+  input_.is_behind_stream = input_.has_same_feed && !tracker.has_reached_stream();
+  input_.is_in_missed_stream =
+      sequencer_.is_within_missed_stream() || sequencer_.awaits_history(now) || sequencer_.is_file_abandoned(now);
   input_.is_short = sequencer_.is_input_short(now, epoch_controller_.estimate_commit_clock_offset());
   input_.can_continue_stream =
       input_.has_same_feed && sequencer_.can_keep_deadlines(now, epoch_controller_.estimate_commit_clock_offset());
   // Overdue input would only be skipped. Before the end of a pipe, a later copy has the time to publish it.
   const bool may_skip_to_end =
       input_.has_ended && now - handover_.get_input_end_time() > kMaxCopyLag + 2 * kMaxPublicationDelay;
-  const bool has_lead = locator.has_passed_stream()
+  const bool has_lead = tracker.has_passed_stream()
                             ? may_skip_to_end || input_.can_continue_stream || sequencer_.has_publishable_input(now)
-                            : input_.has_ended && locator.has_reached_stream();
+                            : input_.has_ended && tracker.has_reached_stream();
   lead_start_time_ =
-      has_lead && !locator.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
+      has_lead && !tracker.get_newest_commit()->flags.is_end_of_stream ? std::min(lead_start_time_, now) : kNever;
   // Input that waits to be published counts as arriving, so that it takes over from an idle publisher.
   if (now - lead_start_time_ > kMaxPublicationDelay || sequencer_.get_read_request(now).is_paused)
     input_.record_arrival(now);
 
-  input_.can_pause = input_config_.can_pause_input;
+  input_.can_pause = input_config_.file.has_value();
   if (input_.has_same_feed) {
     const InputSegment& last = sequencer_.get_buffer().get_segments().back();
     const bool continues =
         !last.is_finished() && last.arrivals.back().time - last.get_ingest_time() >= kMinContinuationDuration;
-    input_.has_further_media = locator.has_passed_stream() || (locator.has_reached_stream() && continues);
+    input_.has_further_media = tracker.has_passed_stream() || (tracker.has_reached_stream() && continues);
   } else {
     input_.has_further_media =
         !input_.has_ended && !sequencer_.is_seeking() && now - input_.last_arrival_time < kMinContinuationDuration;
@@ -107,14 +129,14 @@ void Publisher::update_input_state(TimePoint now) {
 }
 
 StandbyId Publisher::get_offered_standby_id(TimePoint now) {
-  const CommitLocator& locator = sequencer_.get_locator();
-  const bool has_input = locator.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
+  const StreamTracker& tracker = sequencer_.get_tracker();
+  const bool has_input = tracker.has_passed_stream() || (input_.is_flowing(now) && !input_.has_ended);
   if (!has_input || input_.is_in_missed_stream || handover_.is_shutting_down()) return 0;
-  const bool is_exact = locator.has_same_feed() && !input_.has_recent_loss(now);
+  const bool is_exact = tracker.has_same_feed() && !input_.has_recent_loss(now);
   // The active publisher holds its last segment back while a standby is on offer, so only it can compare the two ends.
   const bool is_at_last_segment =
       input_.has_ended &&
-      locator.compute_input_lead() < sequencer_.get_buffer().get_segments().back().duration + kMinFrameDuration;
+      tracker.compute_input_lead() < sequencer_.get_buffer().get_segments().back().duration + kCutTolerance;
   return handover_.get_own_id() | (is_exact ? 0 : kInexactFeedFlag) | (is_at_last_segment ? kEndOfInputFlag : 0);
 }
 
@@ -143,48 +165,55 @@ void Publisher::begin_shutdown(TimePoint now) {
 }
 
 void Publisher::finish_if_done(TimePoint now) {
-  DeliveryMonitor& delivery_monitor = sequencer_.get_delivery_monitor();
-  delivery_monitor.check_confirmations(now, registry_);
+  sequencer_.check_confirmations(now, registry_);
+  if (!input_.has_ended && sequencer_.is_file_abandoned(now)) end_input(now, 0);
   if (!handover_.is_leaving()) return;
-  sequencer_.locate_commits(now);
+  sequencer_.update_locks(now);
   // A stop passes the rest of the input to the successor that it has named.
   const bool needs_confirmation =
       input_config_.is_input_finite && (!handover_.is_shutting_down() || handover_.get_successor_id() == 0);
-  const bool is_pipe_standby =
-      needs_confirmation && !input_config_.can_pause_input && get_epoch() == 0 && input_.has_same_feed;
-  const RemainingWork work{
-      awaits_publication(now),
-      get_newest_held_segment() != 0,
-      get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
-      server_.get_statistics().burst_count,
-      input_.has_ended && (sequencer_.get_discarded_size() > 0 || sequencer_.lacks_first_commits() ||
-                           sequencer_.get_unconfirmed_size(needs_confirmation) > 0),
-      is_pipe_standby && !input_.has_ended};
+  const bool is_pipe_standby = needs_confirmation && !input_config_.file && get_epoch() == 0 && input_.has_same_feed;
+  const PublishedRanges::Shortfall shortfall = sequencer_.compute_shortfall(needs_confirmation);
+  const RemainingWork work{awaits_publication(now),
+                           get_newest_held_segment() != 0,
+                           get_epoch() == 0 ? nullptr : pipeline_.get_window().get_newest_commit(),
+                           server_.get_statistics().burst_count,
+                           input_.has_ended && shortfall.missing_size + shortfall.unconfirmed_size > 0,
+                           is_pipe_standby && !input_.has_ended};
   if (!exit_condition_.check_exit(now, work)) return;
-  FinishedEvent event;
-  if (!exit_condition_.is_confirmed() && !handover_.is_shutting_down())
-    event.error = "the end of the stream could not be published";
-  if (work.awaits_publication && input_.has_ended && (get_epoch() != 0 || !event.error.empty()))
+  if (work.awaits_publication && input_.has_ended && (get_epoch() != 0 || !handover_.is_shutting_down()))
     sequencer_.discard_input();
-  if (input_config_.is_input_finite && sequencer_.get_discarded_size() > 0) {
-    event.error =
-        fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
-                    sequencer_.get_discarded_size());
-  } else if (input_config_.is_input_finite && event.error.empty() && delivery_monitor.get_late_size() > 0 &&
-             !handover_.is_shutting_down()) {
-    // A requested stop fails only for a certain loss, since viewers may have played the late segments.
-    event.error =
-        fmt::format("at least {} bytes of the input reached the seeders too late for viewers to fetch them reliably",
-                    delivery_monitor.get_late_size());
-  } else if (const std::uint64_t size = sequencer_.get_unconfirmed_size(true);
-             size > 0 && needs_confirmation && input_.has_ended && event.error.empty() &&
-             !(handover_.is_shutting_down() && is_stream_running())) {
-    event.error = fmt::format("no published segment confirms that the stream has {} bytes of the input", size);
-  } else if (input_config_.is_input_finite && event.error.empty() && !handover_.is_shutting_down() &&
-             is_input_unpublished()) {
-    event.error = "no seeder has reported a published segment since the input began";
-  }
+  FinishedEvent event;
+  std::tie(input_outcome_, event.error) = assess_input(needs_confirmation);
   output_.emit_event(std::move(event));
+}
+
+std::pair<InputOutcome, std::string> Publisher::assess_input(bool needs_confirmation) const {
+  if (!input_config_.is_input_finite && handover_.is_shutting_down()) return {};
+  const auto [missing_size, unconfirmed_size] = sequencer_.compute_shortfall(true);
+  if (input_config_.is_input_finite && missing_size > 0) {
+    return {InputOutcome::kIncomplete,
+            fmt::format("the stream lacks {} bytes of the input, which could not be published before their deadline",
+                        missing_size)};
+  }
+  // A requested stop fails only for a loss, since viewers may have played the late segments.
+  const bool is_stopped = handover_.is_shutting_down();
+  if (!exit_condition_.is_confirmed() && !is_stopped)
+    return {InputOutcome::kIncomplete, "the end of the stream could not be published"};
+  if (!input_config_.is_input_finite) return {};
+  if (unconfirmed_size > 0 && needs_confirmation && input_.has_ended && !(is_stopped && is_stream_running())) {
+    return {InputOutcome::kUnknown,
+            fmt::format("no published segment confirms that the stream has {} bytes of the input", unconfirmed_size)};
+  }
+  if (!is_stopped && is_input_unpublished())
+    return {InputOutcome::kUnknown, "no seeder has reported a published segment since the input began"};
+  if (!is_stopped && sequencer_.get_late_size() > 0) {
+    return {
+        InputOutcome::kLate,
+        fmt::format("at least {} bytes of the input reached the seeders too late for viewers to fetch them reliably",
+                    sequencer_.get_late_size())};
+  }
+  return {};
 }
 
 bool Publisher::is_stream_running() const {
@@ -194,23 +223,24 @@ bool Publisher::is_stream_running() const {
 }
 
 bool Publisher::is_input_unpublished() const {
-  const CommitLocator& locator = sequencer_.get_locator();
-  const Commit* commit = locator.get_newest_commit();
+  const StreamTracker& tracker = sequencer_.get_tracker();
+  const Commit* commit = tracker.get_newest_commit();
   // A stream that has ended between the start of the process and the first read may have all of the input.
-  if (commit != nullptr && commit->flags.is_end_of_stream && locator.has_joined_stream()) return false;
+  if (commit != nullptr && commit->flags.is_end_of_stream && tracker.is_concurrent(*commit)) return false;
   return get_epoch() == 0 && input_.has_ended && input_.first_arrival_time != kNever &&
-         epoch_controller_.get_newest_commit_segment() <= segment_before_input_ && !locator.has_same_feed() &&
+         epoch_controller_.get_newest_commit_segment() <= segment_before_input_ && !tracker.has_same_feed() &&
          !sequencer_.is_within_missed_stream();
 }
 
 bool Publisher::awaits_publication(TimePoint now) const {
+  if (input_.has_ended && sequencer_.is_file_abandoned(now)) return false;
   if (get_epoch() != 0) {
     return pipeline_.has_open_segment() || pipeline_.get_segment_awaiting_quorum() ||
            handover_.get_successor_id() != 0 || (input_.has_ended && sequencer_.has_unfed_input());
   }
   if (handover_.is_shutting_down()) return false;
-  if (const CommitLocator& locator = sequencer_.get_locator(); input_.has_ended && locator.has_reached_stream())
-    return locator.has_passed_stream() || !locator.get_newest_commit()->flags.is_end_of_stream;
+  if (const StreamTracker& tracker = sequencer_.get_tracker(); input_.has_ended && tracker.has_reached_stream())
+    return tracker.has_passed_stream() || !tracker.get_newest_commit()->flags.is_end_of_stream;
   if (handover_.get_successor_id() != 0) return false;
   // A standby whose input has ended stays for as long as it may have to publish the end.
   const std::optional<Commit>& commit = epoch_controller_.get_newest_commit();
@@ -218,7 +248,7 @@ bool Publisher::awaits_publication(TimePoint now) const {
       commit && commit->flags.is_end_of_stream && commit->descriptor.segment > segment_before_input_;
   if (!input_.has_ended) return true;
   const Duration copy_timeout =
-      sequencer_.get_locator().may_be_earlier_copy() ? kMaxCopyLag + kMaxPublicationDelay : 0s;
+      sequencer_.get_tracker().may_be_earlier_copy() ? kMaxCopyLag + kMaxPublicationDelay : 0s;
   // The next stream must not revoke an end that it has seen.
   return !has_stream_ended && !exit_condition_.is_confirmed() &&
          now - handover_.get_input_end_time() < std::max(input_config_.max_segment_age, copy_timeout);

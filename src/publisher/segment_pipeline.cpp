@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -47,20 +49,27 @@ void SegmentPipeline::set_previous_commit(const std::optional<Commit>& commit) {
   previous_digest_ = commit ? commit->digest : 0;
 }
 
-void SegmentPipeline::open_segment(TimePoint ingest_time, SegmentNumber timeline, Duration position,
-                                   bool is_contiguous) {
+void SegmentPipeline::open_segment(const SegmentPlacement& placement) {
+  open_junction_ = placement.junction;
+  const bool is_contiguous = placement.junction != Junction::kBreak;
   // Viewers report the missing media under the unused number.
   if (!is_contiguous && next_segment_ != epoch_record_.epoch) ++next_segment_;
   const SegmentDescriptor descriptor{next_segment_++,
                                      epoch_record_.epoch,
                                      epoch_record_.previous_epoch_last_segment,
-                                     to_stream_time(ingest_time),
-                                     timeline,
-                                     position,
+                                     to_stream_time(placement.ingest_time),
+                                     placement.timeline,
+                                     placement.position,
                                      signer_.get_stream(),
                                      kDefaultSegmentDuration,
                                      SegmentDescriptor::Extensions::make_default()};
-  open_commit_ = {.descriptor = descriptor, .previous_digest = is_contiguous ? previous_digest_ : 0};
+  open_commit_ = {.descriptor = descriptor,
+                  .previous_digest = is_contiguous ? previous_digest_ : 0,
+                  .offset = placement.file_offset,
+                  .position_error = placement.position_error,
+                  .ingest_delay = placement.ingest_delay,
+                  .file_fingerprint = placement.file_fingerprint,
+                  .broadcast_id = placement.broadcast_id};
   sealer_.emplace(descriptor, derive_salt(entropy_, descriptor.segment), content_secret_, signer_);
   output_.emit_event(IngestStartedEvent{descriptor});
 }
@@ -79,7 +88,8 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   open_commit_.duration = input.duration;
   open_commit_.flags = input.flags;
   open_commit_.end_timestamp = input.end_timestamp;
-  pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time});
+  open_commit_.head_digest = compute_head_digest(digest_key_, input.media);
+  pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time, open_junction_});
 
   const DataSize size = kMaxIpPacketSize * compute_packet_count(input.media.size());
   mean_segment_size_.bytes += (size - mean_segment_size_).bytes / kAveragedSegmentCount;
@@ -101,25 +111,9 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   PendingSegment pending = pending_segments_.front();
   pending_segments_.pop_front();
   pending.commit.commit_delay = std::min(now - pending.finish_time, kMaxCommitDuration);
-  // The segment before it may have been discarded.
-  if (!previous_commit_ || !pending.commit.continues_segment(*previous_commit_)) pending.commit.previous_digest = 0;
-  Commit& commit = pending.commit;
-  if (previous_commit_) commit.position_error = previous_commit_->position_error;
-  if (commit.previous_digest != 0) {
-    commit.run = previous_commit_->run;
-    commit.previous_run = previous_commit_->previous_run;
-    commit.offset = previous_commit_->get_end_offset();
-  } else {
-    commit.run = commit.descriptor.segment;
-    if (previous_commit_ && previous_commit_->descriptor.timeline == commit.descriptor.timeline) {
-      commit.previous_run = previous_commit_->run;
-      const Duration gap = commit.descriptor.position - previous_commit_->get_end_position();
-      commit.position_error.add_gap({gap, std::max<Duration>(gap - kDatingTolerance, 0s), gap + kDatingTolerance});
-    }
-  }
+  assign_run(pending.commit, pending.junction);
   pending.commit.group = compute_group_position(previous_commit_, pending.commit, min_discontinuity_count_);
   pending.commit.history = compute_stream_history(previous_commit_, pending.commit);
-  pending.commit.history.input_origin = input_origin_;
   sign_record(pending.commit, signer_);
   window_.add_commit(pending.commit);
   unpublished_count_ += std::exchange(discarded_count_, 0);
@@ -127,6 +121,29 @@ Commit SegmentPipeline::commit_segment(TimePoint now, int holder_count) {
   eviction_times_.emplace_back(pending.commit.descriptor.segment, now + kRetentionDuration);
   output_.emit_event(PublishedEvent{pending.commit, pending.media_sha256, holder_count});
   return pending.commit;
+}
+
+void SegmentPipeline::assign_run(Commit& commit, Junction junction) const {
+  const Commit previous = previous_commit_.value_or(Commit{});
+  // The segment before it may have been discarded.
+  if (!commit.continues_segment(previous)) commit.previous_digest = 0;
+  if (commit.previous_digest != 0 && junction == Junction::kSameRun) {
+    BRAIDCAST_ASSERT(commit.file_fingerprint == 0 || commit.media_size == 0 ||
+                     commit.offset == previous.get_end_offset());
+    commit.run = previous.run;
+    commit.previous_run = previous.previous_run;
+    commit.offset = previous.get_end_offset();
+    if (commit.media_size == 0) commit.file_fingerprint = previous.file_fingerprint;
+  } else if (commit.descriptor.timeline == previous.descriptor.timeline) {
+    commit.run = commit.descriptor.segment;
+    commit.previous_run = previous.run;
+  } else if (commit.file_fingerprint != 0 && commit.offset == 0) {
+    // Publishers that begin one broadcast of one file agree on its run without any contact.
+    commit.run =
+        commit.file_fingerprint ^ (commit.broadcast_id != 0 ? commit.broadcast_id : previous.descriptor.timeline);
+  } else {
+    commit.run = commit.descriptor.segment;
+  }
 }
 
 std::size_t SegmentPipeline::discard_segments_before(TimePoint ingest_time) {

@@ -3,11 +3,25 @@
 #include <deque>
 
 #include "protocol/control_messages.h"
+#include "protocol/media_digest.h"
 #include "protocol/node.h"
 #include "publisher/input_buffer.h"
 #include "serve/segment_window.h"
 
 namespace braidcast {
+
+// Where a segment belongs in the stream.
+struct SegmentPlacement {
+  TimePoint ingest_time{};
+  Duration ingest_delay{};
+  SegmentNumber timeline = 0;
+  Duration position{};
+  PositionError position_error;
+  Junction junction = Junction::kBreak;
+  BroadcastId broadcast_id = 0;
+  std::uint64_t file_fingerprint = 0;
+  InputOffset file_offset = 0;
+};
 
 // Takes a publisher's segments from their first byte through their commit, in order, and keeps the window.
 class SegmentPipeline {
@@ -20,10 +34,9 @@ class SegmentPipeline {
   void discard_unpublished_segments();
   // The published segment that the next one follows. At the start of a timeline, the previous stream's end, if any.
   void set_previous_commit(const std::optional<Commit>& commit);
-  void set_input_origin(Duration position) { input_origin_ = position; }
 
-  // Requires an epoch. `is_contiguous` says that its bytes continue those of the previous segment.
-  void open_segment(TimePoint ingest_time, SegmentNumber timeline, Duration position, bool is_contiguous);
+  // Requires an epoch.
+  void open_segment(const SegmentPlacement& placement);
   void append_media(ByteView media);
   // All of the media of `input` has been appended.
   void finish_segment(TimePoint finish_time, const InputSegment& input);
@@ -55,15 +68,18 @@ class SegmentPipeline {
     Commit commit;  // Not yet signed.
     Sha256Digest media_sha256{};
     TimePoint finish_time{};
+    Junction junction = Junction::kBreak;
   };
 
   [[nodiscard]] StreamTime to_stream_time(TimePoint time) const {
     return StreamTime{time.time_since_epoch() + clock_offset_};
   }
+  void assign_run(Commit& commit, Junction junction) const;
   void discard_segment(SegmentNumber segment);
 
   const Signer& signer_;
   Secret content_secret_;
+  MacKey digest_key_ = derive_digest_key(content_secret_);
   Secret entropy_;
   Duration clock_offset_;
   std::uint32_t min_discontinuity_count_;
@@ -73,10 +89,10 @@ class SegmentPipeline {
   TimePoint epoch_start_time_ = kNever;
   SegmentNumber next_segment_ = 0;
   std::optional<Commit> previous_commit_;
-  Duration input_origin_{};
   MediaDigest previous_digest_ = 0;  // Of the newest finished segment, which may be unpublished.
   std::optional<SegmentSealer> sealer_;
   Commit open_commit_;
+  Junction open_junction_ = Junction::kBreak;
   std::deque<PendingSegment> pending_segments_;
   std::deque<std::pair<SegmentNumber, TimePoint>> eviction_times_;
   SegmentWindow window_;

@@ -22,11 +22,15 @@ std::optional<Endpoint> find_origin(const Registrations& registrations) {
   return find_majority_report(registrations, [](const Heartbeat& heartbeat) { return heartbeat.origin; });
 }
 
+bool is_usable(const Registration& registration) {
+  return can_be_fed(registration) && !registration.heartbeat.is_pool_large;
+}
+
 }  // namespace
 
-WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, CommitLocator& locator)
+WindowMirror::WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker)
     : server_(server),
-      locator_(locator),
+      tracker_(tracker),
       fetcher_({.credential = derive_credential(key, {.role = Claims::Role::kSeeder}),
                 .verifier = make_verifier(key),
                 .entropy = entropy},
@@ -91,7 +95,7 @@ void WindowMirror::process_timeouts(TimePoint now) {
 }
 
 void WindowMirror::handle_commit(TimePoint now, const Commit& commit) {
-  locator_.add_commit(commit);
+  tracker_.add_commit(commit);
   store_.add_commit(now, commit, fetcher_.get_clock_offset(now, commit.descriptor.epoch));
 }
 
@@ -126,10 +130,6 @@ void WindowMirror::update_senders(TimePoint now, const Registrations& registrati
     if (is_usable(entry->second) && fetcher_.find_path(entry->first) == nullptr)
       add_sender(now, last_added_endpoint_ = entry->first, false);
   }
-}
-
-bool WindowMirror::is_usable(const Registration& registration) const {
-  return can_be_fed(registration) && (is_large_pool_allowed_ || !registration.heartbeat.is_pool_large);
 }
 
 bool WindowMirror::has_enough_senders(const Registrations& registrations) const {

@@ -3,8 +3,8 @@
 // that have under three holders, or will once the draining seeders exit.
 #pragma once
 
-#include "publisher/commit_locator.h"
 #include "publisher/registration.h"
+#include "publisher/stream_tracker.h"
 #include "replicate/replica_fetcher.h"
 #include "serve/replica_store.h"
 #include "serve/server.h"
@@ -13,11 +13,9 @@ namespace braidcast {
 
 class WindowMirror : private FetchObserver, private NodeOutput {
  public:
-  // It sends through `server` and passes commits to `locator`. Both must outlive it.
-  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, CommitLocator& locator);
+  // It sends through `server` and passes commits to `tracker`. Both must outlive it.
+  WindowMirror(const SeederKey& key, const Secret& entropy, Server& server, StreamTracker& tracker);
 
-  // Whether seeders that report a full member table can be senders.
-  void set_large_pool_allowed(bool is_allowed) { is_large_pool_allowed_ = is_allowed; }
   // Chooses the senders, and fetches what they announce up to `newest_segment`, unless `own_window` has it. With
   // `newest_segment` 0 it only evicts. Call it periodically.
   void update_plan(TimePoint now, const Registrations& registrations, SegmentNumber newest_segment,
@@ -33,20 +31,18 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   void send_burst(const Burst& burst) override { server_.send_message(now_, burst.destination, burst.message); }
   void emit_event(Event /*event*/) override {}
   void update_senders(TimePoint now, const Registrations& registrations);
-  [[nodiscard]] bool is_usable(const Registration& registration) const;
   [[nodiscard]] bool has_enough_senders(const Registrations& registrations) const;
   void add_sender(TimePoint now, const Endpoint& endpoint, bool is_origin);
   [[nodiscard]] bool is_under_replicated(TimePoint now, const Registrations& registrations,
                                          SegmentNumber segment) const;
 
   Server& server_;
-  CommitLocator& locator_;
+  StreamTracker& tracker_;
   ReplicaStore store_{*this};
   ReplicaFetcher fetcher_;
   TimePoint now_ = kDistantPast;
   TimePoint rotation_time_ = kDistantPast;
   Endpoint last_added_endpoint_;
-  bool is_large_pool_allowed_ = false;
 };
 
 }  // namespace braidcast

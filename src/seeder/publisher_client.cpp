@@ -95,6 +95,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
     registration_time_ = std::max(registration_time_, reply.send_time);
     if (reply.directory_update) members_.apply_update(now, *reply.directory_update);
     members_.expire_provisional_members(now);
+    if (route->publisher && reply.missed_timeline) final_commit_request_ = {*route->publisher, *reply.missed_timeline};
   }
   if (is_active_publisher(*route)) {
     stopped_epoch_ = 0;

@@ -30,6 +30,10 @@ class PublisherClient {
   // Call it after `position` has taken in the records of `reply`, which is authenticated. Returns whether `source`
   // is an active publisher that lacks seeders and has yet to register this one.
   bool receive_reply(TimePoint now, const Endpoint& source, const HeartbeatReply& reply);
+  // The publisher and the `missed_timeline` of that reply, if it has one.
+  std::optional<std::pair<Endpoint, SegmentNumber>> take_final_commit_request() {
+    return std::exchange(final_commit_request_, std::nullopt);
+  }
   void receive_refusal(TimePoint now, const HeartbeatRefusal& refusal);
   // For a Hello that `source` refused because of its protocol version.
   void receive_version_refusal(TimePoint now, const Endpoint& source, std::uint8_t version);
@@ -127,6 +131,7 @@ class PublisherClient {
   Endpoint member_endpoint_;
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;
+  std::optional<std::pair<Endpoint, SegmentNumber>> final_commit_request_;
   TimePoint epoch_request_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;

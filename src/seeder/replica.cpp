@@ -35,6 +35,7 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& 
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       delivery_counter_(control_key_, config.upload_cap, config.publishers, output),
+      final_commits_(config.final_commit_storage),
       content_(std::make_shared<const ServerContent>(ServerContent{.stream = config.stream, .is_accepting = false})) {}
 
 ReplicaStatistics Replica::get_statistics(TimePoint now) const {
@@ -127,6 +128,7 @@ void Replica::handle_part(TimePoint now, const PartPointer& part) {
 void Replica::handle_commit(TimePoint now, const Commit& commit) {
   position_.observe_commit(commit);
   clock_.add_commit(now, commit);
+  final_commits_.add_commit(commit);
   const SegmentNumber epoch = commit.descriptor.epoch;
   // The word of peers alone must not evict a segment early.
   const bool has_own_reading = publisher_client_.get_clock().get_offset(now, epoch).has_value();
@@ -147,6 +149,8 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
       publisher_client_.process_timeouts(now);
       fetcher_.send_probe(now, datagram.source, 0);
     }
+    if (const auto request = publisher_client_.take_final_commit_request())
+      send_final_commits(request->first, request->second);
     if (const HeartbeatReply* active_publisher_reply = publisher_client_.get_active_publisher_reply(now)) {
       store_.retain_pending_segments(now, active_publisher_reply->first_pending_segment);
     }
@@ -166,6 +170,7 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (const auto epoch_report = decode_control_message<EpochReport>(datagram.payload)) {
     if (position_.needs_epoch_report(now, *epoch_report) && server_.verify_epoch_report(now, datagram, *epoch_report) &&
         position_.accept_epoch_report(now, *epoch_report, verifier_)) {
+      if (epoch_report->commit) apply_saved_end(*epoch_report->commit);
       publisher_client_.mark_epoch_stopped();
       has_changes_ = true;
     }
@@ -173,6 +178,18 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
     return false;
   }
   return true;
+}
+
+void Replica::send_final_commits(const Endpoint& publisher, SegmentNumber first_timeline) {
+  MessageBuffer buffer;
+  for (const Commit& commit : final_commits_.list_commits_since(first_timeline))
+    fetcher_output_.send_burst(
+        {.destination = publisher, .message = encode_message(Notice{.commit = commit}, control_key_, buffer)});
+}
+
+void Replica::apply_saved_end(const Commit& reported_commit) {
+  const std::span<const Commit> commits = final_commits_.list_commits_since(reported_commit.descriptor.timeline);
+  if (!commits.empty()) position_.observe_commit(commits.back());
 }
 
 void Replica::receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size) {

@@ -5,6 +5,7 @@
 
 #include "replicate/replicator.h"
 #include "seeder/delivery_counter.h"
+#include "seeder/final_commits.h"
 #include "seeder/publisher_client.h"
 #include "serve/server.h"
 
@@ -23,6 +24,7 @@ struct ReplicaConfig {
   Endpoint advertised_endpoint;
   DataRate upload_cap;
   SignatureCache* signature_cache = nullptr;
+  FinalCommitStorage final_commit_storage;
 };
 
 struct ReplicaStatistics {
@@ -88,6 +90,9 @@ class Replica : private FetchObserver {
   void handle_commit(TimePoint now, const Commit& commit) override;
   void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   bool receive_control_message(TimePoint now, const Datagram& datagram);
+  void send_final_commits(const Endpoint& publisher, SegmentNumber first_timeline);
+  // A viewer that has missed the end of its stream reports an earlier commit.
+  void apply_saved_end(const Commit& reported_commit);
   void receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size);
   void receive_records(TimePoint now, const std::optional<EpochRecord>& record, const std::optional<Commit>& commit);
   [[nodiscard]] bool is_cut_off(TimePoint now) const;
@@ -107,6 +112,7 @@ class Replica : private FetchObserver {
   HolderMonitor monitor_;
   SourceSelector selector_;
   DeliveryCounter delivery_counter_;
+  FinalCommits final_commits_;
   Replicator replicator_{position_, store_, members_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_;
 

@@ -31,7 +31,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
                                                   .publishers = config.publishers,
                                                   .advertised_endpoint = config.advertised_endpoint,
                                                   .upload_cap = config.upload_cap,
-                                                  .signature_cache = config.signature_cache},
+                                                  .signature_cache = config.signature_cache,
+                                                  .final_commit_storage = config.final_commit_storage},
                                     server_, capped_output_))) {}
 
 SeederStatistics Seeder::get_statistics() const {

@@ -21,6 +21,7 @@ struct SeederConfig {
   Duration unix_time_offset{};  // Unix time minus the node's time.
   SignatureCache* signature_cache = nullptr;
   RevocationStorage* revocation_storage = nullptr;
+  FinalCommitStorage final_commit_storage;
 };
 
 struct SeederStatistics : ReplicaStatistics {

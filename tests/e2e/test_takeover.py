@@ -131,7 +131,7 @@ def test_service_does_not_repeat_a_file_that_was_published_late(deployment, samp
     assert "reached the seeders too late" in publisher.read_log()
     assert sum(event["size_bytes"] for event in publisher.read_events("published")) == sample_path.stat().st_size
     unit_path = Path(__file__).parents[2] / "packaging/braidcast.service.in"
-    assert "RestartPreventExitStatus=3" in unit_path.read_text().splitlines()
+    assert "RestartPreventExitStatus=3 4 5" in unit_path.read_text().splitlines()
 
 
 def test_standby_exits_with_a_restartable_error_if_nothing_of_its_file_is_published(deployment, tmp_path):
@@ -146,7 +146,6 @@ def test_standby_exits_with_a_restartable_error_if_nothing_of_its_file_is_publis
     assert standby.read_events("published") == []
 
 
-@pytest.mark.xfail(reason="the publishers take over from each other", strict=False, raises=pytest.fail.Exception)
 def test_file_of_still_pictures_causes_no_takeover(deployment, tmp_path):
     path = tmp_path / "slides.ts"
     path.write_bytes(b"".join(

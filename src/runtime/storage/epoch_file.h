@@ -1,17 +1,12 @@
 #pragma once
 
-#include <condition_variable>
-#include <filesystem>
-#include <thread>
-
-#include "protocol/keys.h"
 #include "protocol/part.h"
+#include "runtime/storage/state_file.h"
 
 namespace braidcast {
 
 // Keeps a publisher's highest epoch in a file, so that segment numbers increase after a restart of all servers,
-// whatever the wall clock says. Its own thread writes. A failure is only a warning, because the stream does not depend
-// on it.
+// whatever the wall clock says.
 class EpochFile {
  public:
   static constexpr SegmentNumber kMaxEpoch = SegmentNumber{1} << 53;  // JavaScript's limit for exact integers.
@@ -22,19 +17,11 @@ class EpochFile {
 
   // Returns 0 if there is none.
   [[nodiscard]] SegmentNumber load_epoch() const;
-  void save_epoch(SegmentNumber epoch);
+  void save_epoch(SegmentNumber epoch) { file_.save_text(std::to_string(epoch)); }
 
  private:
-  void run_thread(const std::stop_token& stop);
-  void write_epoch(SegmentNumber epoch) const;
-
-  std::string name_;
   SegmentNumber limit_;
-  std::filesystem::path path_;
-  std::mutex mutex_;  // For the next two.
-  std::condition_variable_any change_;
-  SegmentNumber unsaved_epoch_ = 0;
-  std::jthread thread_;
+  StateFile file_;
 };
 
 }  // namespace braidcast

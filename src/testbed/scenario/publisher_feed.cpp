@@ -41,7 +41,8 @@ bool starts_iteration(const SourceStream& source, Duration time) {
 void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher) {
   if (const auto& end = input.segment_end)
     publisher.finish_segment(node_time, end->flags, end->duration, end->end_timestamp);
-  if (input.gap_duration > 0s) publisher.add_input_gap(node_time, input.gap_duration);
+  if (input.gap_duration > 0s)
+    publisher.add_input_gap(node_time, {input.gap_duration, input.gap_duration, input.gap_duration});
   if (!input.media.empty()) publisher.append_media(node_time, node_time - (now - input.arrival_time), input.media);
 }
 

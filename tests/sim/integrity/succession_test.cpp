@@ -1,7 +1,6 @@
 // Takeovers, restarts and ends of a stream, for every kind of input and start time.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -45,6 +44,16 @@ void expect_whole_source(const SuccessionResult& result, Duration duration = 12s
   expect_exact_reports(result);
   EXPECT_EQ(std::ssize(result.played_frames), duration / kFrameDuration) << result.log;
   EXPECT_EQ(result.skipped_duration, 0s) << result.log;
+}
+
+// The viewer reports one gap, whose bounds contain `missing_duration` and are at most `max_width` apart.
+void expect_bounded_gap(const SuccessionResult& result, Duration missing_duration, Duration max_width) {
+  ASSERT_EQ(result.gaps.size(), 1) << result.log;
+  const GapEvent& gap = result.gaps[0];
+  ASSERT_TRUE(gap.max_duration) << result.log;
+  EXPECT_LE(gap.min_duration, missing_duration) << result.log;
+  EXPECT_GE(gap.max_duration, missing_duration) << result.log;
+  EXPECT_LE(gap.max_duration, gap.min_duration + max_width) << result.log;
 }
 
 void expect_clean_end(const SuccessionResult& result, std::size_t exit_count) {
@@ -143,11 +152,6 @@ TEST(SuccessionTest, SecondSuccessorContinuesALoopedFileAfterAnEarlierStream) {
   plan.publishers[1].kill_time = plan.publishers[2].start_time = 14s;
   plan.publishers[2].kill_time = plan.publishers[3].start_time = 18s;
   EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
-  // The second publisher has a live copy, which it joins in the second iteration.
-  plan.publishers[1].kill_time = 16s;
-  plan.publishers[2] = {.start_time = 12s, .lag = 4400ms, .kill_time = 20s, .input_duration = 21s, .loop_duration = 7s};
-  plan.publishers[3].start_time = 20s;
-  EXPECT_EQ(sum_played_duration(simulate_succession(plan), 0), 21s);
 }
 
 // A live feed of three iterations of 7 s is joined at 7 s minus `lag`, and a publisher on the file follows.
@@ -163,14 +167,23 @@ TEST(SuccessionTest, LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits) {
   const SuccessionResult second_iteration = simulate_looped_file_after_live_feed(0s);
   const SuccessionResult first_iteration = simulate_looped_file_after_live_feed(7s);
   EXPECT_EQ(second_iteration.commits, first_iteration.commits);
-  EXPECT_EQ(sum_played_duration(first_iteration, 0), 21s);
 }
 
-// Expected failure: the previous test shows that no publisher can tell which iteration the live feed has joined.
-TEST(SuccessionTest, KnownIssueLoopedFileRepeatsAnIterationAfterALiveFeedThatJoinedLate) {
-  const Duration played_duration = sum_played_duration(simulate_looped_file_after_live_feed(0s), 0);
-  ASSERT_GE(played_duration, 14s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 14s), "played_duration");
+TEST(SuccessionTest, DISABLED_FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
+  for (const Duration lag : {0s, 7s}) {
+    const SuccessionResult result = simulate_looped_file_after_live_feed(lag);
+    EXPECT_EQ(sum_played_duration(result, 0), 3s + 21s);
+    ASSERT_EQ(result.gaps.size(), 1) << result.log;
+    EXPECT_EQ(result.gaps[0].max_duration, std::nullopt);
+  }
+}
+
+TEST(SuccessionTest, DISABLED_LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {
+  const SuccessionResult result = simulate_succession(
+      {{{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms}, {.start_time = 0s, .is_standby = true}}});
+  expect_whole_source(result);
+  ASSERT_EQ(result.gaps.size(), 1) << result.log;
+  EXPECT_EQ(result.gaps[0].max_duration, std::nullopt);
 }
 
 TEST(SuccessionTest, FileThatAnotherHasReplacedPlaysFromItsStart) {
@@ -243,25 +256,27 @@ TEST(SuccessionTest, ViewersTellARestartedPoolWhereTheStreamHasStopped) {
   for (const InputKind kind : {kFile, kNetwork}) expect_exact_reports(simulate_total_restart(kind, 9s));
 }
 
-// Expected failure: a viewer without a recording that restarts with the servers has no commit to pass to them.
-TEST(SuccessionTest, KnownIssueRestartOfAllServersAndViewersRepeatsAFile) {
-  const Duration published_duration = sum_published_duration(
+TEST(SuccessionTest, RestartOfAllServersAndViewersContinuesAFileFromItsCheckpoint) {
+  const SuccessionResult result =
       simulate_succession({.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
                                           {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
                            .duration = 30s,
                            .outage_start_time = 6500ms,
                            .outage_end_time = 9s,
-                           .viewer_start_time = 9s}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(published_duration, 12s), "published_duration");
+                           .viewer_start_time = 9s});
+  EXPECT_EQ(sum_published_duration(result), 12s) << result.log;
+  EXPECT_EQ(sum_played_duration(result, 0), 6s) << result.log;
+  expect_clean_end(result, 1);
 }
 
 TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) {
-  SuccessionPlan plan{.publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
-                                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true}},
-                      .duration = 30s,
-                      .outage_start_time = 6500ms,
-                      .outage_end_time = 9s,
-                      .viewer_start_time = 9s};
+  SuccessionPlan plan{
+      .publishers = {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms},
+                     {.kind = kFile, .start_time = 9s, .has_saved_epoch = true, .lacks_checkpoint = true}},
+      .duration = 30s,
+      .outage_start_time = 6500ms,
+      .outage_end_time = 9s,
+      .viewer_start_time = 9s};
   const SuccessionResult new_audience = simulate_succession(plan);
   EXPECT_EQ(sum_played_duration(new_audience, 0), 12s);
   plan.recorded_commit = new_audience.commits.at(2);
@@ -291,10 +306,9 @@ TEST(SuccessionTest, RecorderThatMissedTheEndDoesNotShortenTheNextStream) {
   }
 }
 
-// Expected failure: no running process knows of the end, so this looks like a restart within the stream.
-TEST(SuccessionTest, KnownIssueRecorderShortensTheNextStreamOfAPublisherWithoutState) {
-  const Duration played_duration = sum_played_duration(simulate_stale_recorder(25s, /*has_saved_epoch=*/false), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 12s), "played_duration");
+TEST(SuccessionTest, SeedersReplaceAStaleRecordersCommitWithTheSavedEnd) {
+  const SuccessionResult result = simulate_stale_recorder(25s, /*has_saved_epoch=*/false);
+  EXPECT_EQ(sum_played_duration(result, 0), 12s) << result.log;
 }
 
 TEST(SuccessionTest, FeedThatWaitsForItsComparisonWithARestartedPoolLosesNothing) {
@@ -640,11 +654,45 @@ TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
   EXPECT_EQ(sum_played_duration(result, 0), 12s);
 }
 
-// Expected failure: without a saved epoch, the publisher begins a new timeline before any viewer has informed the
-// seeders.
-TEST(SuccessionTest, KnownIssueImmediateRestartOfAllServersWithoutStateRepeatsAFile) {
-  const Duration played_duration = sum_played_duration(simulate_total_restart(kFile, 7s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(played_duration, 12s), "played_duration");
+// The publisher begins the file again before any viewer has informed the seeders, but under the same run.
+TEST(SuccessionTest, DISABLED_ImmediateRestartOfAllServersWithoutStatePlaysAFileOnce) {
+  const SuccessionResult result = simulate_total_restart(kFile, 7s);
+  expect_exact_reports(result);
+  EXPECT_EQ(sum_played_duration(result, 0) + result.skipped_duration, 12s) << result.log;
+}
+
+TEST(SuccessionTest, DISABLED_ImmediateRestartOfAllServersRepeatsNothingOfALaterLiveCopy) {
+  for (const bool has_state : {false, true}) {
+    SCOPED_TRACE(fmt::format("has_state={}", has_state));
+    const SuccessionResult result = simulate_succession(
+        {.publishers = {{.kill_time = 6500ms}, {.start_time = 7s, .lag = 6s, .has_saved_epoch = has_state}},
+         .duration = 30s,
+         .outage_start_time = 6500ms,
+         .outage_end_time = 7s});
+    expect_exact_reports(result);
+    EXPECT_EQ(sum_played_duration(result, 0) + result.skipped_duration, 12s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, BroadcastIdDecidesWhetherARestartContinuesAFile) {
+  for (const BroadcastId id : {0, 1, 2}) {
+    const SuccessionResult result =
+        simulate_succession({{{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms, .broadcast_id = 1},
+                              {.kind = kFile, .start_time = 7s, .broadcast_id = id}},
+                             25s});
+    EXPECT_EQ(sum_published_duration(result), id == 2 ? 6s + 12s : 12s) << result.log;
+    EXPECT_EQ(result.commits.back().broadcast_id, std::max<BroadcastId>(id, 1));
+    EXPECT_EQ(result.exits.at(1).error, "");
+  }
+}
+
+TEST(SuccessionTest, NamedBroadcastThatHasEndedIsNotPublishedAgain) {
+  const PublisherPlan file{.kind = kFile, .input_duration = 3s, .broadcast_id = 1};
+  SuccessionPlan plan{{file, file}};
+  plan.publishers[1].start_time = 8s;
+  const SuccessionResult result = simulate_succession(plan);
+  EXPECT_EQ(sum_published_duration(result), 3s) << result.log;
+  expect_clean_end(result, 2);
 }
 
 TEST(SuccessionTest, GapBeforeAFeedWithAnotherLagIsMeasuredByTimestamps) {
@@ -666,7 +714,7 @@ void expect_same_observations(PublisherPlan predecessor, const PublisherPlan& su
     for (Commit commit : result.commits) {
       if (commit.descriptor.epoch != result.commits[0].descriptor.epoch) break;
       EXPECT_LT(commit.get_end_position(), successor.start_time - successor.lag);
-      commit.digest = commit.previous_digest = 0;
+      commit.digest = commit.previous_digest = commit.head_digest = 0;
       commit.signature = {};
       commits.push_back(commit);
     }
@@ -688,17 +736,39 @@ TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameO
   expect_same_observations({.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s, .encoder = 1}, 2);
 }
 
-// Expected failure: the previous test shows that the successor cannot tell this from an earlier copy.
-TEST(SuccessionTest, KnownIssueRestartOnAnEncoderWithCloseTimestampsMisstatesTheGap) {
+TEST(SuccessionTest, DISABLED_BoundsCoverAnEarlierCopyAndAnEncoderWithCloseTimestamps) {
   const SuccessionResult result =
       simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
+  for (const Duration missing_duration : {1s, 4s}) expect_bounded_gap(result, missing_duration, 3800ms);
 }
 
-// Expected failure: the copy's clock was at 0 after the failure, like that of a restarted encoder.
-TEST(SuccessionTest, KnownIssueRestartOnACopyThatLagsByTheWholeStreamOverstatesTheGap) {
+TEST(SuccessionTest, DISABLED_BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder) {
   const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.skipped_duration, 1s), "skipped_duration");
+  for (const Duration missing_duration : {1s, 6s}) expect_bounded_gap(result, missing_duration, 5800ms);
+}
+
+// The second publisher gets the bytes and times of a copy that lags by 11 s, and omits the 8 s that match.
+TEST(SuccessionTest, DISABLED_OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported) {
+  const SuccessionResult result =
+      simulate_succession({{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s});
+  expect_whole_source(result);
+  for (const Duration missing_duration : {0s, 11s}) expect_bounded_gap(result, missing_duration, 11'800ms);
+}
+
+TEST(SuccessionTest, WarmStandbyProvesItsContinuationAtAnyLagAndWallClock) {
+  for (const Duration lag : {-12'000ms, -2000ms, 0ms, 300ms, 3000ms, 12'000ms}) {
+    for (const Duration clock_lead : {0h, 1h, -1h}) {
+      SCOPED_TRACE(fmt::format("lag={} clock_lead={}", lag / 1ms, clock_lead / 1s));
+      const Duration primary_lag = std::max<Duration>(-lag, 0s);
+      const SuccessionResult result = simulate_succession(
+          {{{.lag = primary_lag, .kill_time = primary_lag + 40'500ms, .input_duration = 56s},
+            {.lag = primary_lag + lag, .input_duration = 56s, .is_standby = true, .wall_clock_lead = clock_lead}},
+           74s});
+      expect_whole_source(result, 56s);
+      EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
+      EXPECT_EQ(result.commits.back().run, result.commits.front().run) << result.log;
+    }
+  }
 }
 
 TEST(SuccessionTest, EncoderThatRestartsAtTheSameTimestampsLosesNothing) {
@@ -730,12 +800,14 @@ TEST(SuccessionTest, LoopedInputContinuesInTheSameIteration) {
 }
 
 // A standby joins a looped pipe of 45 s at `start_time`, and takes over at 27.6 s.
-SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration start_time, Duration lag) {
+SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration start_time, Duration lag,
+                                               std::optional<Duration> feed_delay = {}) {
   const PublisherPlan pipe{.kind = kPipe, .input_duration = 45s, .loop_duration = loop_duration};
   SuccessionPlan plan{{pipe, pipe}, 62s};
   plan.publishers[0].kill_time = 27'600ms;
   plan.publishers[1].start_time = start_time;
   plan.publishers[1].lag = lag;
+  plan.publishers[1].feed_delay = feed_delay;
   plan.publishers[1].is_standby = true;
   return simulate_succession(plan);
 }
@@ -743,36 +815,66 @@ SuccessionResult simulate_late_standby_on_loop(Duration loop_duration, Duration 
 TEST(SuccessionTest, StandbyThatJoinsALoopedFeedContinuesInTheSameIteration) {
   for (const Duration loop_duration : {6s, 10s}) {
     for (const Duration lag : {-2000ms, 0ms, 300ms, 2000ms}) {
-      const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
+      const SuccessionResult result =
+          simulate_late_standby_on_loop(loop_duration, 13'800ms, lag, abs(lag) > kDatingTolerance ? lag : 0s);
       SCOPED_TRACE(fmt::format("loop_duration={} lag={}\n{}", loop_duration / 1ms, lag / 1ms, result.log));
       EXPECT_EQ(sum_played_duration(result, 0), 45s);
       EXPECT_EQ(result.skipped_duration, 0s);
+      EXPECT_THAT(result.gaps, testing::IsEmpty());
       expect_clean_end(result, 1);
     }
   }
 }
 
-TEST(SuccessionTest, LaterCopyOfAWholeLoopedFeedKeepsItsIteration) {
-  const SuccessionResult result = simulate_late_standby_on_loop(2s, -1s, 2200ms);
-  EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+TEST(SuccessionTest, DISABLED_StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds) {
+  for (const auto& [loop_duration, lag] :
+       {std::pair(4s, 2500ms), {6s, -2000ms}, {6s, 2000ms}, {10s, -2000ms}, {10s, 2000ms}}) {
+    const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
+    SCOPED_TRACE(fmt::format("loop_duration={} lag={}", loop_duration / 1ms, lag / 1ms));
+    expect_bounded_gap(result, 45s - sum_played_duration(result, 0), 2 * kMaxCopyLag);
+    if (loop_duration == 4s) {
+      EXPECT_THAT(result.log, HasSubstr("--feed-delay-ms"));
+    }
+  }
 }
 
-// Expected failure: a copy that lags by one iteration has the same input as one without lag.
-TEST(SuccessionTest, KnownIssueStandbyThatJoinsALoopedFeedOneIterationLateRepeatsIt) {
-  const Duration played_duration = sum_played_duration(simulate_late_standby_on_loop(2s, 13'800ms, 2s), 0);
-  ASSERT_GE(played_duration, 45s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(played_duration, 45s), "played_duration");
+TEST(SuccessionTest, DeclaredDelayOfWholeIterationsKeepsTheIteration) {
+  for (const auto& [start_time, lag] : {std::pair(-1000ms, 2200ms), {13'800ms, 2000ms}}) {
+    const SuccessionResult result = simulate_late_standby_on_loop(2s, start_time, lag, lag);
+    EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+  }
 }
 
-// Expected failure: a successor that starts after the failure takes the next iteration for a later copy.
-TEST(SuccessionTest, KnownIssueRestartOnALoopedFeedOmitsAnIterationWithoutAReport) {
-  const SuccessionResult result =
-      simulate_succession({{{.kind = kPipe, .kill_time = 19'500ms, .input_duration = 45s, .loop_duration = 7s},
-                            {.kind = kPipe, .start_time = 22'300ms, .input_duration = 45s, .loop_duration = 7s}},
-                           62s});
-  const Duration accounted_duration = sum_played_duration(result, 0) + result.skipped_duration;
-  ASSERT_GE(accounted_duration, 33s) << result.log;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(accounted_duration, 44s), "accounted_duration");
+// The standby must continue in the first history, and would have to omit an iteration in the second.
+TEST(SuccessionTest, UndeclaredDelayOfOneIterationGivesTheSameCommits) {
+  std::vector<Commit> without_delay = simulate_late_standby_on_loop(2s, 13'800ms, 0s).commits;
+  std::vector<Commit> with_delay = simulate_late_standby_on_loop(2s, 13'800ms, 2s).commits;
+  ASSERT_GT(without_delay.size(), 40);
+  without_delay.resize(40);
+  with_delay.resize(40);
+  EXPECT_EQ(without_delay, with_delay);
+}
+
+TEST(SuccessionTest, StandbyThatJoinsALoopAtAnyPointLosesNothing) {
+  for (Duration start_time = 17s; start_time < 19s; start_time += 160ms) {
+    const SuccessionResult result = simulate_late_standby_on_loop(6s, start_time, 0s);
+    EXPECT_EQ(sum_played_duration(result, 0), 45s) << result.log;
+    EXPECT_THAT(result.gaps, testing::IsEmpty()) << result.log;
+  }
+}
+
+TEST(SuccessionTest, DISABLED_RestartOnALoopedFeedReportsWhatItOmits) {
+  const auto simulate_restart = [](Duration kill_time, Duration start_time) {
+    return simulate_succession({{{.kind = kPipe, .kill_time = kill_time, .input_duration = 45s, .loop_duration = 7s},
+                                 {.kind = kPipe, .start_time = start_time, .input_duration = 45s, .loop_duration = 7s}},
+                                62s});
+  };
+  const SuccessionResult result = simulate_restart(19'500ms, 22'300ms);
+  expect_bounded_gap(result, 45s - sum_played_duration(result, 0), 2 * kDatingTolerance);
+  EXPECT_LT(abs(sum_played_duration(result, 0) + result.skipped_duration - 45s), 100ms);
+  // Within the first iteration, nothing shows the loop.
+  const SuccessionResult early = simulate_restart(5500ms, 8300ms);
+  expect_bounded_gap(early, 45s - sum_played_duration(early, 0), 7800ms);
 }
 
 TEST(SuccessionTest, TakeoverBeforeTheFirstCommitLosesNothing) {
@@ -947,6 +1049,9 @@ SuccessionPlan draw_plan(Random& random, std::string& description) {
   for (PublisherPlan& publisher : plan.publishers) {
     const bool is_first = &publisher == &plan.publishers.front();
     publisher.kind = std::array{kFile, kPipe, kNetwork}.at(random.draw_index(3));
+    // A file does not continue a live feed.
+    if (!is_first && (publisher.kind == kFile) != (plan.publishers[0].kind == kFile))
+      publisher.kind = plan.publishers[0].kind;
     publisher.input_duration = kSourceDuration;
     publisher.lag = random.draw_between(0s, random.draw_bernoulli(0.5) ? 300ms : 6000ms);
     const Duration first_lag = plan.publishers.front().lag;

@@ -21,6 +21,12 @@ constexpr Duration kSegmentTimeout = 1250ms;
 constexpr std::size_t kFrameSize = 188;
 constexpr std::size_t kHeaderSize = 4;
 
+std::optional<InputFile> describe_file(const PublisherPlan& plan) {
+  if (plan.kind != InputKind::kFile) return std::nullopt;
+  const std::uint64_t size = kFrameSize * (plan.input_duration / kFrameDuration);
+  return InputFile{(size << 32) + (plan.loop_duration / kFrameDuration << 8) + plan.encoder + 1, size};
+}
+
 // Does what Input and PublishSession do for a publisher.
 class ScriptedInput {
  public:
@@ -43,17 +49,20 @@ class ScriptedInput {
   void deliver_file(TimePoint now, Publisher& publisher) {
     for (Duration batch_end_position{};;) {
       const ReadRequest request = publisher.get_read_request(now);
-      if (request.needs_restart) {
+      if (request.seek_offset) {
         publisher.restart_input();
-        position_ = batch_end_position = 0s;
+        position_ = batch_end_position = std::min(
+            kFrameDuration * static_cast<std::int64_t>(*request.seek_offset / kFrameSize), plan_.input_duration);
         segment_position_.reset();
+        if (has_ended()) publisher.finish_segment(now, {.is_end_of_stream = true}, 0s);
         continue;
       }
       if (position_ >= plan_.input_duration) return;
       if (position_ >= batch_end_position) {
         if (request.is_paused) return;
         if ((request.unpaced_duration == 0s || plan_.is_read_in_batches) && now < next_frame_time_) return;
-        if (plan_.is_read_in_batches) batch_end_position = position_ + request.unpaced_duration;
+        if (plan_.is_read_in_batches)
+          batch_end_position = segment_position_.value_or(position_) + request.unpaced_duration;
       }
       next_frame_time_ = now + kFrameDuration;
       deliver_frame(now, now, publisher);
@@ -163,6 +172,7 @@ class SuccessionNetwork {
     std::size_t index;
     std::unique_ptr<Node> node;
     std::optional<ScriptedInput> input;
+    std::vector<Commit> final_commits;
     bool has_finished = false;
     bool is_paused = false;
   };
@@ -190,15 +200,17 @@ class SuccessionNetwork {
       host.node = std::make_unique<Publisher>(
           PublisherConfig{.key = sample::kPublisherKey,
                           .entropy = {++start_count_},
-                          .unix_time_offset = kUnixTimeOffset,
+                          .unix_time_offset = kUnixTimeOffset + plan.wall_clock_lead,
                           .is_standby = plan.is_standby,
                           .live_delay = plan_.publisher_live_delay,
                           .is_input_finite = plan.kind != InputKind::kNetwork,
-                          .can_pause_input = plan.kind == InputKind::kFile,
+                          .file = describe_file(plan),
+                          .feed_delay = plan.feed_delay,
+                          .broadcast_id = plan.broadcast_id,
                           .saved_epoch = plan.has_saved_epoch ? saved_epoch_ : 0,
                           .save_epoch = [this](SegmentNumber epoch) { saved_epoch_ = epoch; },
-                          .saved_end_segment = plan.has_saved_epoch ? saved_end_segment_ : 0,
-                          .save_end_segment = [this](SegmentNumber segment) { saved_end_segment_ = segment; }},
+                          .checkpoint = plan.has_saved_epoch && !plan.lacks_checkpoint ? checkpoint_ : std::nullopt,
+                          .save_checkpoint = [this](const Commit& commit) { checkpoint_ = commit; }},
           host);
       host.input.emplace(plan, plan_.keyframe_interval);
     }
@@ -218,12 +230,16 @@ class SuccessionNetwork {
     std::vector<Endpoint> publishers;
     while (publishers.size() < plan_.publishers.size()) publishers.push_back(make_endpoint(publishers.size()));
     if (host.index % 2 == 1) std::ranges::reverse(publishers);
+    const auto save_commits = [&](std::span<const Commit> commits) {
+      if (plan_.do_seeders_keep_state) host.final_commits.assign(commits.begin(), commits.end());
+    };
     host.node = std::make_unique<Seeder>(SeederConfig{.key = derive_seeder_key(sample::kPublisherKey),
                                                       .entropy = {++start_count_},
                                                       .publishers = publishers,
                                                       .upload_cap = kUploadCap,
                                                       .unix_time_offset = kUnixTimeOffset,
-                                                      .signature_cache = &signature_cache_},
+                                                      .signature_cache = &signature_cache_,
+                                                      .final_commit_storage = {host.final_commits, save_commits}},
                                          host);
   }
 
@@ -242,13 +258,16 @@ class SuccessionNetwork {
       result_.skipped_duration += skipped->duration;
       result_.log += fmt::format("{} ms, viewer: skipped {} ms of segment {}, reason {}\n", time_ / 1ms,
                                  skipped->duration / 1ms, skipped->segment, static_cast<int>(skipped->reason));
+    } else if (const auto* gap = std::get_if<GapEvent>(&event)) {
+      result_.gaps.push_back(*gap);
     } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
       result_.commits.push_back(published->commit);
       result_.commit_encoders.push_back(plan_.publishers.at(host.index).encoder);
     } else if (const auto* finished = std::get_if<FinishedEvent>(&event)) {
       host.has_finished = true;
       result_.has_viewer_finished |= &host == &hosts_.back();
-      if (is_publisher) result_.exits[host.index] = {time_, finished->error};
+      if (is_publisher)
+        result_.exits[host.index] = {time_, finished->error, static_cast<Publisher&>(*host.node).get_input_outcome()};
     } else if (const auto* log = std::get_if<LogEvent>(&event); log != nullptr && is_publisher) {
       result_.log += fmt::format("{} ms, publisher {}: {}\n", time_ / 1ms, host.index, log->message);
     }
@@ -260,7 +279,7 @@ class SuccessionNetwork {
   Duration time_ = kStartTime;
   std::uint8_t start_count_ = 0;
   SegmentNumber saved_epoch_ = 0;
-  SegmentNumber saved_end_segment_ = 0;
+  std::optional<Commit> checkpoint_;
   std::vector<Packet> in_flight_;
   SuccessionResult result_;
   Duration skipped_duration_{};

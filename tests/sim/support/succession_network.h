@@ -31,7 +31,11 @@ struct PublisherPlan {
   Duration link_delay{};  // In each direction.
   bool is_standby = false;
   bool has_saved_epoch = false;     // It shares the state directory of the earlier publishers.
+  bool lacks_checkpoint = false;    // That directory is from version 0.3.0.
   bool is_read_in_batches = false;  // A file's reader completes each unpaced request, then waits for one frame.
+  std::optional<Duration> feed_delay;
+  BroadcastId broadcast_id = 0;
+  Duration wall_clock_lead{};
 };
 
 struct SuccessionPlan {
@@ -50,6 +54,7 @@ struct SuccessionPlan {
   std::optional<Commit> recorded_commit;  // Of an earlier process of the viewer.
   std::size_t seeder_count = 4;
   bool does_split_include_viewer = false;  // Its index follows those of the publishers and seeders.
+  bool do_seeders_keep_state = true;
 };
 
 struct SourceFrame {
@@ -66,10 +71,12 @@ struct SuccessionResult {
   struct Exit {
     Duration time{};
     std::string error;
+    InputOutcome outcome = InputOutcome::kComplete;
   };
 
   std::vector<PlayedFrame> played_frames;
   Duration skipped_duration{};
+  std::vector<GapEvent> gaps;
   bool has_viewer_finished = false;
   std::vector<Commit> commits;
   std::vector<std::uint32_t> commit_encoders;  // One for each commit.

@@ -14,7 +14,8 @@ constexpr SegmentNumber kTimeline = sample::kEpoch - 5;
 class FiniteInputTest : public PublisherTest {
  protected:
   explicit FiniteInputTest(bool is_file = false)
-      : PublisherTest({.is_input_finite = true, .can_pause_input = is_file}) {}
+      : PublisherTest({.is_input_finite = true,
+                       .file = is_file ? std::optional(InputFile{1, 10 * kSegmentSize}) : std::nullopt}) {}
 
   void ingest_source_segment(std::size_t index, Duration age = {}, bool is_last = false) {
     publisher_.append_media(now_, now_ - age, ByteView(source_).subspan(index * kSegmentSize, kSegmentSize));
@@ -87,7 +88,7 @@ TEST_F(FiniteInputTest, InputThatQueuedDuringAPauseIsNotPublishedAsLive) {
   publish_all();
   advance_time(14s);
   for (const int index : {1, 2}) ingest_source_segment(index, 14s - 1s * index);
-  publisher_.add_input_gap(now_, 11s);
+  publisher_.add_input_gap(now_, {11s, 11s, 11s});
   ingest_source_segment(3);
   ASSERT_THAT(publish_all(), SizeIs(2));
   const Commit commit = get_published()[1].commit;
@@ -156,6 +157,9 @@ class TakeoverTest : public FiniteInputTest {
     Commit commit =
         sample::seal_segment(media, {next_segment_++, sample::kEpoch, 0, {}, kTimeline, 100s + 1ms * offset}).commit;
     commit.duration = 1ms * media.size();
+    commit.run = kTimeline;
+    commit.offset = 100 * kSegmentSize + offset;
+    commit.head_digest = compute_head_digest(derive_digest_key(derive_content_secret(sample::kPublisherKey)), media);
     if (const auto& previous = seeders_[0].newest_commit) commit.previous_digest = previous->digest;
     sign_record(commit, derive_signer(sample::kPublisherKey));
     for (Heartbeat& heartbeat : seeders_) {
@@ -256,7 +260,7 @@ TEST_F(TakeoverTest, SegmentWithoutAFrameCausesNoGap) {
   ingest_source_segment(0);
   publisher_.append_media(now_, now_, Bytes(1));
   publisher_.finish_segment(now_, {}, 0s);
-  publisher_.add_input_gap(now_, 1s);
+  publisher_.add_input_gap(now_, {1s, 1s, 1s});
   ingest_source_segment(2);
   for (const int offset : {0, 1000}) report_source_commit(offset, 1000);
   fail_active_publisher();
@@ -285,7 +289,7 @@ TEST_F(FiniteInputTest, LastCommitThatNoSeederConfirmsIsAnError) {
 
 TEST_F(FiniteInputTest, GapBeforeTheFirstSegmentIsPartOfTheStream) {
   start_pool(3);
-  publisher_.add_input_gap(now_, 2s);
+  publisher_.add_input_gap(now_, {2s, 2s, 2s});
   ingest_source_segment(0);
   publish_all();
   EXPECT_EQ(get_published().at(0).commit.descriptor.position, 2s);
@@ -296,12 +300,13 @@ TEST_F(TakeoverTest, StandbyFlagsAnotherEncodersFeedAndARecentLoss) {
   ingest_source_segment(0);
   EXPECT_TRUE(is_flagged());
   report_source_commit(0, 1000);
+  send_heartbeat(1);  // A majority dates the commit.
   advance_time(50ms);
   EXPECT_FALSE(is_flagged());
   publisher_.add_input_loss(now_);
   EXPECT_TRUE(is_flagged());
   advance_time(2s);
-  publisher_.add_input_gap(now_, 2s);
+  publisher_.add_input_gap(now_, {2s, 2s, 2s});
   ingest_source_segment(1);
   advance_time(600ms);
   EXPECT_FALSE(is_flagged()) << "the end of a gap is no new loss";

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "publisher/input_buffer.h"
+
+namespace braidcast {
+
+// Finds the bytes of one published segment in the input, by the digests in its commit. It hashes each range once.
+class SegmentSearch {
+ public:
+  // Returns whether the segment begins at `offset`, or std::nullopt if the buffer has never had that range.
+  std::optional<bool> compare_range(const InputBuffer& buffer, const MacKey& key, const Commit& commit,
+                                    InputOffset offset);
+  // Searches the new input. A copy without lag would have delivered the segment's first byte at `expected_time`. An
+  // input that has stopped counts as compared up to `silence_end_time`.
+  SearchResult search_input(const InputBuffer& buffer, const MacKey& key, const Commit& commit, TimePoint expected_time,
+                            TimePoint silence_end_time);
+
+  // The arrival of the first byte that has yet to be compared.
+  [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }
+  [[nodiscard]] bool has_match() const { return !occurrences_.empty(); }
+  [[nodiscard]] bool has_match_at(InputOffset offset) const { return occurrences_.contains(offset); }
+
+ private:
+  struct Occurrence {
+    InputOffset input_run = 0;
+    TimePoint arrival_time{};
+  };
+
+  void scan_segment(const InputBuffer& buffer, const MacKey& key, const Commit& commit, const InputSegment& segment);
+
+  std::map<InputOffset, Occurrence> occurrences_;
+  std::vector<InputOffset> different_offsets_;
+  InputOffset scan_offset_ = 0;         // All starts before it have been compared.
+  InputOffset scanned_cut_offset_ = 0;  // The same for ends.
+  TimePoint scan_start_time_ = kNever;  // The arrival of the first compared byte.
+  TimePoint scan_time_ = kDistantPast;
+  // The compared part of the input's run around the expected time.
+  TimePoint covered_start_time_ = kNever;
+  TimePoint covered_end_time_ = kNever;
+};
+
+}  // namespace braidcast

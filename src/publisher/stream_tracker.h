@@ -1,0 +1,116 @@
+// Relates the published stream to a publisher's own input. It folds update_lock over the known commits, and needs no
+// copy of their media.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "publisher/published_ranges.h"
+#include "publisher/segment_search.h"
+
+namespace braidcast {
+
+struct InputFile {
+  std::uint64_t fingerprint = 0;  // Not 0.
+  std::uint64_t size = 0;
+};
+
+struct InputConfig {
+  MacKey digest_key{};
+  Duration max_segment_age{};  // No viewer can play a segment that is published later after its first byte.
+  Duration clock_offset{};     // This publisher's stream time minus the node's time.
+  bool is_input_finite = false;
+  std::optional<InputFile> file;
+  bool is_standby = false;
+  BroadcastId broadcast_id = 0;
+};
+
+class StreamTracker {
+ public:
+  struct Location {
+    InputOffset end_offset = 0;
+    Duration position_offset{};  // The signed position minus that of the input.
+    TimePoint ingest_time{};
+  };
+  struct Record {
+    Commit commit;
+    InputOffset input_size = 0;           // When the commit became known.
+    std::optional<Duration> loop_period;  // The distance to the last segment of its timeline with the same bytes.
+    SegmentSearch search;
+    std::optional<FeedLock> lock;
+    std::optional<Location> location;  // Present if the input has its bytes at the locked offset.
+    TimePoint expected_time{};         // At which this input should have had its first byte.
+
+    [[nodiscard]] bool is_proven() const { return location && lock->evidence == FeedLock::Evidence::kProven; }
+    [[nodiscard]] bool is_locked() const { return lock && lock->evidence != FeedLock::Evidence::kAmbiguous; }
+    // In the input, which may have yet to reach it. Requires is_locked.
+    [[nodiscard]] InputOffset get_end_offset() const { return commit.get_end_offset() + lock.value().displacement; }
+  };
+
+  // The references must outlive the tracker.
+  StreamTracker(const InputConfig& config, const InputBuffer& buffer, PublishedRanges& ranges)
+      : config_(config), buffer_(buffer), ranges_(ranges) {}
+
+  // Takes a verified commit of another publisher, in any order.
+  void add_commit(const Commit& commit);
+  void add_own_commit(const Commit& commit, const Location& location, InputOffset input_run);
+  // `clock_offset` is the clock of `epoch` minus the node's. Without it, the wall clock dates commits and proves
+  // nothing.
+  void set_clock_offset(SegmentNumber epoch, Duration clock_offset) { clock_offsets_[epoch] = clock_offset; }
+  void set_feed_delay(Duration delay) { feed_delay_ = delay; }
+  // The newest commit is that of the pool, and not just of one seeder that may lag. So is `highest_epoch`.
+  // With `follows_process_start`, this publisher was running before that commit, even if it reached no seeder.
+  void join_stream(SegmentNumber highest_epoch, bool follows_process_start);
+  // For live input. Unless it `has_waited` in a pipe, it is no part of a stream that has ended, whatever its bytes.
+  void record_input_start(bool has_waited);
+  // Call it when the buffer has been cleared.
+  void clear_locations();
+  void update_locks(TimePoint now);
+
+  [[nodiscard]] const std::map<SegmentNumber, Record>& get_records() const { return records_; }
+  [[nodiscard]] const Commit* get_newest_commit() const {
+    return records_.empty() ? nullptr : &records_.rbegin()->second.commit;
+  }
+  [[nodiscard]] Duration get_feed_delay() const { return feed_delay_; }
+  // The newest that satisfies `predicate`, or null.
+  [[nodiscard]] const Record* find_record(const std::function<bool(const Record&)>& predicate) const;
+  // Null unless the segment ends within the buffer.
+  [[nodiscard]] const Location* find_location(SegmentNumber segment) const;
+  // The newest record on `timeline` with such a location, or null. Null too if the feeds have diverged since.
+  [[nodiscard]] const Record* find_anchor(SegmentNumber timeline) const;
+  // By how much the finished input extends beyond the newest commit, if it has an anchor. Negative if it lags.
+  [[nodiscard]] std::optional<Duration> compute_input_lead() const;
+  [[nodiscard]] bool has_same_feed() const { return compute_input_lead().has_value(); }
+  [[nodiscard]] bool has_reached_stream() const { return compute_input_lead() > -kCutTolerance; }
+  [[nodiscard]] bool has_passed_stream() const { return compute_input_lead() >= kCutTolerance; }
+  // Whether no segment has matched, and the timestamps put all of the input ahead of the stream like a copy.
+  [[nodiscard]] bool may_be_earlier_copy() const;
+  // Whether the stream of `commit` may have media of this input.
+  [[nodiscard]] bool is_concurrent(const Commit& commit) const;
+  // Present if the stream's latest bytes repeat earlier ones.
+  [[nodiscard]] std::optional<Duration> find_loop_period() const;
+  // The first timeline whose final commit it has missed, while the pool may still supply that and the ones before it.
+  [[nodiscard]] std::optional<SegmentNumber> find_missed_timeline(TimePoint now) const;
+
+ private:
+  void detect_missed_end(TimePoint now);
+  void update_live_lock(TimePoint now, Record& record);
+  void update_file_lock(Record& record);
+  // `previous` is the last located record of the same run, or null.
+  [[nodiscard]] Location make_location(const Record& record, const Record* previous) const;
+
+  const InputConfig& config_;
+  const InputBuffer& buffer_;
+  PublishedRanges& ranges_;
+  std::map<SegmentNumber, Record> records_;
+  std::map<SegmentNumber, Duration> clock_offsets_;  // By epoch.
+  std::set<RunId> other_file_runs_;
+  Duration feed_delay_{};
+  SegmentNumber first_concurrent_segment_ = UINT64_MAX;
+  std::optional<Commit> seen_commit_;  // The newest at the last update.
+  SegmentNumber missed_timeline_ = 0;
+  TimePoint missed_end_time_ = kDistantPast;  // When it learned that `missed_timeline_` has ended.
+};
+
+}  // namespace braidcast

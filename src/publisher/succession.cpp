@@ -1,0 +1,248 @@
+#include "publisher/succession.h"
+
+#include <algorithm>
+
+namespace braidcast {
+namespace {
+
+using Record = StreamTracker::Record;
+
+// Viewers report a change of encoder, and do not take its first segment for a copy of the predecessor's open one.
+constexpr Duration kMinSwitchGap = 1ms;
+// With the default live delay, viewers play the last segment after this time.
+constexpr Duration kMaxEndWithdrawalDelay = 3s;
+// An input that begins this shortly before an end is too late to continue that stream, so all of it is the next one.
+constexpr Duration kMaxStartOverlap = 1s;
+// An input that begins at a segment's first frame may still lack the tables before it.
+constexpr std::int64_t kMaxTableSize = std::int64_t{8} * 188;
+
+// Whether one run of the input has all the timestamps of `commit`, and so would have its bytes if it were a copy.
+bool covers_timestamps(const InputBuffer& buffer, const Commit& commit) {
+  if (commit.flags.is_discontinuity) return false;  // After a gap, its publisher may have added tables.
+  bool covers_start = false;
+  const std::deque<InputSegment>& segments = buffer.get_segments();
+  for (auto segment = segments.begin(); segment != segments.end(); ++segment) {
+    const std::optional<Duration> step = compute_timestamp_step(commit, segment->end_timestamp, segment->duration);
+    if (segment->gap || segment->flags.is_discontinuity) covers_start = false;
+    if (!step) continue;
+    const std::int64_t size_difference = std::abs(std::ssize(segment->media) - commit.media_size);
+    const bool may_lack_tables = size_difference > 0 && size_difference <= kMaxTableSize;
+    covers_start |= *step + commit.duration < (may_lack_tables ? -kCutTolerance : kCutTolerance);
+    const bool is_whole = segment + 1 == segments.end() ? buffer.has_ended() : !segment[1].gap;
+    if (covers_start && is_whole && *step + segment->duration > -kCutTolerance) return true;
+  }
+  return false;
+}
+
+class Planner {
+ public:
+  Planner(const SuccessionContext& context, const Predecessor& predecessor, const Record& record)
+      : context_(context), predecessor_(predecessor), record_(record) {}
+
+  [[nodiscard]] std::optional<Succession> plan_succession() const {
+    const bool is_concurrent = context_.tracker.is_concurrent(commit_);
+    const bool is_other_broadcast = context_.config.broadcast_id != 0 && !is_concurrent;
+    // Viewers measure the gap after a commit that no seeder can date.
+    if (commit_.flags.is_end_of_stream || is_other_broadcast || !is_dated()) {
+      const std::optional<bool> is_related = is_concurrent ? may_be_copy() : false;
+      if (!is_related) return std::nullopt;
+      if (!*is_related) return plan_new_timeline();
+    }
+    const bool is_evicted = record_.is_locked() && record_.get_end_offset() < buffer_.get_begin_offset();
+    std::optional<Succession> plan = record_.is_locked() && !is_evicted ? plan_next_byte() : plan_break();
+    if (commit_.flags.is_end_of_stream) {
+      // The feed itself continues, so it withdraws an end that few viewers have reached.
+      const bool withdraws_end =
+          plan && plan->junction != Junction::kBreak && context_.now < get_end_time() + kMaxEndWithdrawalDelay;
+      return plan && !withdraws_end ? Succession{plan->offset} : plan;
+    }
+    if (plan || !buffer_.has_ended()) return plan;
+    const InputSegment& last = buffer_.get_segments().back();
+    const bool has_end =
+        record_.location || (measure_step(last) > -last.duration - kCutTolerance && is_step_plausible(last));
+    return Succession{buffer_.get_end_offset(), Junction::kSameRun, kNoGap, 0s, !has_end};
+  }
+
+ private:
+  [[nodiscard]] bool is_dated() const { return predecessor_.ingest_time || record_.is_proven(); }
+  [[nodiscard]] bool involves_file() const { return context_.config.file || commit_.file_fingerprint != 0; }
+  [[nodiscard]] TimePoint get_end_time() const {
+    return predecessor_.ingest_time ? *predecessor_.ingest_time + commit_.duration : kDistantPast;
+  }
+
+  [[nodiscard]] std::optional<Succession> plan_next_byte() const {
+    const InputOffset offset = record_.get_end_offset();
+    const InputSegment* next = buffer_.find_segment(offset);
+    if (!record_.location || (next == nullptr && offset == buffer_.get_end_offset())) return std::nullopt;
+    // A short loop may have a later match within the window.
+    const TimePoint window_end_time = record_.expected_time + kDatingTolerance;
+    if (!record_.is_proven() && !buffer_.has_ended() && record_.search.get_scan_time() <= window_end_time &&
+        context_.now < window_end_time + commit_.duration)
+      return std::nullopt;
+    const TimePoint ingest_time = record_.location->ingest_time;
+    Succession plan{offset, Junction::kSameRun, kNoGap, ingest_time - predecessor_.ingest_time.value_or(ingest_time)};
+    if (next != nullptr && next->offset == offset && next->gap) {
+      plan.junction = next->junction;
+      plan.gap = next->gap;
+    }
+    std::optional<Duration>& max_duration = plan.gap->max_duration;
+    if (max_duration) *max_duration += record_.lock.value().get_max_omission();
+    if (!record_.is_proven() || (!context_.config.file && involves_file())) {
+      plan.junction = std::max(plan.junction, Junction::kNextByte);
+      if (!is_dated() || involves_file()) max_duration.reset();
+    }
+    return plan;
+  }
+
+  [[nodiscard]] std::optional<Succession> plan_break() const {
+    for (const InputSegment& segment : buffer_.get_segments()) {
+      if (segment.offset < published_offset_) continue;
+      const std::optional<Duration> step = measure_step(segment);
+      if (!segment.is_finished() && (is_looping_ || (!step && uses_timestamps_))) break;
+      std::optional<Gap> gap = measure_gap(segment, step);
+      if (!gap) continue;
+      const bool is_same_cut = step && abs(*step) < kCutTolerance && gap->duration == 0s;
+      // One path has lost data before this cut, or the lock is missing for lack of input around the commit's time.
+      if (is_same_cut && !segment.gap &&
+          (anchor_ != nullptr || record_.search.has_match_at(segment.offset - commit_.media_size)))
+        return Succession{segment.offset, Junction::kNextByte, gap};
+      // Viewers skip an open segment that turns out to lack a keyframe.
+      if (segment.is_finished() && !segment.flags.starts_with_keyframe && !segment.flags.is_end_of_stream) continue;
+      if (!is_same_cut) gap->duration = std::max(gap->duration, kMinSwitchGap);
+      return Succession{segment.offset, Junction::kBreak, gap};
+    }
+    return std::nullopt;
+  }
+
+  // It begins with the first input that is not concurrent with the predecessor's stream.
+  [[nodiscard]] std::optional<Succession> plan_new_timeline() const {
+    for (const InputSegment& segment : buffer_.get_segments()) {
+      const Duration max_overlap = segment.offset == 0 && !buffer_.has_ended() ? kMaxStartOverlap : 0s;
+      const bool is_later =
+          commit_.flags.is_end_of_stream
+              ? segment.offset >= record_.input_size || segment.get_ingest_time() + max_overlap >= get_end_time()
+              : segment.get_end_offset() > record_.input_size || &segment == &buffer_.get_segments().back();
+      // A file has waited for the end of the stream.
+      if ((is_later || context_.config.file) && segment.offset >= published_offset_) return Succession{segment.offset};
+    }
+    return std::nullopt;
+  }
+
+  // Returns std::nullopt until the input has a timestamp.
+  [[nodiscard]] std::optional<bool> may_be_copy() const {
+    if (record_.is_locked() || anchor_ != nullptr) return true;
+    if (!uses_timestamps_) return false;
+    const InputSegment* first = buffer_.find_timestamped_segment();
+    if (first == nullptr)
+      return buffer_.get_segments().size() <= 2 && !buffer_.has_ended() ? std::nullopt : std::optional(false);
+    // Timestamps alone must not cost the first keyframe, since the next program may continue the ended one's clock.
+    const bool begins_program = commit_.flags.is_end_of_stream && first->flags.starts_with_keyframe &&
+                                measure_step(*first) > kCutTolerance - first->duration;
+    return is_step_plausible(*first) && !begins_program && !resembles_restarted_encoder();
+  }
+
+  // Encoders start at equal timestamps, so only the bytes of a whole segment tell a late copy from a restart.
+  [[nodiscard]] bool may_share_timestamps() const {
+    if (context_.config.file || commit_.end_timestamp == 0 || is_looping_) return false;
+    const auto last = std::find_if(buffer_.get_segments().rbegin(), buffer_.get_segments().rend(),
+                                   [](const InputSegment& each) { return each.end_timestamp != 0; });
+    const bool is_behind = last != buffer_.get_segments().rend() &&
+                           compute_timestamp_step(commit_, last->end_timestamp, 0s) < -kCutTolerance;
+    if (is_behind && (buffer_.has_ended() || context_.now >= predecessor_.max_end_time + kMaxCopyLag)) return false;
+    const Record* compared = context_.tracker.find_record([&](const Record& each) {
+      return each.commit.descriptor.timeline == commit_.descriptor.timeline &&
+             commit_.descriptor.position - each.commit.descriptor.position <= 2 * kMaxCopyLag &&
+             (each.location || each.search.has_match() || covers_timestamps(buffer_, each.commit));
+    });
+    return compared == nullptr || compared->location || compared->search.has_match();
+  }
+
+  // The media time from the predecessor's end to `segment`, if this input is a copy of its feed.
+  [[nodiscard]] std::optional<Duration> measure_step(const InputSegment& segment) const {
+    if (context_.config.file) return std::nullopt;
+    if (anchor_ != nullptr)
+      return segment.position + anchor_->location.value().position_offset - commit_.get_end_position();
+    if (!uses_timestamps_) return std::nullopt;
+    if (segment.end_timestamp != 0) return compute_timestamp_step(commit_, segment.end_timestamp, segment.duration);
+    if (segment.gap || segment.offset == buffer_.get_begin_offset()) return std::nullopt;
+    return compute_timestamp_step(commit_, buffer_.get_segment_at(segment.offset - 1).end_timestamp, 0s);
+  }
+
+  // The same by broadcast times.
+  [[nodiscard]] Duration measure_interval(const InputSegment& segment) const {
+    return segment.get_ingest_time() - record_.expected_time - commit_.duration;
+  }
+
+  [[nodiscard]] bool is_step_plausible(const InputSegment& segment) const {
+    const std::optional<Duration> step = measure_step(segment);
+    return step && abs(measure_interval(segment) - *step) <= kMaxCopyLag + kDatingTolerance;
+  }
+
+  // Whether its clock is late, and was at 0 after the predecessor's end. That decides the estimate, never the bounds.
+  [[nodiscard]] bool resembles_restarted_encoder() const {
+    const InputSegment* first = buffer_.find_timestamped_segment();
+    if (anchor_ != nullptr || first == nullptr) return false;
+    const std::optional<Duration> step = measure_step(*first);
+    const Duration interval = measure_interval(*first);
+    return step > kCutTolerance && step < interval - kDatingTolerance &&
+           Duration{1ms} * first->end_timestamp / 90 - first->duration < interval;
+  }
+
+  // Whether a copy of the feed would have shown by its bytes or its timestamps, so that no byte can repeat. Requires
+  // that `step` is not plausible.
+  [[nodiscard]] bool is_other_encoder(const InputSegment& segment, std::optional<Duration> step) const {
+    const bool covers_predecessor = segment.input_run_start_time < record_.expected_time - kDatingTolerance;
+    return anchor_ == nullptr && !is_looping_ && (covers_predecessor || (step && commit_.duration >= kDatingTolerance));
+  }
+
+  // Returns std::nullopt if `segment` may repeat media.
+  [[nodiscard]] std::optional<Gap> measure_gap(const InputSegment& segment, std::optional<Duration> step) const {
+    const Duration interval = measure_interval(segment);
+    const bool is_ambiguous = record_.lock && !record_.is_locked();
+    const Duration tolerance = is_ambiguous ? kMaxCopyLag : involves_file() ? 0s : kDatingTolerance;
+    std::optional<Gap> gap = measure_unproven_gap(interval, step, tolerance);
+    if (!gap && is_step_plausible(segment)) {
+      // An earlier copy has none of the stream's bytes after this timestamp, unless its timestamps recur.
+      if (step < -kCutTolerance || is_looping_ || is_ambiguous) return std::nullopt;
+      const Duration duration = step < kCutTolerance ? 0s : step.value();
+      gap = Gap{duration, 0s, duration + kDatingTolerance};
+    }
+    if (!gap && interval > -kCutTolerance && !is_ambiguous && is_other_encoder(segment, step))
+      gap = Gap{interval, 0s, interval + kDatingTolerance};
+    if (!gap) return segment.offset >= context_.withdrawn_offset ? std::optional(Gap{}) : std::nullopt;
+    if (resembles_restarted_encoder()) gap->duration = interval;
+    const bool is_confirmed = is_dated() || (step && abs(interval - *step) <= kDatingTolerance);
+    return is_confirmed && !involves_file() ? gap : Gap{gap->duration};
+  }
+
+  // The end of the input that this or an earlier stream has, or will have once a late copy gets there.
+  [[nodiscard]] InputOffset find_published_offset() const {
+    const Record* record = context_.tracker.find_record([&](const Record& each) {
+      return each.is_locked() && each.commit.descriptor.segment <= commit_.descriptor.segment;
+    });
+    return record != nullptr ? record->get_end_offset() : 0;
+  }
+
+  const SuccessionContext& context_;
+  const Predecessor& predecessor_;
+  const Record& record_;
+  const Commit& commit_ = record_.commit;
+  const InputBuffer& buffer_ = context_.buffer;
+  const Record* anchor_ = context_.tracker.find_anchor(commit_.descriptor.timeline);
+  InputOffset published_offset_ = find_published_offset();
+  bool is_looping_ = context_.tracker.find_loop_period().has_value();
+  bool uses_timestamps_ = may_share_timestamps();
+};
+
+}  // namespace
+
+std::optional<Succession> plan_succession(const SuccessionContext& context,
+                                          const std::optional<Predecessor>& predecessor) {
+  if (context.buffer.get_segments().empty()) return std::nullopt;
+  const auto& records = context.tracker.get_records();
+  const auto record = predecessor ? records.find(predecessor->commit.descriptor.segment) : records.end();
+  if (record == records.end()) return Succession{context.buffer.get_begin_offset()};
+  return Planner(context, predecessor.value(), record->second).plan_succession();
+}
+
+}  // namespace braidcast
