@@ -42,6 +42,7 @@ BraidcastEvent EventTranslator::translate_segment(const QueuedSegment& played, c
   event.media = media_.data();
   event.media_size = media_.size();
   if (commit.flags.starts_with_keyframe) event.flags |= BRAIDCAST_FLAG_KEYFRAME;
+  if (commit.flags.is_unverified) event.flags |= BRAIDCAST_FLAG_UNVERIFIED;
   if (commit.flags.is_discontinuity || played.follows_gap || release_gate_.follows_skip()) {
     event.flags |= BRAIDCAST_FLAG_DISCONTINUITY;
   }

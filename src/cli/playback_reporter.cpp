@@ -7,7 +7,8 @@
 namespace braidcast {
 
 void PlaybackReporter::add_queued_segment(const PlayerSegment& segment, TimePoint deadline) {
-  pending_reports_.push_back({segment, read_unix_time(), "", gaps_after_queue_.take_gap(segment.number), deadline});
+  pending_reports_.push_back(
+      {.segment = segment, .gap = gaps_after_queue_.take_gap(segment.number), .deadline = deadline});
   confirm_writes(0);
 }
 
@@ -21,43 +22,71 @@ void PlaybackReporter::record_suspended_write(SegmentNumber segment) {
 
 void PlaybackReporter::confirm_writes(SegmentNumber last_segment) {
   for (; !pending_reports_.empty(); pending_reports_.pop_front()) {
-    const auto& [segment, unix_time, skip_reason, gap, deadline, lateness] = pending_reports_.front();
-    if (skip_reason.empty() && segment.number > last_segment && !segment.media->empty()) return;
-    if (gap) gaps_.add_gap(*gap);
-    if (!skip_reason.empty()) {
-      if (event_log_ != nullptr) event_log_->write_skipped(segment.number, skip_reason, segment.duration, unix_time);
-      handle_skip_(segment.number, segment.duration);
-      continue;
-    }
-    if (const std::optional<GapEvent> total_gap = gaps_.take_gap(segment.number)) write_gap(*total_gap, unix_time);
-    if (event_log_ != nullptr) event_log_->write_played(segment.number, *segment.media, unix_time, lateness);
-    if (lateness > 0s) {
-      log_warning("the process was suspended while it wrote segment {}, and continued {} ms after its deadline",
-                  segment.number, lateness / 1ms);
-    }
-    const bool follows_skip = last_played_segment_ < last_skipped_segment_ && last_skipped_segment_ < segment.number;
-    if (follows_skip || played_count_ == 0) log_info("playing from segment {}", segment.number);
-    last_played_segment_ = segment.number;
-    ++played_count_;
+    Report& report = pending_reports_.front();
+    const PlayerSegment& segment = report.segment;
+    if (segment.media && segment.number > last_segment && !segment.media->empty()) return;
+    if (report.gap) gaps_.add_gap(*report.gap);
+    if (segment.media) write_played(report);
+    if (!report.skip_reason.empty() && event_log_ != nullptr)
+      event_log_->write_skipped(segment.number, report.skip_reason, segment.duration, report.unix_time,
+                                report.is_estimate);
+    if (!report.cursor) continue;
+    // The viewer takes the segments that the output has dropped for played.
+    if (const std::optional<GapEvent>& gap = gaps_.get_gap())
+      report.cursor->missed_gap = add_gaps(report.cursor->missed_gap, *gap);
+    handle_cursor_(*report.cursor);
   }
+}
+
+void PlaybackReporter::write_played(const Report& report) {
+  const PlayerSegment& segment = report.segment;
+  if (const std::optional<GapEvent> gap = gaps_.take_gap(segment.number)) write_gap(*gap, report.unix_time);
+  if (event_log_ != nullptr)
+    event_log_->write_played(segment.number, *segment.media, report.unix_time, report.lateness,
+                             segment.flags.is_unverified);
+  if (report.lateness > 0s) {
+    log_warning("the process was suspended while it wrote segment {}, and continued {} ms after its deadline",
+                segment.number, report.lateness / 1ms);
+  }
+  const bool follows_skip = last_played_segment_ < last_skipped_segment_ && last_skipped_segment_ < segment.number;
+  if (follows_skip || played_count_ == 0) log_info("playing from segment {}", segment.number);
+  last_played_segment_ = segment.number;
+  ++played_count_;
 }
 
 void PlaybackReporter::cancel_writes(SegmentNumber last_segment, const std::string& reason) {
   confirm_writes(last_segment);
   for (Report& report : pending_reports_) {
-    if (!report.skip_reason.empty()) continue;
-    report.skip_reason = reason;
-    report.gap = add_gaps(report.gap, make_exact_gap(report.segment.duration));
-    count_skip(report);
+    if (report.segment.media) drop_segment(report, reason);
   }
   confirm_writes(0);
 }
 
-void PlaybackReporter::report_skip(SegmentNumber segment, const std::string& reason, Duration duration,
-                                   int segment_count) {
-  const PlayerSegment skipped_segment{.number = segment, .duration = duration};
-  pending_reports_.push_back({skipped_segment, read_unix_time(), reason});
-  count_skip(pending_reports_.back(), segment_count);
+void PlaybackReporter::drop_segment(Report& report, const std::string& reason) {
+  report.segment.media = nullptr;
+  report.skip_reason = reason;
+  report.gap = add_gaps(report.gap, make_exact_gap(report.segment.duration));
+  report.cursor = make_cursor_after({report.segment.commit.value(), report.segment.local_ingest_time});
+  count_skip(report);
+}
+
+void PlaybackReporter::report_skip(const SkippedEvent& event, const PlaybackCursor& cursor) {
+  pending_reports_.push_back({.segment = {.number = event.segment, .duration = event.duration},
+                              .skip_reason = format_skip_reason(event.reason),
+                              .is_estimate = event.is_estimate,
+                              .cursor = cursor});
+  count_skip(pending_reports_.back(), event.segment_count);
+  confirm_writes(0);
+}
+
+void PlaybackReporter::report_dropped_segment(const PlayerSegment& segment, const std::string& reason) {
+  pending_reports_.push_back({.segment = segment, .gap = gaps_after_queue_.take_gap(segment.number)});
+  drop_segment(pending_reports_.back(), reason);
+  confirm_writes(0);
+}
+
+void PlaybackReporter::add_cursor(const PlaybackCursor& cursor) {
+  pending_reports_.push_back({.cursor = cursor});
   confirm_writes(0);
 }
 

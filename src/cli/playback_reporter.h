@@ -5,7 +5,7 @@
 
 #include "media/player_segment.h"
 #include "runtime/logging/event_log.h"
-#include "viewer/gap_accumulator.h"
+#include "viewer/playback_cursor.h"
 
 namespace braidcast {
 
@@ -13,11 +13,11 @@ namespace braidcast {
 // the log and the events file.
 class PlaybackReporter {
  public:
-  using SkipHandler = std::function<void(SegmentNumber, Duration)>;
+  using CursorHandler = std::function<void(const PlaybackCursor&)>;
 
-  // `event_log` may be null. `handle_skip` is called with each skip, once all earlier segments are reported.
-  PlaybackReporter(EventLog* event_log, SkipHandler handle_skip)
-      : event_log_(event_log), handle_skip_(std::move(handle_skip)) {}
+  // `event_log` may be null. `handle_cursor` gets the output's cursor after each reported skip, and for add_cursor.
+  PlaybackReporter(EventLog* event_log, CursorHandler handle_cursor)
+      : event_log_(event_log), handle_cursor_(std::move(handle_cursor)) {}
 
   // A gap before the first played segment is reported too, because the output has earlier media.
   void resume_recording() { gaps_ = GapAccumulator(/*has_played=*/true); }
@@ -31,8 +31,11 @@ class PlaybackReporter {
   void confirm_writes(SegmentNumber last_segment);
   // Reports the queued segments up to `last_segment` as played, and the others as skipped.
   void cancel_writes(SegmentNumber last_segment, const std::string& reason);
-  // Logs and counts the skip at once. Its event waits for the reports of the queued segments.
-  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count);
+  // These log and count the skip at once. Its event waits for the reports of the queued segments.
+  void report_skip(const SkippedEvent& event, const PlaybackCursor& cursor);
+  void report_dropped_segment(const PlayerSegment& segment, const std::string& reason);
+  // For a move of the viewer's cursor that has no event.
+  void add_cursor(const PlaybackCursor& cursor);
   void report_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size);
 
   [[nodiscard]] bool has_pending_skip() const;
@@ -41,20 +44,25 @@ class PlaybackReporter {
   [[nodiscard]] std::uint64_t get_gap_count() const { return gap_count_; }
 
  private:
+  // A queued segment has media, a skip has a reason, and any other report has only a cursor.
   struct Report {
     PlayerSegment segment;
-    Duration unix_time{};
-    std::string skip_reason;      // Empty for a queued segment.
-    std::optional<GapEvent> gap;  // Since the previous queued segment.
+    Duration unix_time = read_unix_time();
+    std::string skip_reason;
+    bool is_estimate = false;
+    std::optional<GapEvent> gap;  // Since the previous segment that the viewer released. Includes a dropped `segment`.
+    std::optional<PlaybackCursor> cursor;
     TimePoint deadline = kNever;
     Duration lateness{};
   };
 
+  void drop_segment(Report& report, const std::string& reason);
+  void write_played(const Report& report);
   void write_gap(const GapEvent& gap, Duration unix_time);
   void count_skip(const Report& report, int segment_count = 1);
 
   EventLog* event_log_;
-  SkipHandler handle_skip_;
+  CursorHandler handle_cursor_;
   std::deque<Report> pending_reports_;
   GapAccumulator gaps_;  // Before `pending_reports_`.
   GapAccumulator gaps_after_queue_{/*has_played=*/true};

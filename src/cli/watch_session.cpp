@@ -23,17 +23,6 @@ constexpr Duration kHlsEndTimeout = 12s;
 constexpr Duration kMaxEventDelay = PlayerQueue::kMaxLag + 1s;
 constexpr const char* kStalledReason = "player_stalled";
 
-// Locates a segment that would continue the stream at `statistics.reached_end`.
-Commit make_commit_after_end(const ViewerStatistics& statistics) {
-  Commit commit{.history = statistics.newest_commit.history};
-  commit.descriptor.segment = statistics.reached_end.last_segment + 1;
-  commit.descriptor.timeline = statistics.reached_end.timeline;
-  commit.descriptor.position = statistics.reached_end.position;
-  return commit;
-}
-
-int estimate_segment_count(Duration duration) { return std::max(1, static_cast<int>((duration + 500ms) / 1s)); }
-
 }  // namespace
 
 WatchSession::WatchSession(const WatchConfig& config)
@@ -44,8 +33,8 @@ WatchSession::WatchSession(const WatchConfig& config)
           get_loop(),
           [this] { finish_output("the player did not read the rest of the output, or its disk has stalled"); }),
       reporter_(process_.get_event_log(),
-                [this](SegmentNumber segment, Duration duration) {
-                  if (file_output_) file_output_->add_reports(segment, {duration, segment <= last_ended_segment_});
+                [this](const PlaybackCursor& cursor) {
+                  if (file_output_) file_output_->save_cursor(cursor);
                 }),
       status_tracker_(read_clock(), config.viewer.live_delay) {
   viewer_config_.entropy = generate_secret();
@@ -84,8 +73,11 @@ void WatchSession::open_file_output(const std::string& path) {
     });
   };
   file_output_.emplace(path, FileOutput::Handlers{handle_write, handle_completion}, kMaxEventDelay);
-  reported_end_ = restart_end_ = file_output_->get_initial_end();
-  viewer_->get_node().set_recorded_commit(reported_end_->find_resume_commit(read_unix_time()));
+  const PlaybackCursor& cursor = file_output_->get_initial_cursor();
+  if (!cursor.reference) return;
+  viewer_->get_node().resume_from_cursor(cursor);
+  viewer_->get_node().set_recorded_commit(find_resume_commit(cursor, read_clock()));
+  reporter_.resume_recording();
 }
 
 ViewerStatistics WatchSession::get_statistics() {
@@ -125,11 +117,9 @@ void WatchSession::handle_event(const Event& event) {
 }
 
 void WatchSession::end_stream() {
-  last_ended_segment_ = get_statistics().reached_end.last_segment;
-  if (reported_end_) report_gap_before_end(get_statistics());
   if (http_output_) http_output_->end_stream();
   if (cdn_origin_) cdn_origin_->end_stream();
-  if (file_output_) file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
+  save_stream_end();
   status_tracker_.record_end();
 }
 
@@ -145,7 +135,7 @@ void WatchSession::finish_playback() {
 }
 
 std::string WatchSession::describe_missed_stream() {
-  if (has_released_media_ || file_output_->get_initial_end().timeline == get_statistics().reached_end.timeline)
+  if (has_released_media_ || file_output_->get_initial_cursor().timeline == get_statistics().reached_end.timeline)
     return "";
   return std::string("the stream ended before any of it was played") +
          (was_refused_ ? ": the seeders had no capacity for this viewer" : "");
@@ -166,118 +156,58 @@ void WatchSession::play_segment(const PlayedEvent& event) {
   const auto media = std::make_shared<Bytes>();
   decrypt_segment(event.segment, viewer_config_.token.content_secret, *media);
   const Commit& commit = event.segment.commit;
-  const Duration unix_ingest_time = compute_unix_ingest_time(event.deadline);
-  if (reported_end_) report_restart_gap(commit, unix_ingest_time);
-  reported_end_.reset();
-  const auto skip_segment = [&](SkipReason reason) {
-    reporter_.add_gap(make_exact_gap(commit.duration));
-    handle_skip({commit.descriptor.segment, reason, commit.duration, 1, commit.descriptor.timeline,
-                 commit.descriptor.position, event.deadline});
-  };
-  if (const std::optional<SkipReason> reason = release_gate_.check_segment(read_clock(), event)) {
-    return skip_segment(*reason);
+  const std::optional<SkipReason> skip_reason = release_gate_.check_segment(read_clock(), event);
+  const PlayerSegment segment{.number = commit.descriptor.segment,
+                              .media = media,
+                              .flags = commit.flags,
+                              .follows_gap = event.follows_gap || release_gate_.follows_skip(),
+                              .duration = commit.duration,
+                              .position = commit.descriptor.position,
+                              .group = commit.group,
+                              .ingest_time = commit.descriptor.ingest_time,
+                              .commit = commit,
+                              .local_ingest_time = event.deadline - viewer_config_.live_delay};
+  if (skip_reason) {
+    status_tracker_.record_skip(read_clock(), *skip_reason);
+    return drop_segment(segment, format_skip_reason(*skip_reason));
   }
-  const PlayerSegment segment{commit.descriptor.segment,
-                              media,
-                              commit.flags,
-                              event.follows_gap || release_gate_.follows_skip(),
-                              commit.duration,
-                              commit.descriptor.timeline,
-                              commit.descriptor.position,
-                              commit.group,
-                              commit.descriptor.ingest_time,
-                              commit,
-                              unix_ingest_time};
   status_tracker_.record_play(read_clock());
   has_released_media_ |= !media->empty();
+  is_input_unverified_ = commit.flags.is_unverified;
   if (cdn_origin_) cdn_origin_->write_segment(segment, event.deadline - ReleaseGuard::kMinDuration);
   const bool is_served = !http_output_ || http_output_->write_segment(segment);
-  if (file_output_ && file_output_->get_initial_end().has_passed(segment)) {
-    needs_keyframe_ = segment.position + segment.duration > file_output_->get_initial_end().position;
-    return health_.record_play(read_clock());
-  }
-  needs_keyframe_ = needs_keyframe_ && !segment.flags.starts_with_keyframe;
-  if (needs_keyframe_) return skip_segment(SkipReason::kNoKeyframe);
   // The events describe the file if there is one, since every gap in it must be reported.
-  if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) {
-    reporter_.add_gap(make_exact_gap(commit.duration));
-    return report_skip(segment.number, kStalledReason, commit.duration);
-  }
+  if (!(file_output_ ? file_output_->write_segment(segment) : is_served)) return drop_segment(segment, kStalledReason);
   reporter_.add_queued_segment(segment, event.deadline);
   if (!file_output_) reporter_.confirm_writes(segment.number);
   health_.record_play(read_clock());
 }
 
-// The reports continue where those of the recording's earlier runs end.
-void WatchSession::handle_skip(const SkippedEvent& event) {
-  status_tracker_.record_skip(read_clock(), event.reason);
-  if (reported_end_) {
-    Commit start = get_statistics().newest_commit;
-    // Only a commit of another timeline says what preceded it.
-    if (event.timeline == reported_end_->timeline || event.timeline == start.descriptor.timeline) {
-      start.duration = start.get_end_position() - event.position;  // Up to its `end_timestamp`.
-      start.descriptor.segment = event.segment;
-      start.descriptor.timeline = event.timeline;
-      start.descriptor.position = event.position;
-      report_restart_gap(start, compute_unix_ingest_time(event.deadline));
-      reported_end_.reset();
-    }
-  }
-  const Duration duration = restart_end_.measure_unreported_part(event.timeline, event.position, event.duration);
-  const bool is_whole = duration == event.duration;
-  if (is_whole || duration > 0s) {
-    report_skip(event.segment, format_skip_reason(event.reason), duration,
-                is_whole ? event.segment_count : estimate_segment_count(duration));
-  }
+void WatchSession::drop_segment(const PlayerSegment& segment, const std::string& reason) {
+  record_skip(segment.number, reason, 1);
+  reporter_.report_dropped_segment(segment, reason);
 }
 
-void WatchSession::report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count) {
-  if (file_output_ && file_output_->get_initial_end().has_passed(segment)) return;
-  if (reported_end_) reported_end_->reports.skipped_duration += duration;
+void WatchSession::handle_skip(const SkippedEvent& event) {
+  if (!event.precedes_start) {
+    status_tracker_.record_skip(read_clock(), event.reason);
+    record_skip(event.segment, format_skip_reason(event.reason), event.segment_count);
+  }
+  reporter_.report_skip(event, viewer_->get_node().get_cursor());
+}
+
+void WatchSession::record_skip(SegmentNumber segment, const std::string& reason, int segment_count) {
   drop_stalled_segments(PlayerQueue::kMaxLag);
   // A paused HTTP player must not take a working origin out of service.
   const bool is_served = cdn_origin_ && !file_output_ && reason == kStalledReason;
   is_served ? health_.record_play(read_clock()) : health_.record_skip(read_clock(), segment_count);
-  reporter_.report_skip(segment, reason, duration, segment_count);
   if (http_output_) http_output_->report_skip(segment, reason);
 }
 
-// Unlike the time of a release, it does not depend on a run's live delay or its release guard.
-Duration WatchSession::compute_unix_ingest_time(TimePoint deadline) const {
-  return deadline.time_since_epoch() + read_unix_time_offset() - viewer_config_.live_delay;
-}
-
-void WatchSession::report_gap_before_end(const ViewerStatistics& statistics) {
-  report_restart_gap(make_commit_after_end(statistics), compute_unix_ingest_time(read_clock()));
-}
-
-// The viewer's own reports begin at its start. This gap says nothing about its health.
-void WatchSession::report_restart_gap(const Commit& commit, Duration unix_ingest_time) {
-  RecordingEnd& end = reported_end_.value();
-  const Duration gap = end.measure_gap(commit, unix_ingest_time);
-  if (gap < RecordingEnd::kMinGap) return;
-  end.reports.skipped_duration += gap;
-  restart_end_ = end;
-  reporter_.report_skip(commit.descriptor.segment - 1, format_skip_reason(SkipReason::kLate), gap,
-                        estimate_segment_count(gap));
-}
-
-// A viewer that has started after the end of the recorded stream waits for the next one.
-void WatchSession::report_missed_end(TimePoint now, const ViewerStatistics& statistics) {
-  RecordingEnd& end = reported_end_.value();
-  const bool has_reached_end = end.timeline == statistics.reached_end.timeline;
-  if (has_reached_end) report_gap_before_end(statistics);
-  // It never reaches an end whose deadline preceded its start. Every deadline has passed a live delay after the commit.
-  Commit next = statistics.newest_commit;
-  const bool is_end = next.flags.is_end_of_stream && next.descriptor.timeline == end.timeline;
-  end_commit_time_ = is_end ? std::min(end_commit_time_, now) : kNever;
-  if (!is_end || (!has_reached_end && now - end_commit_time_ < viewer_config_.live_delay)) return;
-  ++next.descriptor.segment;
-  next.descriptor.position += next.duration;
-  report_restart_gap(next, compute_unix_ingest_time(now));
-  // From now on it is between two streams, and so is a later run.
-  if (!std::exchange(end.reports.has_stream_ended, true))
-    file_output_->add_reports(UINT64_MAX, {.has_stream_ended = true});
+// A recorder that has started after the end of its stream passes that end without an event.
+void WatchSession::save_stream_end() {
+  const PlaybackCursor& cursor = viewer_->get_node().get_cursor();
+  if (!std::exchange(is_end_saved_, cursor.has_stream_ended) && is_end_saved_) reporter_.add_cursor(cursor);
 }
 
 // Reports are in order, so a skip's event would otherwise wait for as long as the player stalls.
@@ -305,7 +235,7 @@ void WatchSession::update_status() {
   }
   const ViewerStatistics statistics = get_statistics();
   was_refused_ |= statistics.is_waiting;
-  if (reported_end_) report_missed_end(now, statistics);
+  save_stream_end();
   if (cdn_origin_ && statistics.newest_commit.flags.is_end_of_stream) cdn_origin_->confirm_end(statistics.contact_time);
   const StreamStatus status = status_tracker_.update_status(now, statistics);
   if (http_output_) {
@@ -336,6 +266,8 @@ MonitorSnapshot WatchSession::take_snapshot() {
   snapshot.add_metric("viewer_skipped_segments_total", reporter_.get_skipped_count(), "Segments reported as skipped");
   snapshot.add_metric("viewer_gaps_total", reporter_.get_gap_count(),
                       "Played segments before which media may be missing");
+  snapshot.add_metric("viewer_input_unverified", is_input_unverified_ ? 1 : 0,
+                      "1 if the publisher's input cannot show every loss");
   snapshot.add_metric("viewer_delay_seconds", to_seconds(statistics.playout_delay),
                       "From the ingest of the last played segment until its release");
   snapshot.add_metric("viewer_senders", statistics.senders.size(), "Active senders");

@@ -44,12 +44,11 @@ class WatchSession {
   [[nodiscard]] std::string describe_missed_stream();
   void finish_output(const std::string& error);
   void play_segment(const PlayedEvent& event);
-  void report_skip(SegmentNumber segment, const std::string& reason, Duration duration, int segment_count = 1);
+  void drop_segment(const PlayerSegment& segment, const std::string& reason);
   void handle_skip(const SkippedEvent& event);
-  [[nodiscard]] Duration compute_unix_ingest_time(TimePoint deadline) const;
-  void report_gap_before_end(const ViewerStatistics& statistics);
-  void report_restart_gap(const Commit& commit, Duration unix_ingest_time);
-  void report_missed_end(TimePoint now, const ViewerStatistics& statistics);
+  // Updates the health and the page.
+  void record_skip(SegmentNumber segment, const std::string& reason, int segment_count);
+  void save_stream_end();
   void drop_stalled_segments(Duration max_lag);
   void begin_shutdown();
   void update_status();
@@ -59,14 +58,10 @@ class WatchSession {
   bool is_shutting_down_ = false;
   bool has_released_media_ = false;
   bool was_refused_ = false;
-  bool needs_keyframe_ = false;             // A resumed recording ends within the previous segment.
+  bool is_end_saved_ = false;
+  bool is_input_unverified_ = false;
   std::optional<TimePoint> exit_deadline_;  // Set once only HLS players delay the exit.
   std::string viewer_error_;                // Ends the run once the file output has written and reported its queue.
-  // Until the restart gap is known: the end of a resumed recording, plus the skips that have been reported since.
-  std::optional<RecordingEnd> reported_end_;
-  RecordingEnd restart_end_;  // The end of a resumed recording, plus the restart gap. No later skip repeats that media.
-  TimePoint end_commit_time_ = kNever;    // Since when the newest commit is the end of the recorded stream.
-  SegmentNumber last_ended_segment_ = 0;  // Of the last stream whose end the viewer has reached.
   RoleProcess process_;
   std::optional<HttpOutput> http_output_;
   std::optional<CdnOrigin> cdn_origin_;

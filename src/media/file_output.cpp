@@ -23,7 +23,7 @@ class FileOutput::Writer {
       : name_(std::move(name)), handlers_(std::move(handlers)), max_lag_(max_lag), target_(std::move(target)) {}
 
   PlayerQueue& get_queue() { return queue_; }
-  [[nodiscard]] RecordingEnd get_initial_end() const { return target_->get_initial_end(); }
+  [[nodiscard]] PlaybackCursor get_initial_cursor() const { return target_->get_initial_cursor(); }
 
   void run_thread() {
     // A closed pipe or a file size limit then fails the write instead of ending the process.
@@ -38,11 +38,11 @@ class FileOutput::Writer {
       if (const std::optional<PlayerSegment> segment = queue_.wait_for_segment(kPollTimeout)) {
         error = process_segment(*segment);
       } else {
-        save_reports();
+        save_cursor();
       }
     }
     queue_.close_queue();
-    save_reports();
+    save_cursor();
     if (error == 0) error = target_->close_target();
     const std::string cause = error == EPIPE ? "the player closed the pipe" : format_errno(error);
     const std::lock_guard lock(mutex_);
@@ -61,9 +61,9 @@ class FileOutput::Writer {
     return irrevocable_segment_.value_or(last_written_segment_);
   }
 
-  void add_reports(SegmentNumber last_segment, const TrailingReports& reports) {
+  void set_cursor(const PlaybackCursor& cursor) {
     const std::lock_guard lock(mutex_);
-    if (last_segment > last_written_segment_) unsaved_reports_.add_reports(reports);
+    unsaved_cursor_ = cursor;
   }
 
   // Returns whether the thread has finished.
@@ -103,11 +103,12 @@ class FileOutput::Writer {
     return true;
   }
 
-  void save_reports() {
+  void save_cursor() {
     std::unique_lock lock(mutex_);
-    const TrailingReports reports = std::exchange(unsaved_reports_, {});
+    const PlaybackCursor cursor = std::exchange(unsaved_cursor_, {});
+    if (!cursor.reference || cursor.reference->commit.descriptor.segment < last_written_segment_) return;
     lock.unlock();
-    if (reports != TrailingReports{}) target_->save_reports(reports);
+    target_->save_cursor(cursor);
   }
 
   // Takes the first segment of the queue, unless the target is not writable. Returns 0 or an errno value.
@@ -129,8 +130,10 @@ class FileOutput::Writer {
       const int error = target_->write_segment(segment);
       lock.lock();
       if (error != 0) {
-        // Its skip is reported only after this thread has finished.
-        if (!is_first_segment_dropped_) unsaved_reports_.skipped_duration += segment.duration;
+        // Its skip is reported only after this thread has finished, which does not know the gap before it.
+        if (!is_first_segment_dropped_ && segment.commit)
+          unsaved_cursor_ =
+              make_cursor_after({*segment.commit, segment.local_ingest_time}, GapEvent{0, segment.duration});
         return error;
       }
     }
@@ -142,7 +145,6 @@ class FileOutput::Writer {
       return is_written ? target_->remove_segment() : 0;
     }
     last_written_segment_ = segment.number;
-    unsaved_reports_.skipped_duration = {};
     if (!is_canceled_) handlers_.handle_write(segment.number);
     return 0;
   }
@@ -159,7 +161,7 @@ class FileOutput::Writer {
   std::condition_variable finished_;
   std::optional<SegmentNumber> irrevocable_segment_;  // The reader may have a part of it.
   SegmentNumber last_written_segment_ = 0;
-  TrailingReports unsaved_reports_;
+  PlaybackCursor unsaved_cursor_;
   bool is_first_segment_dropped_ = false;
   bool is_canceled_ = false;
   bool has_finished_ = false;
@@ -171,7 +173,7 @@ FileOutput::FileOutput(const std::string& path, Handlers handlers, std::optional
 FileOutput::FileOutput(std::unique_ptr<OutputTarget> target, std::string name, Handlers handlers,
                        std::optional<Duration> max_lag)
     : writer_(std::make_shared<Writer>(std::move(target), std::move(name), std::move(handlers), max_lag)),
-      initial_end_(writer_->get_initial_end()),
+      initial_cursor_(writer_->get_initial_cursor()),
       thread_(&Writer::run_thread, writer_) {}
 
 FileOutput::~FileOutput() { cancel_writes(); }
@@ -184,9 +186,7 @@ std::optional<SegmentNumber> FileOutput::drop_stalled_segments(Duration max_lag)
   return writer_->drop_stalled_segments(max_lag);
 }
 
-void FileOutput::add_reports(SegmentNumber last_segment, const TrailingReports& reports) {
-  writer_->add_reports(last_segment, reports);
-}
+void FileOutput::save_cursor(const PlaybackCursor& cursor) { writer_->set_cursor(cursor); }
 
 SegmentNumber FileOutput::get_suspended_segment() const { return writer_->get_suspended_segment(); }
 

@@ -32,8 +32,8 @@ class FileOutput {
   // Cancels the remaining writes.
   ~FileOutput();
 
-  // What the recording held when it was opened. Pass no segment that this has passed.
-  [[nodiscard]] const RecordingEnd& get_initial_end() const { return initial_end_; }
+  // Where the recording ended when it was opened.
+  [[nodiscard]] const PlaybackCursor& get_initial_cursor() const { return initial_cursor_; }
 
   // Returns false if the segment is dropped because the reader has fallen behind; report it as skipped. Segments are
   // then dropped until the reader has caught up and one starts with a keyframe.
@@ -41,8 +41,8 @@ class FileOutput {
   // If a segment has waited for over `max_lag`, decides the outcome of all queued segments. It returns the last one
   // that the output gets, or 0, and drops the later ones. A reader gets the rest of a segment that has begun.
   std::optional<SegmentNumber> drop_stalled_segments(Duration max_lag);
-  // Lets a restarted viewer know of `reports`, which reach up to `last_segment`. They are saved on the output's thread.
-  void add_reports(SegmentNumber last_segment, const TrailingReports& reports);
+  // Saves `cursor` on the output's thread for a restarted viewer, unless a later segment has been written.
+  void save_cursor(const PlaybackCursor& cursor);
   // The last segment whose write was delayed by a suspension of the process, or 0. It is set before handle_write or
   // drop_stalled_segments names that segment.
   [[nodiscard]] SegmentNumber get_suspended_segment() const;
@@ -57,7 +57,7 @@ class FileOutput {
   class Writer;
 
   std::shared_ptr<Writer> writer_;  // A thread that a disk blocks outlives the output.
-  RecordingEnd initial_end_;
+  PlaybackCursor initial_cursor_;
   std::thread thread_;
 };
 

@@ -13,14 +13,13 @@ struct PlayerSegment {
   SegmentNumber number = 0;
   SharedBytes media;
   SegmentFlags flags;
-  bool follows_gap = false;  // As in PlayedEvent.
-  Duration duration{};       // In media time.
-  SegmentNumber timeline = 0;
-  Duration position{};                    // On `timeline`.
+  bool follows_gap = false;               // As in PlayedEvent.
+  Duration duration{};                    // In media time.
+  Duration position{};                    // In its stream.
   GroupPosition group;                    // As the publisher signed it.
   std::optional<StreamTime> ingest_time;  // By the clock of its epoch.
   std::optional<Commit> commit;
-  Duration unix_ingest_time{};  // By the viewer's clock.
+  TimePoint local_ingest_time{};  // By the viewer's clock.
 
   // Whether timestamps jump at its start, because of a skip or an encoder restart.
   [[nodiscard]] bool follows_break() const { return follows_gap || flags.is_discontinuity; }

@@ -7,6 +7,9 @@ namespace {
 
 using Kind = Transition::Kind;
 
+// Two feeds and an encoder's buffer move arrival times by less than this against the timestamps.
+constexpr Duration kMaxArrivalError = 1s;
+
 // The range of the true distance between two positions. `min_duration` is negative if their order is uncertain.
 Gap add_error(Duration distance, const PositionError& error) {
   return {distance, distance - error.max_excess,
@@ -42,26 +45,60 @@ Transition classify_within_run(const Commit& played, const Commit& candidate) {
   return error == PositionError{} ? Transition{.continues_bytes = true} : make_gap(add_error(0s, error), true);
 }
 
+// Whether offsets relate the two. The sides of a split network give one file a run each.
+bool has_common_offsets(const Commit& played, const Commit& candidate) {
+  return (played.run != 0 && candidate.run == played.run) ||
+         (played.file_fingerprint != 0 && candidate.file_fingerprint == played.file_fingerprint);
+}
+
 // All of the next stream is new, so only the rest of the played one and any streams in between are missing.
-Transition classify_after_end(const Commit& played, const Commit& candidate) {
-  const std::optional<Duration> ended_duration = measure_ended_streams(played, candidate);
+Transition classify_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
   const Duration position = candidate.descriptor.position;
-  if (!ended_duration && !played.flags.is_end_of_stream) return make_gap({position});
-  const Gap gap = ended_duration ? add_error(*ended_duration - played.get_end_position() + position,
-                                             subtract_errors(played, candidate))
-                                 : add_error(position, candidate.position_error);
+  const StreamHistory& history = candidate.history;
+  Gap gap = add_error(position, candidate.position_error);
+  if (const std::optional<Duration> ended_duration = measure_ended_streams(played, candidate)) {
+    gap = add_error(*ended_duration - played.get_end_position() + position, subtract_errors(played, candidate));
+  } else if (history.ended_timeline > played.descriptor.timeline) {
+    // No record leads back to the played stream. An ended one that is longer than the time since then is its copy.
+    if (ingest_step >= history.ended_position + position) gap.duration += history.ended_position;
+    gap.max_duration.reset();
+  } else if (!played.flags.is_end_of_stream) {
+    gap.max_duration.reset();
+  }
   return gap.max_duration == 0s ? Transition{} : make_gap(gap);
+}
+
+// A timeline that began before `played` ended may be the other side's copy, in a split network.
+bool begins_after_segment(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
+  return !ingest_step || *ingest_step - candidate.descriptor.position > played.ingest_duration;
+}
+
+// From the end of `played` to the start of `candidate`, in broadcast time.
+Duration compute_interval(const Commit& played, const Commit& candidate, Duration ingest_step) {
+  return ingest_step - candidate.ingest_delay + played.ingest_delay - played.duration;
 }
 
 Transition classify_by_clocks(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
   // The time at which a file is read says nothing about its content.
   if (!ingest_step || played.file_fingerprint != 0 || candidate.file_fingerprint != 0)
     return make_gap({ingest_step.value_or(0s) - played.duration});
-  const Duration interval = *ingest_step - candidate.ingest_delay + played.ingest_delay - played.duration;
-  const bool continues_bytes = has_chained_digests(played, candidate);
-  const std::optional<Gap> gap =
-      measure_unproven_gap(interval, compute_timestamp_step(played, candidate.end_timestamp, candidate.duration));
-  return gap ? make_gap(*gap, continues_bytes) : Transition{Kind::kPossibleRepeat};
+  const std::optional<Duration> step = compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
+  const Duration interval = compute_interval(played, candidate, *ingest_step);
+  std::optional<Gap> gap = measure_unproven_gap(interval, step);
+  if (!gap) return {Kind::kPossibleRepeat};
+  if (candidate.descriptor.timeline != played.descriptor.timeline &&
+      begins_after_segment(played, candidate, ingest_step)) {
+    const Duration lag = step ? abs(interval - *step) : Duration::max();
+    // The played stream may have ended unnoticed, and the time before the next one is no media.
+    if (lag > kMaxCopyLag + kDatingTolerance)
+      gap->min_duration =
+          std::min(gap->min_duration, candidate.descriptor.position - candidate.position_error.max_excess);
+    // After a restart of all servers, a restarted encoder is likelier than a late copy that has other positions.
+    const Duration distance = candidate.descriptor.position - played.get_end_position();
+    if (lag > kMaxArrivalError && gap->duration > 0s && abs(gap->duration - distance) > kCutTolerance)
+      gap->duration = interval;
+  }
+  return make_gap(*gap, has_chained_digests(played, candidate) && gap->duration == 0s);
 }
 
 Transition classify_within_timeline(const Commit& played, const Commit& candidate,
@@ -95,19 +132,30 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
 }  // namespace
 
 Transition classify_transition(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
-  const SegmentNumber timeline = played.descriptor.timeline;
-  const bool is_same_timeline = candidate.descriptor.timeline == timeline;
-  // A timeline that began before the end may be the other side's copy of the stream, in a split network.
-  const bool follows_end = played.flags.is_end_of_stream &&
-                           (!ingest_step || *ingest_step - candidate.descriptor.position > played.ingest_duration);
-  if (!is_same_timeline && (follows_end || candidate.history.ended_timeline >= timeline))
-    return classify_after_end(played, candidate);
-  if (candidate.run == played.run) return classify_within_run(played, candidate);
-  if (is_same_timeline) return classify_within_timeline(played, candidate, ingest_step);
-  const bool is_other_broadcast =
-      played.broadcast_id != 0 && candidate.broadcast_id != 0 && played.broadcast_id != candidate.broadcast_id;
-  return is_other_broadcast ? make_gap({candidate.descriptor.position})
-                            : classify_by_clocks(played, candidate, ingest_step);
+  if (begins_next_stream(played, candidate, ingest_step)) return classify_next_stream(played, candidate, ingest_step);
+  if (has_common_offsets(played, candidate)) return classify_within_run(played, candidate);
+  return candidate.descriptor.timeline == played.descriptor.timeline
+             ? classify_within_timeline(played, candidate, ingest_step)
+             : classify_by_clocks(played, candidate, ingest_step);
+}
+
+Duration estimate_distance(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
+  if (const Transition transition = classify_transition(played, candidate, ingest_step); transition.is_playable())
+    return transition.gap.duration;
+  if (has_common_offsets(played, candidate) || candidate.descriptor.timeline == played.descriptor.timeline)
+    return candidate.descriptor.position - played.get_end_position();
+  const Duration interval = compute_interval(played, candidate, ingest_step.value());
+  const std::optional<Duration> step = compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
+  return step && abs(interval - *step) <= kMaxCopyLag + kDatingTolerance ? *step : interval;
+}
+
+bool begins_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step) {
+  if (candidate.descriptor.timeline == played.descriptor.timeline) return false;
+  if (candidate.history.ended_timeline >= played.descriptor.timeline) return true;
+  if (played.broadcast_id != 0 && candidate.broadcast_id != 0 && played.broadcast_id != candidate.broadcast_id)
+    return true;
+  return begins_after_segment(played, candidate, ingest_step) &&
+         (played.flags.is_end_of_stream || (candidate.file_fingerprint != 0 && candidate.run != played.run));
 }
 
 std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step, Duration tolerance) {

@@ -33,6 +33,12 @@ struct Transition {
 // only if no signed record relates the two, as after a restart of all servers or across a split network.
 Transition classify_transition(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
 
+// The estimate of that transition's gap. Negative if `candidate` appears to precede the end of `played`.
+Duration estimate_distance(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
+
+// Whether the whole timeline of `candidate` follows that of `played`, so that its media counts from its start.
+bool begins_next_stream(const Commit& played, const Commit& candidate, std::optional<Duration> ingest_step);
+
 // Measures the gap between two points of live media that no common bytes relate. `interval` is the difference of their
 // broadcast times, with an error of up to `tolerance`. Returns std::nullopt if the second may precede the first.
 std::optional<Gap> measure_unproven_gap(Duration interval, std::optional<Duration> timestamp_step,

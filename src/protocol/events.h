@@ -45,12 +45,10 @@ constexpr const char* format_skip_reason(SkipReason reason) {
 struct SkippedEvent {
   SegmentNumber segment = 0;
   SkipReason reason = SkipReason::kIncomplete;
-  Duration duration{};    // Of the missing media.
-  int segment_count = 1;  // How many segments that is. One event may report a long gap.
-  // Where the missing media begins, and when that was due.
-  SegmentNumber timeline = 0;
-  Duration position{};
-  TimePoint deadline{};
+  Duration duration{};          // Of the missing media.
+  int segment_count = 1;        // How many segments that is. One event may report a long gap.
+  bool is_estimate = false;     // No signed record shows where the missing media ends, so `duration` may be wrong.
+  bool precedes_start = false;  // It is what a recorder has missed while it was not running.
 };
 
 // Precedes a played segment that is not proven to continue the previous one. The bounds cover all source media that is

@@ -24,6 +24,7 @@ class GapAccumulator {
 
   void add_gap(const GapEvent& gap) { gap_ = add_gaps(gap_, gap); }
   void add_dropped_media(Duration duration) { add_gap(make_exact_gap(duration)); }
+  [[nodiscard]] const std::optional<GapEvent>& get_gap() const { return gap_; }
 
   // Records that `segment` is played, and returns the gap since the previous played one.
   std::optional<GapEvent> take_gap(SegmentNumber segment) {

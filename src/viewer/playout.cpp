@@ -58,19 +58,26 @@ Duration compute_burst_lead(std::span<const TimelineEntry> entries) {
 
 }  // namespace
 
-void Playout::add_welcome(TimePoint now, const Welcome& welcome) {
-  start_selector_.add_welcome(now, welcome.newest_commit);
-  if (!outlives_stream_) missed_end_.add_welcome(welcome);
+void Playout::resume_from_cursor(const PlaybackCursor& cursor) {
+  reporter_.resume_from_cursor(cursor);
+  keyframe_gate_ = KeyframeGate::make_open_gate();
+}
+
+std::optional<Duration> Playout::measure_lead(const SegmentDescriptor& earlier, const SegmentDescriptor& later) const {
+  if (earlier.timeline == later.timeline) return later.position - earlier.position;
+  const std::optional<Duration> start = reporter_.locate_descriptor(earlier);
+  const std::optional<Duration> end = reporter_.locate_descriptor(later);
+  return start && end ? std::optional(*end - *start) : std::nullopt;
 }
 
 bool Playout::leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) const {
   const SegmentDescriptor& newest = timeline_.get_newest();
   if (edge.epoch >= newest.epoch) return false;
-  const auto position_offset = reporter_.get_feed_matcher().find_position_offset(edge.timeline, newest.timeline);
+  const std::optional<Duration> lead = measure_lead(newest, edge);
   const std::optional<Duration> clock_offset = fetcher_.get_clock_offset(now, newest.epoch);
-  if (!position_offset || !clock_offset) return false;
+  if (!lead || !clock_offset) return false;
   const Duration age = now - TimePoint{newest.ingest_time.time_since_epoch() - *clock_offset};
-  return age < live_delay_ && edge.position + *position_offset > newest.position + age + kMinEpochLead;
+  return age<live_delay_&& * lead> age + kMinEpochLead;
 }
 
 void Playout::add_edge(TimePoint now, const SegmentDescriptor& edge) {
@@ -92,10 +99,12 @@ void Playout::add_descriptor(TimePoint now, const SegmentDescriptor& descriptor)
 void Playout::add_commit(TimePoint now, const Commit& commit) {
   add_descriptor(now, commit.descriptor);
   start_selector_.add_commit(commit);
-  missed_end_.add_commit(commit);
-  reporter_.add_commit(commit);
+  reporter_.add_commit(now, commit);
   timeline_.add_commit(now, commit);
-  if (commit.flags.is_end_of_stream) end_segment_ = std::max(end_segment_, commit.descriptor.segment);
+  if (commit.flags.is_end_of_stream && commit.descriptor.segment > announced_end_.last_segment) {
+    announced_end_ = {commit.descriptor.timeline, commit.get_end_position(), commit.descriptor.segment};
+    announced_end_time_ = now;
+  }
   next_timeout_ = now;
 }
 
@@ -107,23 +116,32 @@ void Playout::add_part(TimePoint now, const PartPointer& part) {
 }
 
 void Playout::process_timeouts(TimePoint now) {
-  const SegmentDescriptor& newest = timeline_.get_newest();
-  if (!timeline_.has_started()) {
-    next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
-    if (!outlives_stream_ && newest.segment != end_segment_ && fetcher_.get_state().senders.empty())
-      missed_end_.record_open_stream(now, newest.timeline);
-    // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
-    std::optional<SegmentNumber> first_segment = missed_end_.get_last_segment();
-    if (!first_segment) first_segment = start_selector_.select_first_segment(now, newest);
-    if (!first_segment) return;
-    timeline_.start_timeline(now, *first_segment);
-  }
+  if (timeline_.get_newest().segment != 0) reporter_.detect_pause(now);
+  if (reporter_.is_resuming()) report_rest_of_recorded_stream(now);
+  if (!timeline_.has_started()) start_timeline(now);
+  if (!timeline_.has_started()) return;
   if (!reporter_.has_begun() && !reporter_.is_between_streams()) begin_awaited_stream(now);
-  reporter_.detect_pause(now);
   timeline_.update_entries(now);
   update_downloads(now);
   release_guard_.record_delay(now, std::max(now - release_time_, Duration{}));
   next_timeout_ = release_time_ = release_entries(now);
+}
+
+void Playout::start_timeline(TimePoint now) {
+  const SegmentDescriptor& newest = timeline_.get_newest();
+  next_timeout_ = newest.segment == 0 ? kNever : now + kPollInterval;
+  std::optional<SegmentNumber> first_segment = start_selector_.select_first_segment(now, newest);
+  // A later start would pass over the end of the stream that a full pool has kept this viewer from playing.
+  if (const std::optional<SegmentNumber> end = start_selector_.find_missed_end(); end && !outlives_stream_)
+    first_segment = std::min(first_segment.value_or(*end), *end);
+  if (first_segment) timeline_.start_timeline(now, *first_segment);
+}
+
+// The playout never reaches an end whose deadline preceded its start. All deadlines pass within a live delay.
+void Playout::report_rest_of_recorded_stream(TimePoint now) {
+  if (announced_end_.last_segment != timeline_.get_newest().segment || now - announced_end_time_ < live_delay_) return;
+  announced_end_time_ = kNever;
+  reporter_.end_stream(announced_end_);
 }
 
 // A viewer that has joined a running stream plays its rest first. One that has joined after its end prefers the next.
@@ -163,7 +181,7 @@ void Playout::update_downloads(TimePoint now) {
     if (entry.is_replaced && !keeps_download(entry)) part_reuse_.cancel_download(now, entry);
     const bool is_in_next_stream = end != nullptr && entry.segment > end->last_segment;
     if (entry.is_replaced || deadline <= now || (!is_in_next_stream && reporter_.has_passed(entry))) continue;
-    if (entry.learn_time == kNever && entry.segment == end_segment_ + 1) {
+    if (entry.learn_time == kNever && entry.segment == announced_end_.last_segment + 1) {
       fetcher_.remove_segment(now, entry.segment);
       continue;
     }
@@ -186,8 +204,8 @@ bool Playout::schedule_backlog(TimePoint now) {
   const Duration duration = fetcher_.get_state().subscription.profile.get_segment_duration();
   const auto previous_segments = std::exchange(backlog_segments_, {});
   TimePoint ingest_time = timeline_.predict_next_ingest_time(now).value_or(now);
-  const bool is_overdue = played_count_ > 0 && newest_segment != end_segment_ && ingest_time + 2 * duration < now &&
-                          now < ingest_time + kMaxBacklogDuration;
+  const bool is_overdue = played_count_ > 0 && newest_segment != announced_end_.last_segment &&
+                          ingest_time + 2 * duration < now && now < ingest_time + kMaxBacklogDuration;
   for (SegmentNumber segment = newest_segment + 1;
        is_overdue && ingest_time + duration < now && backlog_segments_.size() < kBacklogSegmentCount;
        ++segment, ingest_time += duration) {
@@ -214,12 +232,12 @@ TimePoint Playout::release_entries(TimePoint now) {
     if (reporter_.is_between_streams())
       reporter_.begin_next_stream(timeline_.get_stream_entries(), timeline_.get_next_end());
     if (is_first_entry_duplicate(now)) {
-      reporter_.record_duplicate(timeline_.get_entries().front());
+      reporter_.record_omitted(timeline_.get_entries().front());
       timeline_.remove_first_entry(now);
       continue;
     }
     const TimelineEntry& entry = timeline_.get_entries().front();
-    if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_gap(entry);
+    if (entry.is_timed && now >= reporter_.get_next_deadline()) reporter_.report_media_before(entry);
     TimePoint deadline = entry.local_ingest_time + live_delay_;
     // The estimate from the next segment's time is too late if the encoder or the publisher stalled in between.
     if (!entry.is_timed) deadline = std::min(deadline, reporter_.compute_report_time(timeline_.get_stream_entries()));
@@ -260,11 +278,13 @@ TimePoint Playout::compute_blocking_deadline(TimePoint now) const {
 }
 
 void Playout::end_stream() {
+  const StreamEnd end = *timeline_.get_next_end();
   // It has joined too late for any of that stream, so it waits for the next.
-  if (!outlives_stream_ && !reporter_.has_begun() &&
-      start_selector_.has_ended_before_start(timeline_.get_next_end()->timeline))
+  if (!outlives_stream_ && !reporter_.has_begun() && start_selector_.has_ended_before_start(end.timeline)) {
+    if (reporter_.is_resuming()) reporter_.end_stream(end);
     return timeline_.remove_next_end();
-  const bool is_new_end = reporter_.end_stream(*timeline_.get_next_end());
+  }
+  const bool is_new_end = reporter_.end_stream(end);
   if (!outlives_stream_) return;
   timeline_.remove_next_end();
   if (is_new_end) output_.emit_event(StreamEndedEvent{});
@@ -293,13 +313,10 @@ bool Playout::is_first_entry_duplicate(TimePoint now) {
   const TimelineEntry& first = entries.front();
   // Another publisher has marked the same end again.
   if (reporter_.is_between_streams() && first.commit && first.commit->media_size == 0) return true;
-  if (reporter_.has_passed(first)) return true;
+  if (reporter_.has_passed(first) || reporter_.may_repeat_media(first)) return true;
   if (!reporter_.is_first_entry_redundant(entries)) return false;
   const auto has_same_start = [&](const Commit& other) {
-    const SegmentDescriptor& descriptor = first.commit.value().descriptor;
-    const auto offset =
-        reporter_.get_feed_matcher().find_position_offset(other.descriptor.timeline, descriptor.timeline);
-    return other.descriptor.position + offset.value_or(0s) == descriptor.position;
+    return measure_lead(first.commit.value().descriptor, other.descriptor) == 0s;
   };
   // Of two copies it plays the one that it has, unless the first was cut short by the loss of a feed. What follows an
   // empty end marker has its position too, but is no copy.
@@ -335,13 +352,18 @@ SkipReason Playout::find_skip_reason() const {
 void Playout::play_first_entry(TimePoint now) {
   TimelineEntry& entry = timeline_.get_entries().front();
   const Commit& commit = entry.commit.value();
-  const bool is_contiguous = reporter_.is_contiguous(commit);
+  const bool is_contiguous = reporter_.is_contiguous(entry);
   if (!is_contiguous) keyframe_gate_.record_break();
   if (!keyframe_gate_.can_play(commit.flags)) return skip_first_entry(now, SkipReason::kNoKeyframe);
-  if (reporter_.has_begun() ? reporter_.overlaps_report(entry) : start_selector_.is_premature(now))
+  if (reporter_.overlaps_report(entry) || (!reporter_.has_begun() && start_selector_.is_premature(now)))
     return skip_first_entry(now, SkipReason::kLate);
 
   const bool follows_gap = played_count_ > 0 && (!is_contiguous || reporter_.is_between_streams());
+  if (!std::exchange(is_input_unverified_, commit.flags.is_unverified) && is_input_unverified_) {
+    output_.emit_event(
+        LogEvent{LogEvent::Level::kWarning,
+                 "the publisher's input is unverified, as plain UDP is: media that it lost may have no report"});
+  }
   reporter_.record_played(entry);
   keyframe_gate_.record_played(commit.flags);
   playout_delay_ = now - entry.local_ingest_time;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "viewer/keyframe_gate.h"
-#include "viewer/missed_end_detector.h"
 #include "viewer/part_reuse.h"
 #include "viewer/release_guard.h"
 #include "viewer/skip_reporter.h"
@@ -21,9 +20,9 @@ class Playout {
         output_(output),
         part_reuse_(content_secret, timeline_, fetcher) {}
 
-  void add_welcome(TimePoint now, const Welcome& welcome);
-  // The viewer has to wait for the pool's capacity.
-  void record_wait() { missed_end_.record_wait(); }
+  // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
+  void resume_from_cursor(const PlaybackCursor& cursor);
+  void add_welcome(TimePoint now, const Welcome& welcome) { start_selector_.add_welcome(now, welcome); }
   void add_offer(const ConnectionOffer& offer) { reporter_.add_welcome_clock(offer.hello_time, offer.clock); }
   // Takes the newest segment that a sender announces.
   void add_edge(TimePoint now, const SegmentDescriptor& edge);
@@ -44,6 +43,7 @@ class Playout {
   [[nodiscard]] bool has_begun() const { return reporter_.has_begun(); }
   [[nodiscard]] bool is_finished() const { return !outlives_stream_ && timeline_.has_reached_end(); }
   [[nodiscard]] StreamEnd get_reached_end() const { return timeline_.get_reached_end(); }
+  [[nodiscard]] const PlaybackCursor& get_cursor() const { return reporter_.get_cursor(); }
   [[nodiscard]] std::uint64_t get_played_count() const { return played_count_; }
   [[nodiscard]] std::uint64_t get_skipped_count() const { return reporter_.get_skipped_count(); }
   [[nodiscard]] Duration get_playout_delay() const { return playout_delay_; }
@@ -51,6 +51,11 @@ class Playout {
  private:
   // Whether `edge` is from an earlier epoch, and the newest one is still active with a later copy of the feed.
   [[nodiscard]] bool leads_newest_epoch(TimePoint now, const SegmentDescriptor& edge) const;
+  // The media from the start of `earlier` to that of `later`, if their timelines are related.
+  [[nodiscard]] std::optional<Duration> measure_lead(const SegmentDescriptor& earlier,
+                                                     const SegmentDescriptor& later) const;
+  void start_timeline(TimePoint now);
+  void report_rest_of_recorded_stream(TimePoint now);
   void begin_awaited_stream(TimePoint now);
   void update_downloads(TimePoint now);
   // Has the overdue segments after the newest known one fetched. Returns whether there are any.
@@ -75,7 +80,6 @@ class Playout {
   bool outlives_stream_;
   ViewerFetcher& fetcher_;
   NodeOutput& output_;
-  MissedEndDetector missed_end_;
   StartSelector start_selector_{live_delay_, fetcher_};
   PlayoutTimeline timeline_{live_delay_, fetcher_};
   PartReuse part_reuse_;
@@ -85,9 +89,11 @@ class Playout {
   TimePoint next_timeout_ = kNever;
   TimePoint release_time_ = kNever;  // The last result of release_entries. An event may bring `next_timeout_` forward.
   SegmentNumber received_segment_ = 0;           // The newest of which a manifest or the commit has arrived.
-  SegmentNumber end_segment_ = 0;                // The newest that ends a stream. The number after it is not requested.
   std::vector<SegmentNumber> backlog_segments_;  // From schedule_backlog. They need not have entries.
+  StreamEnd announced_end_;                      // Of the newest commit that ends a stream.
+  TimePoint announced_end_time_ = kNever;
   KeyframeGate keyframe_gate_;
+  bool is_input_unverified_ = false;  // By the last played commit.
   std::uint64_t played_count_ = 0;
   Duration playout_delay_{};
 };

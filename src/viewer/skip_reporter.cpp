@@ -1,8 +1,10 @@
 #include "viewer/skip_reporter.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
-#include "protocol/media_timestamp.h"
+#include "common/assert.h"
 
 namespace braidcast {
 namespace {
@@ -13,30 +15,62 @@ constexpr Duration kRecordTimeout = 700ms;
 constexpr Duration kMinPauseDuration = 500ms;
 // A number whose duration was estimated is reported again only for a larger error than this.
 constexpr Duration kMaxEstimateError = 80ms;
-constexpr Duration kMaxCopyOffset = 800ms;  // Between two publishers' ingest times of the same media.
-constexpr Duration kMaxOriginError = 2s;    // Of an ingest time that is estimated from later segments.
+constexpr Duration kMaxOriginError = 2s;  // Of an ingest time that is estimated from later segments.
+constexpr std::size_t kMaxTimelineCount = 8;
 
 }  // namespace
 
+void SkipReporter::resume_from_cursor(const PlaybackCursor& cursor) {
+  BRAIDCAST_ASSERT(state_ == State::kJoining);
+  state_ = State::kResuming;
+  cursor_ = cursor;
+  saved_segment_ = cursor.last_segment;
+  has_played_ = true;
+}
+
 void SkipReporter::begin_at_origin(const StreamOrigin& origin) {
-  timeline_ = origin.timeline;
-  position_ = min_position_ = origin.position;
-  ingest_time_ = origin.ingest_time;
+  const bool keeps_cursor = is_resuming() && (!cursor_.has_stream_ended || origin.timeline == cursor_.timeline);
+  state_ = State::kAccounting;
+  if (keeps_cursor) return;
+  cursor_.align_with_segment({.timeline = origin.timeline, .position = origin.position}, origin.ingest_time, 0s);
+  cursor_.last_segment = 0;
   unlocated_duration_ = {};
-  event_segment_ = 0;
 }
 
 bool SkipReporter::end_stream(const StreamEnd& end) {
-  // A stream that is longer than the time since the last end is the other side's copy of that one, in a split network.
-  const bool is_copy = end.timeline == duplicate_timeline_ ||
-                       (is_between_streams() && end_time_ + end.position > run_time_ + kMaxOriginError);
-  if (has_begun() && (end.timeline == timeline_ || (end.timeline > timeline_ && !is_copy))) {
-    const Duration rest = end.position - (end.timeline == timeline_ ? position_ : 0s);
-    if (end.last_segment > event_segment_ || rest > kMaxEstimateError)
-      report_skip(end.last_segment, SkipReason::kLate, rest);
+  const bool is_repeated = is_between_streams();
+  const std::uint64_t skipped_count = skipped_count_;
+  const bool is_own = end.timeline == cursor_.timeline;
+  if (end.timeline >= cursor_.timeline && (has_begun() || (is_resuming() && (is_own || !cursor_.has_stream_ended)))) {
+    const Duration rest = is_own ? end.position - cursor_.position : estimate_rest(end);
+    if ((is_own && end.last_segment > cursor_.last_segment) || rest > kMaxEstimateError) {
+      report_skip({.segment = end.last_segment,
+                   .reason = SkipReason::kLate,
+                   .duration = rest,
+                   .is_estimate = !is_own,
+                   .precedes_start = is_at_saved_cursor()});
+    }
+    const std::optional<DatedCommit> last = find_newest_commit(end.timeline);
+    if (last && last->commit.flags.is_end_of_stream) cursor_.record_skipped_commit(*last);
   }
-  end_time_ = ingest_time_;
-  return !std::exchange(ended_timeline_, end.timeline).has_value();
+  ended_timeline_ = end.timeline;
+  cursor_.has_stream_ended = true;
+  return !is_repeated || skipped_count_ > skipped_count;
+}
+
+Duration SkipReporter::estimate_rest(const StreamEnd& end) const {
+  if (const std::optional<DatedCommit> newest = find_newest_commit(end.timeline)) {
+    const Duration rest = end.position - newest->commit.descriptor.position;
+    const Duration distance = cursor_.measure_distance(*newest) + rest;
+    // What was omitted as a possible copy has ended before it reached the cursor, so it may have been other media.
+    const bool is_other_media =
+        distance < -kMaxEstimateError && !cursor_.has_stream_ended && newest->commit.file_fingerprint == 0;
+    return is_other_media ? newest->ingest_time.value() + rest - cursor_.ingest_time : distance;
+  }
+  // A stream that is longer than the elapsed time is the other side's copy of the viewer's, in a split network.
+  const Duration elapsed = run_time_ - cursor_.ingest_time;
+  if (end.position <= elapsed + kMaxOriginError) return end.position;
+  return cursor_.has_stream_ended ? 0s : elapsed;
 }
 
 void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
@@ -49,83 +83,59 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
         find_ingest_time(*entry).value_or(entry->local_ingest_time) - entry->descriptor.value().position;
   }
   // The other side of a split network may have the ended stream on a timeline of its own.
-  const bool follows_end =
-      origin.ingest_time > end_time_ - kMaxOriginError || (newest_commit_.descriptor.timeline == origin.timeline &&
-                                                           newest_commit_.history.ended_timeline >= ended_timeline_);
-  const bool is_copy = feed_matcher_.has_same_feed(origin.timeline, ended_timeline_.value_or(0));
-  if (origin.timeline > ended_timeline_ && follows_end && !is_copy) begin_at_origin(origin);
+  const bool is_copy = locate_descriptor({.timeline = origin.timeline})
+                           .value_or(origin.ingest_time + kMaxOriginError - cursor_.ingest_time) < 0s;
+  if (origin.timeline > ended_timeline_ && !is_copy) begin_at_origin(origin);
 }
 
 void SkipReporter::add_position(const SegmentDescriptor& descriptor, Duration position) {
-  feed_matcher_.add_descriptor(descriptor);
-  if (descriptor.timeline == timeline_)
+  if (descriptor.timeline == cursor_.timeline)
     known_end_ = std::max(known_end_, {descriptor.timeline, position, descriptor.epoch});
 }
 
-void SkipReporter::add_commit(const Commit& commit) {
+void SkipReporter::add_commit(TimePoint now, const Commit& commit) {
   add_position(commit.descriptor, commit.get_end_position());
-  if (newest_commit_.descriptor.timeline == timeline_ && newest_commit_.end_timestamp != 0)
-    timestamp_commit_ = newest_commit_;
-  newest_commit_ = commit;
-  feed_matcher_.add_commit(commit);
+  commit_epoch_ = commit.descriptor.epoch;
   max_segment_duration_ = std::max(max_segment_duration_, commit.duration);
+  DatedCommit& newest = newest_commits_[commit.descriptor.timeline];
+  if (commit.descriptor.segment > newest.commit.descriptor.segment)
+    newest = {commit, find_ingest_time(now, commit.descriptor)};
+  if (newest_commits_.size() > kMaxTimelineCount) newest_commits_.erase(newest_commits_.begin());
 }
 
 void SkipReporter::add_welcome_clock(TimePoint hello_time, const ClockReading& reading) {
-  if (!is_plausible_reading(reading) || reading.epoch < newest_commit_.descriptor.epoch) return;
+  if (!is_plausible_reading(reading) || reading.epoch < commit_epoch_) return;
   welcome_epoch_ = reading.epoch;
   welcome_clock_offset_ = reading.time.time_since_epoch() - hello_time.time_since_epoch();
 }
 
 void SkipReporter::detect_pause(TimePoint now) {
-  if (now - std::exchange(run_time_, now) > kMinPauseDuration) resume_time_ = now;
+  if (run_time_ != kDistantPast && now - run_time_ > kMinPauseDuration) resume_time_ = now;
+  run_time_ = now;
 }
 
 bool SkipReporter::has_passed(const TimelineEntry& entry) const {
-  if (!has_begun() || !can_measure_gap(entry)) return false;
-  const SegmentDescriptor& descriptor = entry.descriptor.value();
-  if (descriptor.timeline == timeline_) return descriptor.position < min_position_;
-  // A site that restarts during a network split begins a timeline that overlaps the other side's.
-  const Duration gap = measure_timeline_gap(entry);
-  const bool is_unplayable = entry.commit && !entry.commit->flags.starts_with_keyframe && !is_contiguous(*entry.commit);
-  if (is_unplayable && entry.commit.value().media_size > 0 && gap + entry.commit.value().duration < kMaxEstimateError)
-    return true;
-  return position_ + gap < min_position_ - kMaxEstimateError;
+  const std::optional<Duration> distance = locate_entry(entry);
+  if (!distance || (is_contiguous(entry) && cursor_.reported_duration == 0s)) return false;
+  const Duration tolerance = entry.descriptor.value().timeline == cursor_.timeline ? 0s : kMaxEstimateError;
+  // A site that restarts in a split network can begin its timeline with the last packets before a keyframe.
+  const bool is_fragment = entry.commit && entry.commit->media_size > 0 && !entry.commit->flags.starts_with_keyframe &&
+                           *distance + entry.commit->duration < tolerance;
+  return is_fragment || cursor_.position + *distance < cursor_.min_position - tolerance;
 }
 
-// The positions of one feed may shift by a few milliseconds when it takes over from another encoder's.
-bool SkipReporter::is_contiguous(const Commit& commit) const {
-  if (commit.previous_digest == 0 || commit.previous_digest != played_commit_.digest) return false;
-  const Duration position =
-      commit.descriptor.position +
-      feed_matcher_.find_position_offset(commit.descriptor.timeline, played_commit_.descriptor.timeline).value_or(0s);
-  if (abs(position - played_commit_.get_end_position()) <= kMaxEstimateError) return true;
-  if (commit.descriptor.timeline == played_commit_.descriptor.timeline || is_between_streams()) return false;
-  // A site that restarts during a split has the same feed on a timeline of its own. A repeated clip would be later.
-  const std::optional<Duration> offset = fetcher_.get_clock_offset(run_time_, commit.descriptor.epoch);
-  return offset &&
-         abs(TimePoint{commit.descriptor.ingest_time.time_since_epoch() - *offset} - ingest_time_) <= kMaxCopyOffset;
+bool SkipReporter::may_repeat_media(const TimelineEntry& entry) const {
+  const std::optional<Transition> transition = classify_entry(entry);
+  return transition && !transition->is_playable();
 }
 
-void SkipReporter::record_duplicate(const TimelineEntry& entry) {
-  if (entry.descriptor && entry.descriptor->timeline != timeline_) duplicate_timeline_ = entry.descriptor->timeline;
-}
-
-TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry) {
-  const auto [timeline, end_position, epoch] = known_end_;
-  if (timeline != timeline_ || epoch >= next_entry.epoch || is_between_streams()) return kNever;
-  while (end_position - position_ > kMaxEstimateError) {
-    if (const TimePoint time = get_next_deadline() + kRecordTimeout; now < time) return time;
-    report_skip(next_entry.segment, SkipReason::kIncomplete,
-                std::min(end_position - position_, std::max<Duration>(max_segment_duration_, 1s)));
-  }
-  return kNever;
+bool SkipReporter::is_contiguous(const TimelineEntry& entry) const {
+  const std::optional<Transition> transition = classify_entry(entry);
+  return transition && transition->continues_bytes;
 }
 
 bool SkipReporter::overlaps_report(const TimelineEntry& entry) const {
-  const Commit& commit = entry.commit.value();
-  if (is_contiguous(commit)) return event_segment_ > played_commit_.descriptor.segment;
-  return can_measure_gap(entry) && measure_gap(entry) < -kMaxEstimateError;
+  return is_contiguous(entry) ? cursor_.reported_duration > 0s : locate_entry(entry).value_or(0s) < -kMaxEstimateError;
 }
 
 bool SkipReporter::is_first_entry_redundant(Entries entries) const {
@@ -152,37 +162,43 @@ TimePoint SkipReporter::compute_estimate_time(Entries entries) const {
   return std::min(compute_report_time(entries), deadline);
 }
 
-void SkipReporter::report_gap(const TimelineEntry& entry) {
-  if (!has_begun() || !can_measure_gap(entry)) return;
-  Duration gap = measure_gap(entry);
-  if (entry.commit && is_contiguous(*entry.commit)) gap = std::min<Duration>(gap, 0s);
-  timeline_ = entry.descriptor->timeline;
-  min_position_ = entry.descriptor->position;
-  position_ = min_position_ - gap;
+void SkipReporter::report_media_before(const TimelineEntry& entry) {
+  std::optional<Duration> gap = has_begun() ? locate_entry(entry) : std::nullopt;
+  if (!gap) return;
+  if (is_contiguous(entry)) gap = std::min<Duration>(*gap, 0s);
+  cursor_.align_with_segment(entry.descriptor.value(), find_ingest_time(entry), *gap);
   unlocated_duration_ = {};
-  if (const std::optional<TimePoint> time = find_ingest_time(entry)) ingest_time_ = *time - gap;
-  if (entry.segment - 1 > event_segment_ || (gap > kMaxEstimateError && entry.is_complete())) {
-    report_skip(entry.segment - 1, event_segment_ == 0 ? SkipReason::kLate : SkipReason::kUnpublished, gap);
+  if (entry.segment - 1 > cursor_.last_segment || (*gap > kMaxEstimateError && entry.is_complete())) {
+    const bool is_late = cursor_.last_segment == 0 || is_at_saved_cursor();
+    report_skip({.segment = entry.segment - 1,
+                 .reason = is_late ? SkipReason::kLate : SkipReason::kUnpublished,
+                 .duration = *gap,
+                 .precedes_start = is_at_saved_cursor()});
   }
 }
 
 void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, SkipReason reason) {
   if (!has_begun()) return;
   const TimelineEntry& entry = entries.front();
-  if (entry.commit && !can_measure_gap(entry)) return report_skip(entry.segment, reason, entry.commit->duration);
-  report_gap(entry);
+  if (entry.commit && !locate_entry(entry)) return report_skip({entry.segment, reason, entry.commit->duration});
+  report_media_before(entry);
   std::optional<Duration> later_gap = measure_later_gap(entries);
-  if (!later_gap && end != nullptr && end->timeline == timeline_) later_gap = end->position - position_;
-  const auto next = std::ranges::find_if(entries.subspan(1), [&](const auto& each) { return can_measure_gap(each); });
+  if (!later_gap && end != nullptr && end->timeline == cursor_.timeline) later_gap = end->position - cursor_.position;
+  const auto next =
+      std::ranges::find_if(entries.subspan(1), [&](const auto& each) { return locate_entry(each).has_value(); });
   const std::ptrdiff_t entry_count = next - entries.begin();
   if (entry.commit || (later_gap && (entry_count == 1 || entry.is_replaced))) {
     Duration duration = later_gap.value_or(Duration::max());
-    if (entry.commit) duration = std::min(duration, entry.commit->get_end_position() - position_);
-    min_position_ = position_ + duration;
-    report_skip(entry.segment, reason, duration);
+    if (entry.commit) duration = std::min(duration, entry.commit->get_end_position() - cursor_.position);
+    cursor_.min_position = cursor_.position + duration;
+    report_skip({entry.segment, reason, duration});
+    // What follows is related to this timeline's commits more closely than to those of an earlier one.
+    if (entry.commit && find_ingest_time(entry) && cursor_.position >= entry.commit->get_end_position() &&
+        (!cursor_.reference || cursor_.reference->commit.descriptor.timeline != cursor_.timeline))
+      cursor_.record_skipped_commit({*entry.commit, find_ingest_time(entry)});
     return;
   }
-  if (entry.descriptor) min_position_ += 1us;
+  if (entry.descriptor) cursor_.min_position += 1us;
   // A later report makes up for the error of this estimate, if it is too low. A stall raises the profile's.
   Duration duration = fetcher_.get_state().subscription.profile.get_segment_duration();
   if (max_segment_duration_ > 0s) duration = std::min(duration, max_segment_duration_);
@@ -191,73 +207,92 @@ void SkipReporter::report_first_entry(Entries entries, const StreamEnd* end, Ski
     // What the later numbers cannot account for is from an epoch or a time that the viewer has missed.
     const Duration excess = *later_gap - std::max(duration, max_segment_duration_) * (entry_count - 1);
     // The first numbers of an epoch that the viewer joins late stand for media that it has played.
-    if (event_segment_ < entry.epoch && !entry.descriptor && excess < duration / 2) return;
+    if (cursor_.last_segment < entry.epoch && !entry.descriptor && excess < duration / 2) return;
     const bool is_one_epoch = next == entries.end() || next->epoch == entry.epoch;
     if (is_one_epoch) unlocated_duration_ += std::max({share, excess, duration}) - duration;
     duration = is_one_epoch ? std::max(share, excess) : std::min(duration, share);
   }
-  report_skip(entry.segment, reason, duration);
+  report_skip({.segment = entry.segment, .reason = reason, .duration = duration, .is_estimate = true});
+}
+
+TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEntry& next_entry) {
+  const auto [timeline, end_position, epoch] = known_end_;
+  if (!has_begun() || timeline != cursor_.timeline || epoch >= next_entry.epoch || is_between_streams()) return kNever;
+  while (end_position - cursor_.position > kMaxEstimateError) {
+    if (const TimePoint time = get_next_deadline() + kRecordTimeout; now < time) return time;
+    report_skip({next_entry.segment, SkipReason::kIncomplete,
+                 std::min(end_position - cursor_.position, std::max<Duration>(max_segment_duration_, 1s))});
+  }
+  return kNever;
+}
+
+void SkipReporter::record_omitted(const TimelineEntry& entry) {
+  if (classify_entry(entry).value_or(Transition{}).kind != Transition::Kind::kPossibleRepeat ||
+      std::exchange(has_logged_omission_, true))
+    return;
+  output_.emit_event(
+      LogEvent{LogEvent::Level::kInfo,
+               fmt::format("omitting from segment {}: its publisher cannot show that it follows the played media",
+                           entry.segment)});
 }
 
 void SkipReporter::record_played(const TimelineEntry& entry) {
-  report_gap(entry);
+  has_logged_omission_ = false;
   const Commit& commit = entry.commit.value();
-  timeline_ = commit.descriptor.timeline;
-  position_ = min_position_ = commit.get_end_position();
-  ingest_time_ = entry.local_ingest_time + commit.duration;
-  event_segment_ = entry.segment;
-  played_commit_ = commit;
-  if (timestamp_commit_.descriptor.timeline != timeline_) timestamp_commit_ = commit;
-  ended_timeline_.reset();
+  // A recorder that stopped between two streams joins the next one like any viewer.
+  if (is_resuming()) begin_at_origin({commit.descriptor.timeline, commit.descriptor.position, entry.local_ingest_time});
+  report_media_before(entry);
+  state_ = State::kAccounting;
+  const std::optional<GapEvent> gap = cursor_.record_played({commit, entry.local_ingest_time});
+  if (std::exchange(has_played_, true) && gap) output_.emit_event(*gap);
 }
 
 std::optional<TimePoint> SkipReporter::find_ingest_time(const TimelineEntry& entry) const {
   if (entry.is_timed) return entry.local_ingest_time;
-  if (!entry.descriptor || entry.epoch != welcome_epoch_) return std::nullopt;
-  return std::min(TimePoint{entry.descriptor->ingest_time.time_since_epoch() - welcome_clock_offset_},
-                  entry.learn_time);
+  const auto time = entry.descriptor ? find_ingest_time(run_time_, *entry.descriptor) : std::nullopt;
+  return time ? std::optional(std::min(*time, entry.learn_time)) : std::nullopt;
 }
 
-bool SkipReporter::can_measure_gap(const TimelineEntry& entry) const {
-  if (!entry.descriptor) return false;
-  if (entry.descriptor->timeline == timeline_) return true;
+std::optional<TimePoint> SkipReporter::find_ingest_time(TimePoint now, const SegmentDescriptor& descriptor) const {
+  std::optional<Duration> offset = fetcher_.get_clock_offset(now, descriptor.epoch);
+  if (!offset && descriptor.epoch == welcome_epoch_) offset = welcome_clock_offset_;
+  return offset ? std::optional(TimePoint{descriptor.ingest_time.time_since_epoch() - *offset}) : std::nullopt;
+}
+
+std::optional<DatedCommit> SkipReporter::find_newest_commit(SegmentNumber timeline) const {
+  const auto item = newest_commits_.find(timeline);
+  if (item == newest_commits_.end()) return std::nullopt;
+  DatedCommit newest = item->second;
+  if (const auto time = find_ingest_time(run_time_, newest.commit.descriptor)) newest.ingest_time = time;
+  return newest.ingest_time ? std::optional(newest) : std::nullopt;
+}
+
+std::optional<Transition> SkipReporter::classify_entry(const TimelineEntry& entry) const {
+  if (!entry.commit) return std::nullopt;
+  return cursor_.classify_commit({*entry.commit, find_ingest_time(entry)});
+}
+
+std::optional<Duration> SkipReporter::locate_descriptor(const SegmentDescriptor& descriptor) const {
+  if (state_ == State::kJoining) return std::nullopt;
+  if (descriptor.timeline == cursor_.timeline) return descriptor.position - cursor_.position;
+  const std::optional<DatedCommit> newest = find_newest_commit(descriptor.timeline);
+  if (!newest) return std::nullopt;
+  return cursor_.measure_distance(*newest) + descriptor.position - newest->commit.descriptor.position;
+}
+
+std::optional<Duration> SkipReporter::locate_entry(const TimelineEntry& entry) const {
+  if (state_ == State::kJoining || !entry.descriptor) return std::nullopt;
+  if (entry.descriptor->timeline == cursor_.timeline) return locate_descriptor(*entry.descriptor);
   const std::optional<TimePoint> ingest_time = find_ingest_time(entry);
-  if (!ingest_time) return false;
+  if (!ingest_time) return std::nullopt;
+  if (entry.commit) return cursor_.measure_distance({*entry.commit, ingest_time});
+  if (const std::optional<Duration> distance = locate_descriptor(*entry.descriptor)) return distance;
   // A segment that is published again is old at its announcement, and its commit follows within a few round trips.
   const TimePoint timeout =
       std::clamp(entry.learn_time, *ingest_time + live_delay_ * 5 / 8, *ingest_time + live_delay_ * 13 / 16) +
       live_delay_ / 8;
-  return newest_commit_.descriptor.timeline == entry.descriptor->timeline || run_time_ >= timeout;
-}
-
-Duration SkipReporter::measure_gap(const TimelineEntry& entry) const {
-  const SegmentDescriptor& descriptor = entry.descriptor.value();
-  if (descriptor.timeline == timeline_) return descriptor.position - position_;
-  return measure_copy_gap(entry).value_or(std::max<Duration>(measure_timeline_gap(entry), 0s));
-}
-
-std::optional<Duration> SkipReporter::measure_copy_gap(const TimelineEntry& entry) const {
-  const SegmentDescriptor& descriptor = entry.descriptor.value();
-  const std::optional<Duration> offset = feed_matcher_.find_position_offset(descriptor.timeline, timeline_.value_or(0));
-  if (!offset) return std::nullopt;
-  const Duration gap = descriptor.position + *offset - position_;
-  const Duration lag = find_ingest_time(entry).value() - ingest_time_ - gap;
-  return abs(lag) <= kMaxCopyLag ? std::optional(gap) : std::nullopt;
-}
-
-// Its publisher knew of no predecessor. The stream's timestamps relate the two exactly, if they continue.
-Duration SkipReporter::measure_timeline_gap(const TimelineEntry& entry) const {
-  const SegmentDescriptor& descriptor = entry.descriptor.value();
-  if (const std::optional<Duration> copy_gap = measure_copy_gap(entry)) return *copy_gap;
-  Duration gap = find_ingest_time(entry).value() - ingest_time_;
-  if (timestamp_commit_.descriptor.timeline == timeline_ && newest_commit_.descriptor.timeline == descriptor.timeline) {
-    const Duration known_duration =
-        position_ - timestamp_commit_.get_end_position() + newest_commit_.get_end_position() - descriptor.position;
-    const auto step =
-        measure_timestamp_step(timestamp_commit_.end_timestamp, newest_commit_.end_timestamp, gap + known_duration);
-    if (step) gap = *step - known_duration;
-  }
-  return gap;
+  if (run_time_ < timeout) return std::nullopt;
+  return cursor_.measure_distance({{.descriptor = *entry.descriptor}, ingest_time});
 }
 
 std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
@@ -268,32 +303,28 @@ std::optional<Duration> SkipReporter::measure_later_gap(Entries entries) const {
       newest != entries.rend() && newest->epoch != entries.front().epoch && has_passed(*newest);
   std::optional<Duration> gap;
   for (const TimelineEntry& entry : entries.subspan(1)) {
-    if (can_measure_gap(entry) && !(is_newest_behind && entry.epoch == newest->epoch))
-      gap = std::min(gap.value_or(Duration::max()), measure_gap(entry));
+    if (is_newest_behind && entry.epoch == newest->epoch) continue;
+    if (const std::optional<Duration> distance = locate_entry(entry))
+      gap = std::min(gap.value_or(*distance), *distance);
   }
   return gap;
 }
 
-void SkipReporter::report_skip(SegmentNumber segment, SkipReason reason, Duration duration) {
-  if (duration <= 0s) return;
+void SkipReporter::report_skip(SkippedEvent event) {
+  if (event.duration <= 0s) return;
   // The senders and the publisher are not the cause of what a viewer could not request or receive while it was paused.
-  const bool is_missing = reason == SkipReason::kIncomplete || reason == SkipReason::kUnpublished;
-  if (is_missing && run_time_ - resume_time_ < live_delay_) reason = SkipReason::kLate;
-  position_ += duration;
-  ingest_time_ += duration;
-  ended_timeline_.reset();
+  const bool is_missing = event.reason == SkipReason::kIncomplete || event.reason == SkipReason::kUnpublished;
+  if (is_missing && run_time_ - resume_time_ < live_delay_) event.reason = SkipReason::kLate;
+  cursor_.record_skip(event.duration);
   // A stream begins at its first keyframe.
-  if (event_segment_ == 0 && reason == SkipReason::kNoKeyframe) return;
-  event_segment_ = segment;
+  if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe) return;
+  cursor_.last_segment = event.segment;
   ++skipped_count_;
-  const Duration segment_duration =
-      std::max<Duration>(fetcher_.get_state().subscription.profile.get_segment_duration(), 1s);
-  const int segment_count = duration <= max_segment_duration_
-                                ? 1
-                                : std::max(1, static_cast<int>((duration + segment_duration / 2) / segment_duration));
-  for (int count = 0; count < segment_count; ++count) fetcher_.report_segment(false);
-  output_.emit_event(SkippedEvent{segment, reason, duration, segment_count, timeline_.value_or(0), position_ - duration,
-                                  get_next_deadline() - duration});
+  const Duration segment_duration = std::max<Duration>(fetcher_.get_state().subscription.profile.get_segment_duration(), 1s);
+  if (event.duration > max_segment_duration_)
+    event.segment_count = std::max(1, static_cast<int>((event.duration + segment_duration / 2) / segment_duration));
+  for (int count = 0; count < event.segment_count && !event.precedes_start; ++count) fetcher_.report_segment(false);
+  output_.emit_event(event);
 }
 
 }  // namespace braidcast

@@ -28,8 +28,15 @@ bool has_insufficient_grants(const FetchState& state) {
 
 }  // namespace
 
-void StartSelector::add_welcome(TimePoint now, const std::optional<Commit>& newest_commit) {
-  if (welcome_time_ == kNever && newest_commit) published_before_start_ = newest_commit->descriptor;
+void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
+  const std::optional<Commit>& newest_commit = welcome.newest_commit;
+  if (welcome_time_ == kNever && newest_commit) {
+    initial_commit_ = *newest_commit;
+    const StreamTime publish_time =
+        newest_commit->descriptor.ingest_time + newest_commit->ingest_duration + newest_commit->commit_delay;
+    if (is_plausible_reading(welcome.clock) && welcome.clock.epoch == newest_commit->descriptor.epoch)
+      initial_commit_age_ = std::max<Duration>(welcome.clock.time - publish_time, 0s);
+  }
   welcome_time_ = std::min(welcome_time_, now);
   if (waiting_time_ != kNever) return;
   if (newest_commit ? !newest_commit->flags.is_end_of_stream : published_.segment != 0) return;
@@ -41,6 +48,29 @@ void StartSelector::add_commit(const Commit& commit) {
   if (commit.descriptor.segment <= published_.segment) return;
   published_ = commit.descriptor;
   resume_position_ = commit.history.resume_position;
+  // A commit names only the latest pause. After several breaks, media may lie anywhere since the viewer joined.
+  if (published_.timeline == initial_commit_.descriptor.timeline && commit.previous_run != initial_commit_.run)
+    resume_position_ = std::min(resume_position_, get_join_position());
+  update_missed_end(commit);
+}
+
+// The first Welcome may be that of a seeder that has missed the end, so the end must follow the join position.
+void StartSelector::update_missed_end(const Commit& commit) {
+  const auto follows_join = [&](SegmentNumber timeline, Duration end_position) {
+    return timeline == initial_commit_.descriptor.timeline ? end_position > get_join_position()
+                                                           : timeline >= open_timeline_;
+  };
+  const SegmentDescriptor& descriptor = commit.descriptor;
+  if (!commit.flags.is_end_of_stream && descriptor.timeline != initial_commit_.descriptor.timeline)
+    open_timeline_ = std::min(open_timeline_, descriptor.timeline);
+  // A standby may continue a stream after its end.
+  if (missed_end_ >= descriptor.timeline) missed_end_.reset();
+  if (missed_end_) return;
+  if (follows_join(commit.history.ended_timeline, commit.history.ended_position)) {
+    missed_end_ = descriptor.timeline - 1;
+  } else if (commit.flags.is_end_of_stream && follows_join(descriptor.timeline, commit.get_end_position())) {
+    missed_end_ = descriptor.segment;
+  }
 }
 
 std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, const SegmentDescriptor& newest) const {
@@ -50,7 +80,7 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
     if (!offset && fetcher_.get_state().senders.empty()) offset = fetcher_.get_welcome_clock_offset(later.epoch);
     if (!offset || later.timeline == ended_timeline_) return std::nullopt;
     // A stall of the encoder makes `time` too late, possibly later than the first Welcome.
-    if (later.timeline == published_before_start_.timeline && position <= published_before_start_.position)
+    if (later.timeline == initial_commit_.descriptor.timeline && position <= initial_commit_.descriptor.position)
       return std::nullopt;
     const TimePoint time{later.ingest_time.time_since_epoch() - *offset - (later.position - position)};
     if (time + kMaxFirstCommitDelay < waiting_time_ && time < welcome_time_) return std::nullopt;

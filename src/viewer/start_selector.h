@@ -16,8 +16,7 @@ class StartSelector {
  public:
   StartSelector(Duration live_delay, ViewerFetcher& fetcher) : live_delay_(live_delay), fetcher_(fetcher) {}
 
-  // `newest_commit` is that of a Welcome.
-  void add_welcome(TimePoint now, const std::optional<Commit>& newest_commit);
+  void add_welcome(TimePoint now, const Welcome& welcome);
   void add_commit(const Commit& commit);
   // The stream's origin, if the viewer was connected before that was published. `newest` is the newest segment that is
   // known to exist.
@@ -26,6 +25,8 @@ class StartSelector {
   [[nodiscard]] bool has_ended_before_start(SegmentNumber timeline) const {
     return timeline == ended_timeline_ && waiting_time_ == welcome_time_;
   }
+  // The last segment of the first stream that has ended since the first Welcome, or a later number before the next.
+  [[nodiscard]] std::optional<SegmentNumber> find_missed_end() const { return missed_end_; }
   // Returns std::nullopt if a later moment is better.
   std::optional<SegmentNumber> select_first_segment(TimePoint now, const SegmentDescriptor& newest);
   // Whether a viewer that has played nothing should omit the segment that is due, because it is behind with the next
@@ -33,11 +34,18 @@ class StartSelector {
   [[nodiscard]] bool is_premature(TimePoint now) const;
 
  private:
+  // The position of the live edge at the first Welcome, if the input has paused or continued since its commit.
+  [[nodiscard]] Duration get_join_position() const { return initial_commit_.get_end_position() + initial_commit_age_; }
+  void update_missed_end(const Commit& commit);
+
   Duration live_delay_;
   ViewerFetcher& fetcher_;
-  SegmentDescriptor published_;                  // Of the newest commit.
-  Duration resume_position_{};                   // Of the same.
-  SegmentDescriptor published_before_start_;     // Of the commit in the first Welcome.
+  SegmentDescriptor published_;               // Of the newest commit.
+  Duration resume_position_{};                // From where a viewer that joined in a pause of the input accounts, or 0.
+  Commit initial_commit_;                     // In the first Welcome.
+  Duration initial_commit_age_{};             // Since its publication, at that Welcome.
+  SegmentNumber open_timeline_ = UINT64_MAX;  // The first other one that the viewer has seen before its end.
+  std::optional<SegmentNumber> missed_end_;
   TimePoint welcome_time_ = kNever;              // Of the first Welcome.
   TimePoint selection_time_ = kDistantPast;      // Of a first segment that was already published.
   TimePoint waiting_time_ = kNever;              // Of the first Welcome without a running stream.

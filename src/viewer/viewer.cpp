@@ -47,7 +47,6 @@ void Viewer::process_timeouts(TimePoint now) {
   epoch_reporter_.send_recorded_commit(now);
   if (now >= selector_.get_next_timeout()) {
     selector_.update_senders(now, fetcher_.is_playing(), playout_.has_begun());
-    if (selector_.is_waiting()) playout_.record_wait();
     check_contact(now);
     if (is_finished_) return;
   }

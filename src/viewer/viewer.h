@@ -69,6 +69,10 @@ class Viewer : public Node, private FetchObserver {
   // For a driver whose clock may have stood still. The viewer plays nothing until a sender confirms the time.
   void verify_clock(TimePoint now);
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  // For a recorder, before any other call. It plays nothing that precedes `cursor`, and reports what follows it.
+  void resume_from_cursor(const PlaybackCursor& cursor) { playout_.resume_from_cursor(cursor); }
+  // Includes the event that is being emitted.
+  [[nodiscard]] const PlaybackCursor& get_cursor() const { return playout_.get_cursor(); }
   // The last commit that an earlier process has recorded. It is passed to seeders that know no epoch.
   void set_recorded_commit(const std::optional<Commit>& commit) { epoch_reporter_.set_recorded_commit(commit); }
   // For a transport that discards the datagrams for `seeder` until it has connected, and now has.

@@ -28,7 +28,8 @@ typedef enum BraidcastEventType {
 enum {
   BRAIDCAST_FLAG_KEYFRAME = 1,      /* A decoder can start at this segment. */
   BRAIDCAST_FLAG_DISCONTINUITY = 2, /* Its timestamps do not continue from the previous played segment. */
-  BRAIDCAST_FLAG_GAP = 4            /* Media may be missing since the previous played segment. */
+  BRAIDCAST_FLAG_GAP = 4,           /* Media may be missing since the previous played segment. */
+  BRAIDCAST_FLAG_UNVERIFIED = 8     /* The publisher's input cannot show every loss, as with plain UDP. */
 };
 
 /* The library owns it, and may add fields at the end. */

@@ -16,7 +16,7 @@ class OutputTarget {
   // Whether a segment can be removed after it has been written, so that a write may be given up.
   [[nodiscard]] virtual bool can_remove_segment() const { return false; }
   // What a recording held when it was opened.
-  [[nodiscard]] virtual RecordingEnd get_initial_end() const { return {}; }
+  [[nodiscard]] virtual PlaybackCursor get_initial_cursor() const { return {}; }
 
   // Returns whether the target takes a first byte within `timeout`.
   virtual bool wait_until_writable(std::size_t /*segment_size*/, Duration /*timeout*/) { return true; }
@@ -24,8 +24,8 @@ class OutputTarget {
   virtual int write_segment(const PlayerSegment& segment) = 0;
   // Undoes the last write_segment. Requires can_remove_segment.
   virtual int remove_segment() { return ENOTSUP; }
-  // Adds `reports` to the end that the next viewer of a recording finds.
-  virtual void save_reports(const TrailingReports& /*reports*/) {}
+  // Replaces the cursor that the next viewer of a recording finds.
+  virtual void save_cursor(const PlaybackCursor& /*cursor*/) {}
   virtual int close_target() { return 0; }
 
   // These may be called from another thread, and do not block.

@@ -53,40 +53,40 @@ RecordingFile::RecordingFile(FileDescriptor file, const std::filesystem::path& p
       synchronization_thread_(std::bind_front(&RecordingFile::synchronize_until_stopped, this)) {}
 
 int RecordingFile::write_segment(const PlayerSegment& segment) {
-  if (const int error = end_ ? writeback_error_.load() : repair_tail()) return error;
+  if (const int error = cursor_ ? writeback_error_.load() : repair_tail()) return error;
   const off_t size = lseek(file_.get(), 0, SEEK_END);
   const off_t new_size = size + std::ssize(*segment.media);
-  previous_record_ = {end_.value_or(initial_record_.end), size};
-  position_file_.write_record({previous_record_.end, size, new_size}, *segment.media);
+  previous_record_ = {cursor_.value_or(initial_record_.cursor), size};
+  position_file_.write_record({previous_record_.cursor, size, new_size}, *segment.media);
   if (const int error = write_bytes(*segment.media)) {
     remove_segment();
     return error;
   }
-  end_ = {segment.number, segment.timeline, segment.position + segment.duration,
-          segment.unix_ingest_time + segment.duration};
-  end_->commit = segment.commit;
-  position_file_.write_record({*end_, new_size});
+  cursor_ = make_cursor_after({segment.commit.value_or(Commit{}), segment.local_ingest_time});
+  cursor_->has_stream_ended = segment.flags.is_end_of_stream;
+  position_file_.write_record({*cursor_, new_size});
   return 0;
 }
 
 int RecordingFile::remove_segment() {
   if (ftruncate(file_.get(), lseek(file_.get(), previous_record_.size, SEEK_SET)) != 0) return errno;
-  end_ = previous_record_.end;
+  cursor_ = previous_record_.cursor;
   position_file_.write_record(previous_record_);
   return 0;
 }
 
-void RecordingFile::save_reports(const TrailingReports& reports) {
-  RecordingEnd& end = end_ ? *end_ : initial_record_.end;
-  if (end.segment == 0) return;
-  end.reports.add_reports(reports);
-  position_file_.write_record(end_ ? PositionFile::Record{end, lseek(file_.get(), 0, SEEK_END)} : initial_record_);
+void RecordingFile::save_cursor(const PlaybackCursor& cursor) {
+  PlaybackCursor& saved = cursor_ ? *cursor_ : initial_record_.cursor;
+  if (!saved.reference) return;
+  saved = cursor;
+  position_file_.write_record(cursor_ ? PositionFile::Record{cursor, lseek(file_.get(), 0, SEEK_END)}
+                                      : initial_record_);
 }
 
 int RecordingFile::close_target() {
   synchronization_thread_ = {};
   if (writeback_error_ != 0) return writeback_error_;
-  if (const int error = end_ ? 0 : remove_partial_segment()) return error;
+  if (const int error = cursor_ ? 0 : remove_partial_segment()) return error;
   synchronize_file(position_file_.open_for_reading());
   if (const int error = synchronize_file(file_)) return error;
   // Each close of a descriptor flushes a network file system, which may report an error only then.
@@ -97,7 +97,7 @@ int RecordingFile::close_target() {
 int RecordingFile::remove_partial_segment() {
   const off_t size = lseek(file_.get(), 0, SEEK_END);
   if (size <= initial_record_.size || size > initial_record_.pending_size) return 0;
-  previous_record_ = {initial_record_.end, initial_record_.size};
+  previous_record_ = {initial_record_.cursor, initial_record_.size};
   return remove_segment();
 }
 

@@ -17,11 +17,11 @@ class RecordingFile : public OutputTarget {
   RecordingFile(FileDescriptor file, const std::filesystem::path& path);
 
   [[nodiscard]] bool can_remove_segment() const override { return true; }
-  [[nodiscard]] RecordingEnd get_initial_end() const override { return initial_record_.end; }
+  [[nodiscard]] PlaybackCursor get_initial_cursor() const override { return initial_record_.cursor; }
 
   int write_segment(const PlayerSegment& segment) override;
   int remove_segment() override;
-  void save_reports(const TrailingReports& reports) override;
+  void save_cursor(const PlaybackCursor& cursor) override;
   // Returns 0 only if all that was written is on disk.
   int close_target() override;
 
@@ -36,7 +36,7 @@ class RecordingFile : public OutputTarget {
   FileDescriptor directory_;
   PositionFile position_file_;
   PositionFile::Record initial_record_;
-  std::optional<RecordingEnd> end_;       // None before the first segment.
+  std::optional<PlaybackCursor> cursor_;  // None before the first segment.
   PositionFile::Record previous_record_;  // From before the last segment.
   std::atomic<int> writeback_error_ = 0;
   // A write only reaches the page cache. Waiting there for the disk would turn each of its delays into a skip.

@@ -57,17 +57,21 @@ void EventLog::write_published(const PublishedEvent& event) {
                           to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration)));
 }
 
-void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time, Duration lateness) {
+void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time, Duration lateness,
+                            bool is_unverified) {
   std::string fields =
       fmt::format(R"(,"size_bytes":{},"sha256":"{}")", media.size(), format_hex(compute_sha256(media)));
   if (lateness > 0s) fields += fmt::format(R"(,"late_ms":{})", to_whole_milliseconds(lateness));
+  if (is_unverified) fields += R"(,"is_unverified":true)";
   write_event("played", segment, fields, unix_time);
 }
 
-void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration, Duration unix_time) {
+void EventLog::write_skipped(SegmentNumber segment, std::string_view reason, Duration duration, Duration unix_time,
+                             bool is_estimate) {
   write_event("skipped", segment,
-              fmt::format(R"(,"reason":"{}","duration_ms":{})", reason,
-                          std::chrono::round<std::chrono::milliseconds>(duration).count()),
+              fmt::format(R"(,"reason":"{}","duration_ms":{}{})", reason,
+                          std::chrono::round<std::chrono::milliseconds>(duration).count(),
+                          is_estimate ? R"(,"is_estimate":true)" : ""),
               unix_time);
 }
 

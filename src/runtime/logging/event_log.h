@@ -17,9 +17,9 @@ class EventLog {
   void write_evicted(SegmentNumber segment) { write_event("evicted", segment, {}); }
   // `unix_time` is when the segment was released or skipped. A positive `lateness` is the time since its deadline.
   void write_played(SegmentNumber segment, ByteView media, Duration unix_time = read_unix_time(),
-                    Duration lateness = {});
+                    Duration lateness = {}, bool is_unverified = false);
   void write_skipped(SegmentNumber segment, std::string_view reason, Duration duration,
-                     Duration unix_time = read_unix_time());
+                     Duration unix_time = read_unix_time(), bool is_estimate = false);
   void write_gap(const GapEvent& event, Duration unix_time = read_unix_time());
   // A player lacks the last `missing_size` bytes of `segment`, whatever that segment's other event says.
   void write_undelivered(SegmentNumber segment, std::string_view reason, std::size_t missing_size);

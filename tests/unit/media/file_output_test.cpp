@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -20,6 +19,7 @@
 #include "media/outputs/player_queue.h"
 #include "media/outputs/recording_file.h"
 #include "player_segments.h"
+#include "runtime/loop/clock.h"
 #include "stream_builder.h"
 #include "test_files.h"
 
@@ -49,10 +49,21 @@ PlayerSegment make_numbered_segment(int number, std::size_t packet_count = 1) {
   media[1] = number;
   PlayerSegment segment = make_segment(std::move(media));
   segment.number = number;
-  segment.timeline = 1;
-  segment.position = number * 1s;
+  segment.commit = {.descriptor = {.segment = segment.number, .epoch = 1, .timeline = 1, .position = number * 1s},
+                    .duration = 1s,
+                    .run = 1};
+  segment.local_ingest_time = read_clock() - 4s;
   return segment;
 }
+
+PlaybackCursor make_cursor(int last_played, Duration skipped_duration) {
+  const PlayerSegment segment = make_numbered_segment(last_played);
+  PlaybackCursor cursor = make_cursor_after({segment.commit.value(), segment.local_ingest_time});
+  cursor.record_skip(skipped_duration);
+  return cursor;
+}
+
+PlaybackCursor read_cursor(const std::string& path) { return open_output_target(path, "")->get_initial_cursor(); }
 
 class FileOutputTest : public testing::Test {
  protected:
@@ -225,107 +236,85 @@ TEST_F(FileOutputTest, KnowsWhereARecordingEndsUnlessItWasReplaced) {
   EXPECT_TRUE(output->write_segment(make_numbered_segment(7)));
   EXPECT_EQ(finish_output(), "");
   output.reset();
-  open_output(file.path);
-  PlayerSegment segment = make_numbered_segment(7);
-  segment.number = 5000;  // As after a takeover.
-  EXPECT_TRUE(output->get_initial_end().has_passed(segment));
-  EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(8)));
-  ++segment.timeline;
-  EXPECT_FALSE(output->get_initial_end().has_passed(segment));
-  output.reset();
+  EXPECT_EQ(read_cursor(file.path).position, 8s);
   std::ofstream(file.path) << std::string(kTsPacketSize, 'G');
-  open_output(file.path);
-  EXPECT_FALSE(output->get_initial_end().has_passed(make_numbered_segment(7)));
+  EXPECT_FALSE(read_cursor(file.path).reference);
 }
 
-TEST_F(FileOutputTest, SavesOnlyTheReportsThatFollowTheLastSegment) {
-  const TemporaryPath file;
-  open_output(file.path);
-  output->add_reports(6, {.skipped_duration = 500ms});
-  EXPECT_TRUE(output->write_segment(make_numbered_segment(7)));
-  while (written_count == 0) std::this_thread::sleep_for(1ms);
-  for (const SegmentNumber segment : {7, 8, 9}) output->add_reports(segment, {.skipped_duration = 1s});
-  output->add_reports(9, {.has_stream_ended = true});
-  EXPECT_EQ(finish_output(), "");
-  output.reset();
-  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{2s, true}));
-  open_output_target(file.path, "")->save_reports({.skipped_duration = 4s});  // A run that skips the next stream.
-  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().reports, (TrailingReports{6s, false}));
-}
-
-TEST_F(FileOutputTest, SavesTheCommitFromWhichARecentUnfinishedStreamContinues) {
-  const TemporaryPath file;
-  open_output(file.path);
-  PlayerSegment segment = make_numbered_segment(7);
-  segment.commit = {.descriptor = {.segment = 7, .epoch = 1, .timeline = 1}, .history = {.input_origin = 1s}};
-  EXPECT_TRUE(output->write_segment(segment));
-  EXPECT_EQ(finish_output(), "");
-  output.reset();
-  RecordingEnd end = open_output_target(file.path, "")->get_initial_end();
-  EXPECT_EQ(end.find_resume_commit(end.unix_time + 9min), segment.commit);
-  EXPECT_EQ(end.find_resume_commit(end.unix_time + 11min), std::nullopt);
-  end.reports.has_stream_ended = true;
-  EXPECT_EQ(end.find_resume_commit(end.unix_time), std::nullopt);
-}
-
-TEST(RecordingEndTest, MeasuresTheUnreportedGapOnEachKindOfTimeline) {
-  RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s, .reports = {2s}};
-  Commit next;
-  next.descriptor.timeline = 1;
-  next.descriptor.position = 15s;
-  EXPECT_EQ(RecordingEnd{}.measure_gap(next, 160s), 0s);
-  EXPECT_EQ(end.measure_gap(next, 160s), 3s);
-  next.descriptor.timeline = 500;
-  EXPECT_EQ(end.measure_gap(next, 160s), 58s);
-  next.history = {.ended_timeline = 1, .ended_position = 20s};
-  EXPECT_EQ(end.measure_gap(next, 160s), 23s);
-  end.reports.has_stream_ended = true;
-  EXPECT_EQ(end.measure_gap(next, 160s), 0s);
-}
-
-TEST(RecordingEndTest, MeasuresTheGapBeforeANewTimelineByTimestampsThatContinue) {
-  const RecordingEnd end{
-      .segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s, .commit = Commit{.end_timestamp = 90'000 * 50}};
-  const Commit next{.descriptor = {.timeline = 500}, .duration = 1s, .end_timestamp = 90'000 * 58};
-  EXPECT_EQ(end.measure_gap(next, 107'400ms), 7s);
-  EXPECT_EQ(end.measure_gap(next, 130s), 30s);
-}
-
-TEST(RecordingFileTest, SavesTheIngestTimeInsteadOfTheTimeOfTheWrite) {
-  const TemporaryPath file;
-  PlayerSegment segment = make_numbered_segment(7);
-  segment.unix_ingest_time = 100s;
-  open_output_target(file.path, "")->write_segment(segment);
-  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().unix_time, 100s + segment.duration);
-}
-
-// Expected failure: a file that starts over on a new timeline omits no media, but the downtime counts as a gap.
-TEST(RecordingEndTest, KnownIssueMeasuresAGapBeforeAFileThatStartsOver) {
-  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
-  Commit next;
-  next.descriptor.timeline = 500;
-  next.descriptor.position = 0s;
-  const Duration gap = end.measure_gap(next, 109s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(gap, RecordingEnd::kMinGap), "gap");
-}
-
-// The recorded stream had 8 s more, and the next one 2 s.
-TEST(RecordingEndTest, GapOverTwoStreamEndsOmitsTheIdleTime) {
-  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .unix_time = 100s};
-  Commit next{.descriptor = {.timeline = 1}, .duration = 18s};
-  for (const SegmentNumber timeline : {500, 900}) {
-    next.flags.is_end_of_stream = true;
-    const Commit previous = std::exchange(next, {.descriptor = {.timeline = timeline}, .duration = 2s});
-    next.history = compute_stream_history(previous, next);
+TEST_F(FileOutputTest, SavesOnlyACursorThatFollowsTheLastSegment) {
+  for (const int last_played : {6, 7}) {
+    const TemporaryPath file;
+    completion = {};
+    written_count = 0;
+    open_output(file.path);
+    EXPECT_TRUE(output->write_segment(make_numbered_segment(7)));
+    while (written_count == 0) std::this_thread::sleep_for(1ms);
+    output->save_cursor(make_cursor(last_played, 2s));
+    EXPECT_EQ(finish_output(), "");
+    output.reset();
+    EXPECT_EQ(read_cursor(file.path).position, last_played == 7 ? 10s : 8s);
   }
-  EXPECT_EQ(end.measure_gap(next, 125s), 10s);
 }
 
-TEST(RecordingEndTest, PassesTheSegmentsThatItsSkipsCoverInFull) {
-  const RecordingEnd end{.segment = 9, .timeline = 1, .position = 10s, .reports = {2500ms}};
-  EXPECT_TRUE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 11s}));
-  EXPECT_FALSE(end.has_passed(PlayerSegment{.duration = 1s, .timeline = 1, .position = 12s}));
-  EXPECT_FALSE(end.has_passed(PlayerSegment{.duration = 1ms, .timeline = 1, .position = 12500ms}));
+TEST(RecordingFileTest, SavesEveryFieldOfTheCursor) {
+  const TemporaryPath file;
+  open_output_target(file.path, "")->write_segment(make_numbered_segment(7));
+  PlaybackCursor expected = make_cursor(8, 2s);
+  expected.missed_gap = {0, 1s, 1500ms};
+  expected.last_segment = 10;
+  expected.has_stream_ended = true;
+  open_output_target(file.path, "")->save_cursor(expected);
+  const PlaybackCursor cursor = read_cursor(file.path);
+  const auto list_fields = [](const PlaybackCursor& each) {
+    return std::tuple(each.reference.value().commit, each.missed_gap.value().min_duration,
+                      each.missed_gap.value().max_duration, each.reported_duration, each.timeline, each.position,
+                      each.min_position, each.last_segment, each.has_stream_ended,
+                      each.ingest_time - each.reference.value().ingest_time.value());
+  };
+  EXPECT_EQ(list_fields(cursor), list_fields(expected));
+  EXPECT_LT(abs(cursor.ingest_time - expected.ingest_time), 500ms);
+}
+
+TEST(RecordingFileTest, TimeAfterAStepOfTheWallClockDoesNotLieInTheFuture) {
+  const TemporaryPath file;
+  PlayerSegment segment = make_numbered_segment(7);
+  segment.local_ingest_time += 1h;
+  open_output_target(file.path, "")->write_segment(segment);
+  const PlaybackCursor cursor = read_cursor(file.path);
+  EXPECT_LE(cursor.ingest_time, read_clock());
+}
+
+TEST(RecordingFileTest, OnlyARecentUnfinishedStreamHasACommitToContinueFrom) {
+  PlaybackCursor cursor = make_cursor(7, 1s);
+  EXPECT_EQ(find_resume_commit(cursor, cursor.ingest_time + 9min), make_numbered_segment(7).commit);
+  EXPECT_EQ(find_resume_commit(cursor, cursor.ingest_time + 11min), std::nullopt);
+  cursor.has_stream_ended = true;
+  EXPECT_EQ(find_resume_commit(cursor, cursor.ingest_time), std::nullopt);
+}
+
+// Version 0.3.0 recorded these three segments. Never regenerate the fixture.
+TEST(RecordingFileTest, ContinuesARecordingWithAPositionFileOfVersion3) {
+  const std::filesystem::path fixture = BRAIDCAST_SOURCE_DIRECTORY "/tests/fixtures/recording_v3";
+  for (const bool is_cut_off : {false, true}) {
+    const TemporaryPath file;
+    const std::filesystem::path path = file.path;
+    constexpr auto kOverwrite = std::filesystem::copy_options::overwrite_existing;
+    std::filesystem::copy_file(fixture / "recording.mpegts", path, kOverwrite);
+    std::filesystem::copy_file(fixture / "position.txt",
+                               path.parent_path() / ('.' + path.filename().string() + ".position"), kOverwrite);
+    if (is_cut_off) std::filesystem::resize_file(path, 5000);
+    const PlaybackCursor cursor = read_cursor(path);
+    EXPECT_EQ(cursor.last_segment, is_cut_off ? 1799501211365384 : 1799501211365385);
+    EXPECT_EQ(cursor.position, is_cut_off ? 2s : 3s);
+    EXPECT_EQ(find_resume_commit(cursor, cursor.ingest_time), std::nullopt);
+    // The recorded timestamps end at 4.4 s, and this segment's begin 7 s later.
+    const Commit next{
+        .descriptor = {.timeline = cursor.timeline + 1}, .duration = 1s, .end_timestamp = 90 * 12'400, .run = 1};
+    EXPECT_EQ(cursor.measure_distance({next, cursor.ingest_time + 7400ms}), is_cut_off ? 8s : 7s);
+    EXPECT_EQ(open_output_target(path, "")->write_segment(make_numbered_segment(9)), 0);
+    EXPECT_EQ(std::filesystem::file_size(path), (is_cut_off ? 4700 : 6580) + kTsPacketSize);
+    EXPECT_EQ(read_cursor(path).last_segment, 9);
+  }
 }
 
 // A file system commits the size of the recording seconds after the writeback of the position file.
@@ -333,15 +322,15 @@ TEST(RecordingFileTest, ContinuesAfterTheLastWholeSegmentThatAPowerLossLeft) {
   for (const std::size_t partial_size : {0, 300}) {
     const TemporaryPath file;
     auto target = open_output_target(file.path, "");
-    for (int number = 1; number <= 300; ++number) target->write_segment(make_numbered_segment(number, 4));
+    for (int number = 1; number <= 600; ++number) target->write_segment(make_numbered_segment(number, 4));
     target.reset();
     std::filesystem::resize_file(file.path, kTsPacketSize * 4 * 250 + partial_size);
     target = open_output_target(file.path, "");
-    EXPECT_EQ(target->get_initial_end().segment, 250);
-    EXPECT_EQ(target->write_segment(make_numbered_segment(310, 4)), 0);
+    EXPECT_EQ(target->get_initial_cursor().last_segment, 250);
+    EXPECT_EQ(target->write_segment(make_numbered_segment(610, 4)), 0);
     EXPECT_EQ(std::filesystem::file_size(file.path), kTsPacketSize * 4 * 251);
     target.reset();
-    EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().segment, 310);
+    EXPECT_EQ(open_output_target(file.path, "")->get_initial_cursor().last_segment, 610);
   }
 }
 
@@ -350,17 +339,7 @@ TEST(RecordingFileTest, KeepsRecentPositionsAcrossAJumpInSegmentNumbers) {
   for (const int number : {1, 2, 129, 130})
     open_output_target(file.path, "")->write_segment(make_numbered_segment(number, 4));
   std::filesystem::resize_file(file.path, kTsPacketSize * 4 * 2);
-  EXPECT_EQ(open_output_target(file.path, "")->get_initial_end().segment, 2);
-}
-
-TEST(RecordingFileTest, SkipAfterTheEndOfAStreamBeginsTheNextOne) {
-  const TemporaryPath file;
-  auto target = open_output_target(file.path, "");
-  target->write_segment(make_numbered_segment(1, 4));
-  target->save_reports({.has_stream_ended = true});
-  target->save_reports({.skipped_duration = 1s});
-  target.reset();
-  EXPECT_FALSE(open_output_target(file.path, "")->get_initial_end().reports.has_stream_ended);
+  EXPECT_EQ(open_output_target(file.path, "")->get_initial_cursor().last_segment, 2);
 }
 
 // The process is killed by SIGXFSZ after `max_size` bytes.
@@ -391,7 +370,7 @@ TEST(RecordingFileDeathTest, RemovesACutOffSegmentAlthoughNoneFollows) {
 TEST(RecordingFileDeathTest, RemovesACutOffSegmentAfterARunThatOnlySavedReports) {
   const TemporaryPath file;
   EXPECT_EXIT(write_until_killed(file.path, 1000, 4), testing::KilledBySignal(SIGXFSZ), "");
-  open_output_target(file.path, "")->save_reports({.skipped_duration = 1s});
+  open_output_target(file.path, "")->save_cursor(make_cursor(1, 1s));
   EXPECT_EQ(open_output_target(file.path, "")->close_target(), 0);
   EXPECT_EQ(read_file_bytes(file.path), *make_numbered_segment(1, 4).media);
 }

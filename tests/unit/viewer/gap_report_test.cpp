@@ -110,10 +110,45 @@ TEST_F(GapReportTest, ReportsNothingBetweenConsecutiveBytesWhosePositionsHaveShi
   const Segment first = seal_at_position(0, 0, 0s);
   deliver_segment(first);
   Segment second = seal_at_position(1, kNewEpoch - kOldEpoch, 1005ms);
+  second.commit.offset = first.commit.get_end_offset();
   second.commit.previous_digest = first.commit.digest;
   deliver_segment(second);
   EXPECT_EQ(sum_reports_until(6s), 0s);
   EXPECT_FALSE(output.get_events<PlayedEvent>().at(1).follows_gap);
+  EXPECT_TRUE(output.get_events<GapEvent>().empty());
+}
+
+TEST_F(GapReportTest, GapWithinARunIsExact) {
+  for (const int index : {0, 3}) deliver_segment(seal_at_position(index, index, 1s * index));
+  EXPECT_EQ(sum_reports_until(8s), 2s);
+  expect_one_gap(2s, 0s);
+  EXPECT_EQ(output.get_events<GapEvent>().at(0).segment, kOldEpoch + 3);
+}
+
+TEST_F(GapReportTest, UnprovenNextByteIsAGapWithoutASkipOrAKeyframe) {
+  const Segment first = seal_at_position(0, 0, 0s);
+  deliver_segment(first);
+  Segment second = seal_at_position(1, kNewEpoch - kOldEpoch, 1s);
+  second.commit.previous_run = std::exchange(second.commit.run, kNewEpoch);
+  second.commit.previous_digest = first.commit.digest;
+  second.commit.position_error.max_deficit = 3s;
+  second.commit.flags.starts_with_keyframe = false;
+  deliver_segment(second);
+  EXPECT_EQ(sum_reports_until(6s), 0s);
+  EXPECT_FALSE(output.get_events<PlayedEvent>().at(1).follows_gap);
+  expect_one_gap(0s, 3s);
+  expect_one_gap(3s, 3s);
+}
+
+TEST_F(GapReportTest, WarnsOnceOfAnUnverifiedInput) {
+  for (const int index : {0, 1}) {
+    Segment segment = seal_at_position(index, index, 1s * index);
+    segment.commit.flags.is_unverified = true;
+    deliver_segment(segment);
+  }
+  advance_time(6s);
+  EXPECT_THAT(output.get_events<LogEvent>(),
+              testing::ElementsAre(testing::Field(&LogEvent::message, testing::HasSubstr("unverified"))));
 }
 
 }  // namespace

@@ -65,7 +65,7 @@ TEST_F(PlayoutTest, ViewerThatJoinsInAnEncoderStallHasNotWaitedForTheStream) {
   SegmentDescriptor after_stall = describe_segment(3, kOldEpoch + 3);
   after_stall.ingest_time += 2s;
   StartSelector selector(4s, fetcher);
-  selector.add_welcome(now, seal_segment(before_stall).commit);
+  selector.add_welcome(now, {.newest_commit = seal_segment(before_stall).commit});
   EXPECT_FALSE(selector.find_awaited_origin(now, before_stall));
   EXPECT_FALSE(selector.find_awaited_origin(now + 6s, after_stall));
 }

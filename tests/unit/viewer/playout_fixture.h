@@ -29,7 +29,14 @@ class PlayoutTest : public ViewerFixture {
   }
   static Segment seal_segment(const SegmentDescriptor& descriptor, std::uint64_t encoder = 0,
                               std::size_t size = kMediaSize) {
-    return sample::seal_segment(sample::generate_media(size, 100 * encoder + descriptor.position / 1s), descriptor);
+    return seal_media(sample::generate_media(size, 100 * encoder + descriptor.position / 1s), descriptor);
+  }
+  // A timeline is one run.
+  static Segment seal_media(ByteView media, const SegmentDescriptor& descriptor) {
+    Segment segment = sample::seal_segment(media, descriptor);
+    segment.commit.run = descriptor.timeline;
+    segment.commit.offset = kMediaSize * (descriptor.position / 1ms) / 1000;
+    return segment;
   }
   // Runs until the segment has been ingested, and announces its commit.
   void announce_commit(const Commit& commit) {
@@ -60,6 +67,14 @@ class PlayoutTest : public ViewerFixture {
     Duration duration{};
     for (const SkippedEvent& event : output.get_events<SkippedEvent>()) duration += event.duration;
     return duration;
+  }
+  // Checks that the only gap contains `missing_duration`, and is at most `max_width` wide.
+  void expect_one_gap(Duration missing_duration, Duration max_width) {
+    const std::vector<GapEvent> gaps = output.get_events<GapEvent>();
+    ASSERT_EQ(gaps.size(), 1U);
+    EXPECT_LE(gaps[0].min_duration, missing_duration);
+    ASSERT_GE(gaps[0].max_duration, missing_duration);
+    EXPECT_LE(gaps[0].max_duration.value() - gaps[0].min_duration, max_width);
   }
 
   TimePoint now = kStartTime;

@@ -21,8 +21,10 @@ class SplitPlayoutTest : public PlayoutTest {
     descriptor.timeline = side.timeline;
     descriptor.position = side.first_position + 1s * (index - side.first_index);
     const int content = (index + 12) % loop_length;
-    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize - content, content), descriptor);
+    Segment segment = seal_media(sample::generate_media(kMediaSize, content), descriptor);
     segment.commit.end_timestamp = 90'000 * (content + 1);
+    segment.commit.previous_digest =
+        seal_media(sample::generate_media(kMediaSize, (index + 11) % loop_length), descriptor).commit.digest;
     return segment;
   }
 
@@ -64,8 +66,7 @@ TEST_F(SplitPlayoutTest, DoesNotPlayTheCopyOfAReportedSegment) {
   EXPECT_EQ(playout.get_played_count(), 10 - reported_duration / 1s);
 }
 
-// Expected failure: equal bytes at different positions may be two iterations of a loop, so they do not match.
-TEST_F(SplitPlayoutTest, KnownIssueSidesThatJoinedTheFeedAtDifferentPointsRepeatMedia) {
+TEST_F(SplitPlayoutTest, SidesThatJoinedTheFeedAtDifferentPointsRepeatNothing) {
   for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index));
   for (int index = 4; index < 10; ++index) {
     Segment segment = seal_copy(index, {.epoch = kNewEpoch, .lag_s = 2, .first_index = -2});
@@ -73,13 +74,11 @@ TEST_F(SplitPlayoutTest, KnownIssueSidesThatJoinedTheFeedAtDifferentPointsRepeat
     deliver_segment(segment);
   }
   EXPECT_EQ(sum_reports_until(40s), 0s);
-  ASSERT_GE(playout.get_played_count(), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 10), "get_played_count");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(output.get_events<PlayedEvent>().at(6).follows_gap), "follows_gap");
+  EXPECT_EQ(playout.get_played_count(), 10);
+  EXPECT_FALSE(output.get_events<PlayedEvent>().at(6).follows_gap);
 }
 
-// Expected failure: equal positions of two unmatched timelines count as copies of one segment.
-TEST_F(SplitPlayoutTest, KnownIssueSegmentWhosePositionHasOtherMediaOnTheOtherSideIsSkipped) {
+TEST_F(SplitPlayoutTest, SegmentWhosePositionHasOtherMediaOnTheOtherSideIsPlayed) {
   const Side higher{.epoch = kNewEpoch, .lag_s = 1, .first_index = -1};
   for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index));
   announce_commit(seal_copy(3, higher).commit);
@@ -87,39 +86,44 @@ TEST_F(SplitPlayoutTest, KnownIssueSegmentWhosePositionHasOtherMediaOnTheOtherSi
   for (int index = 5; index < 10; ++index) deliver_segment(seal_copy(index, higher));
   const Duration reported_duration = sum_reports_until(40s);
   EXPECT_EQ(playout.get_played_count(), 10 - reported_duration / 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 0s), "reported_duration");
+  EXPECT_EQ(reported_duration, 0s);
 }
 
-TEST_F(SplitPlayoutTest, PlaysEveryIterationOfALoopThatTheSidesJoinedAtDifferentPoints) {
-  for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index, {}, 3));
-  for (int index = 6; index < 12; ++index) deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .first_index = 2}, 3));
-  EXPECT_EQ(sum_reports_until(40s), 0s);
-  EXPECT_EQ(playout.get_played_count(), 12);
+struct LoopCase {
+  int loop_length = 0;
+  int played_count = 0;  // From the lower side.
+  int first_index = 0;   // Of the higher side's timeline.
+  int first_delivered_index = 0;
+};
+
+class SplitLoopTest : public SplitPlayoutTest, public testing::WithParamInterface<LoopCase> {};
+
+// The other side's next iteration equals a copy that lags by one iteration, so it is omitted and the gap covers both.
+TEST_P(SplitLoopTest, RepeatsNothingAndBoundsWhatItOmits) {
+  constexpr int kCount = 30;
+  const auto [loop_length, played_count, first_index, first_delivered_index] = GetParam();
+  for (int index = 0; index < played_count; ++index) deliver_segment(seal_copy(index, {}, loop_length));
+  for (int index = first_delivered_index; index < kCount; ++index)
+    deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .first_index = first_index}, loop_length));
+  const Duration reported_duration = sum_reports_until(50s);
+  const Duration missing_duration = 1s * (kCount - static_cast<int>(playout.get_played_count()));
+  EXPECT_LE(missing_duration, kMaxCopyLag + 1s);
+  for (const Duration duration : {missing_duration, reported_duration}) expect_one_gap(duration, kMaxCopyLag + 1s);
 }
 
-TEST_F(SplitPlayoutTest, PlaysTheSecondIterationOfALoopFromTheOtherSide) {
-  for (int index = 0; index < 8; ++index) deliver_segment(seal_copy(index, {}, 8));
-  for (int index = 8; index < 20; ++index) deliver_segment(seal_copy(index, {.epoch = kNewEpoch}, 8));
-  EXPECT_EQ(sum_reports_until(40s), 0s);
-  EXPECT_EQ(playout.get_played_count(), 20);
-}
+INSTANTIATE_TEST_SUITE_P(Loops, SplitLoopTest,
+                         testing::Values(LoopCase{3, 6, 2, 6}, LoopCase{8, 8, 0, 8}, LoopCase{5, 3, 0, 6},
+                                         LoopCase{3, 3, 1, 3}, LoopCase{3, 6, 0, 6}));
 
-TEST_F(SplitPlayoutTest, ReportsTheGapBeforeTheSecondIterationOfALoopFromTheOtherSide) {
-  for (int index = 0; index < 3; ++index) deliver_segment(seal_copy(index, {}, 5));
-  for (int index = 6; index < 12; ++index) deliver_segment(seal_copy(index, {.epoch = kNewEpoch}, 5));
-  EXPECT_NEAR(sum_reports_until(40s) / 1.0s, 3, 0.1);
-  EXPECT_EQ(playout.get_played_count(), 9);
-}
-
-TEST_F(SplitPlayoutTest, PlaysTheSecondIterationOfAShortLoopAtOtherPositions) {
-  for (int index = 0; index < 3; ++index) deliver_segment(seal_copy(index, {}, 3));
-  for (int index = 3; index < 10; ++index) {
-    Segment segment = seal_copy(index, {.epoch = kNewEpoch, .first_index = 1}, 3);
-    segment.commit.previous_digest = seal_copy(index - 1, {}, 3).commit.digest;
+TEST_F(SplitPlayoutTest, ReportsOmittedMediaThatEndsBeforeItReachesThePlayedTimestamp) {
+  for (int index = 0; index < 6; ++index) deliver_segment(seal_copy(index, {}, 6));
+  for (int index = 6; index < 9; ++index) {
+    Segment segment = seal_copy(index, {.epoch = kNewEpoch}, 6);
+    segment.commit.flags.is_end_of_stream = index == 8;
     deliver_segment(segment);
   }
-  EXPECT_EQ(sum_reports_until(40s), 0s);
-  EXPECT_EQ(playout.get_played_count(), 10);
+  EXPECT_NEAR(sum_reports_until(20s) / 1.0s, 3, 0.1);
+  EXPECT_TRUE(playout.is_finished());
 }
 
 TEST_F(SplitPlayoutTest, WaitsForTheCommitOfASegmentThatIsPublishedAgain) {
@@ -154,13 +158,13 @@ TEST_F(SplitPlayoutTest, KnownIssueReturnToTheEarlierCopyIsReportedLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 3s), "reported_duration");
 }
 
-// Expected failure: the later copy is due before it has reached any segment that the viewer knows.
-TEST_F(SplitPlayoutTest, KnownIssueCopyThatPrecedesAllKnownSegmentsIsRepeated) {
+TEST_F(SplitPlayoutTest, CopyThatPrecedesAllKnownSegmentsIsNotRepeated) {
   for (int index = 0; index < 2; ++index) deliver_segment(seal_copy(index));
   for (int index = -6; index < 5; ++index)
     deliver_segment(seal_copy(index, {.epoch = kNewEpoch, .lag_s = 8, .first_index = -6}));
   advance_time(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 5), "get_played_count");
+  EXPECT_EQ(playout.get_played_count(), 5);
+  expect_one_gap(0s, 9s);
 }
 
 }  // namespace

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "unit/viewer/playout_fixture.h"
 
 namespace braidcast {
@@ -74,14 +72,26 @@ Segment follow_missed_streams(Segment segment) {
   return segment;
 }
 
-// Expected failure: its stream had 9 s more, but the seeders then restarted, so no commit leads back to it.
-TEST_F(TwoStreamTest, KnownIssueRestOfAStreamIsNotReportedAfterARestartAndAnotherEnd) {
+// Its stream had 9 s more, but the seeders then restarted, so no commit leads back to it.
+TEST_F(TwoStreamTest, RestOfAStreamIsUnknownAfterARestartAndAnotherEnd) {
   deliver_segment(seal_first_stream(0));
   Segment next = seal_second_stream(0, 30);
   next.commit.history = {kNewEpoch - 200'000, 4s};
   deliver_segment(next);
-  const Duration reported_duration = sum_reports_until(40s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 13s), "reported_duration");
+  EXPECT_EQ(sum_reports_until(40s), 6s);  // Two numbers that the next epoch names, and the missed stream.
+  EXPECT_TRUE(output.get_events<SkippedEvent>().at(0).is_estimate);
+  EXPECT_LE(output.get_events<GapEvent>().at(0).min_duration, 13s);
+  EXPECT_EQ(output.get_events<GapEvent>().at(0).max_duration, std::nullopt);
+}
+
+// The first stream ended after 3 s, but no server has saved that.
+TEST_F(TwoStreamTest, IdleTimeAfterAnUnknownEndIsNotCertainlyMissing) {
+  deliver_segment(seal_first_stream(0));
+  Segment next = seal_second_stream(0, 30);
+  next.commit.history = {};
+  deliver_segment(next);
+  advance_time(40s);
+  expect_one_gap(2s, 30s);
 }
 
 TEST_F(TwoStreamTest, ReportsTheRestOfItsStreamAndTheStreamsThatItMissed) {
@@ -116,8 +126,10 @@ class LaggingTimelineTest : public PlayoutTest, public testing::WithParamInterfa
     SegmentDescriptor descriptor = describe_segment(index + lag_s, timeline + index - first_index);
     descriptor.timeline = timeline;
     descriptor.position = 1s * (index - first_index);
-    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize, index), descriptor);
+    Segment segment = seal_media(sample::generate_media(kMediaSize, index), descriptor);
     segment.commit.end_timestamp = 90'000 * (index + 2);
+    segment.commit.previous_digest =
+        seal_media(sample::generate_media(kMediaSize, index - 1), descriptor).commit.digest;
     return segment;
   }
 };
@@ -130,45 +142,33 @@ TEST_P(LaggingTimelineTest, PlaysEachSegmentOnce) {
   EXPECT_EQ(playout.get_played_count(), 17);
 }
 
-// Expected failure: without a common segment, the other timeline could be another encoder's.
-TEST_F(LaggingTimelineTest, KnownIssueGapBeforeALeadingTimelineIsUnderstated) {
+TEST_F(LaggingTimelineTest, GapBeforeALeadingTimelineIsMeasuredByItsTimestamps) {
   for (int index = 0; index < 3; ++index) deliver_segment(seal_feed(index, kOldEpoch, 6));
-  deliver_segment(seal_feed(9, kNewEpoch, 0));
-  const Duration reported_duration = sum_reports_until(40s);
-  ASSERT_EQ(playout.get_played_count(), 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reported_duration, 6s), "reported_duration");
+  // The first arrives within the dating tolerance of the played media.
+  for (const int index : {9, 10}) deliver_segment(seal_feed(index, kNewEpoch, 0));
+  EXPECT_EQ(sum_reports_until(40s), 7s);
+  EXPECT_EQ(playout.get_played_count(), 4);
+  expect_one_gap(7s, 7s);
 }
 
-// Expected failure: the sides began at different points of the feed, so no segment has one position on both.
-TEST_F(LaggingTimelineTest, KnownIssueLaggingTimelineWithOtherPositionsRepeatsMedia) {
+TEST_F(LaggingTimelineTest, LaggingTimelineWithOtherPositionsRepeatsNothing) {
   for (int index = 0; index < 8; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
   for (int index = 5; index < 10; ++index) deliver_segment(seal_feed(index, kNewEpoch, 3, /*first_index=*/1));
   advance_time(40s);
-  ASSERT_GE(playout.get_played_count(), 10);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(playout.get_played_count(), 10), "get_played_count");
+  EXPECT_EQ(playout.get_played_count(), 10);
+  expect_one_gap(0s, 4s);
 }
 
-TEST_F(LaggingTimelineTest, PlaysAClipAgainThatBeginsAfterTheLastCommit) {
+// It equals a copy that is 9 s late.
+TEST_F(LaggingTimelineTest, OmitsAndReportsAClipThatIsSentAgain) {
   for (int index = 0; index < 5; ++index) deliver_segment(seal_feed(index, kOldEpoch, 0));
   const auto timeline =
       static_cast<SegmentNumber>((kStartTime + 8s).time_since_epoch() / kOldEpoch / 1us + 1) * kOldEpoch;
   fetcher.add_sender(now, make_offer(now, 3, timeline), DataRate::from_mbps(5));
   for (int index = 0; index < 7; ++index) deliver_segment(seal_feed(index, timeline, 9));
   advance_time(40s);
-  EXPECT_EQ(playout.get_played_count(), 12);
-}
-
-TEST_F(LaggingTimelineTest, PlaysEveryIterationOfALoopedClip) {
-  for (int index = 0; index < 12; ++index) {
-    const SegmentNumber timeline = index < 6 ? kOldEpoch : kNewEpoch;
-    SegmentDescriptor descriptor = describe_segment(index, timeline + index);
-    descriptor.timeline = timeline;
-    Segment segment = sample::seal_segment(sample::generate_media(kMediaSize, index % 3), descriptor);
-    segment.commit.end_timestamp = 90'000 * (index % 3 + 2);
-    deliver_segment(segment);
-  }
-  EXPECT_EQ(sum_reports_until(40s), 0s);
-  EXPECT_EQ(playout.get_played_count(), 12);
+  EXPECT_EQ(playout.get_played_count(), 7);
+  for (const Duration duration : {0s, 5s}) expect_one_gap(duration, 10s);
 }
 
 INSTANTIATE_TEST_SUITE_P(Lags, LaggingTimelineTest, testing::Values(2, 5, 11));

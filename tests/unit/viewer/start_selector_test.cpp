@@ -1,0 +1,40 @@
+#include "unit/viewer/playout_fixture.h"
+
+namespace braidcast {
+namespace {
+
+class StartSelectorTest : public PlayoutTest {
+ protected:
+  // Segment `index` is published at `index` + 1 s, and the stream ends at 10 s.
+  static Commit make_commit(int index) {
+    Commit commit = seal_segment(describe_segment(index, kOldEpoch + index)).commit;
+    commit.flags.is_end_of_stream = index == 9;
+    return commit;
+  }
+
+  // A seeder whose newest commit is `initial` answers at `time`, and the viewer then receives `next`.
+  StartSelector make_selector(const Commit& initial, Duration time, const Commit& next) {
+    StartSelector selector(4s, fetcher);
+    selector.add_welcome(kStartTime + time, {.clock = {kOldEpoch, StreamTime{(kStartTime + time).time_since_epoch()}},
+                                             .newest_commit = initial});
+    selector.add_commit(initial);
+    selector.add_commit(next);
+    return selector;
+  }
+};
+
+TEST_F(StartSelectorTest, FindsAnEndOnlyForAViewerThatConnectedBeforeIt) {
+  EXPECT_EQ(make_selector(make_commit(8), 9990ms, make_commit(9)).find_missed_end(), kOldEpoch + 9);
+  EXPECT_EQ(make_selector(make_commit(8), 10'010ms, make_commit(9)).find_missed_end(), std::nullopt);
+}
+
+TEST_F(StartSelectorTest, FindsTheEndInTheHistoryOfTheNextStream) {
+  const Commit next{.descriptor = {kNewEpoch, kNewEpoch, kOldEpoch + 9, StreamTime{500s}, kNewEpoch},
+                    .history = {kOldEpoch, 10s}};
+  EXPECT_EQ(make_selector(make_commit(8), 9990ms, next).find_missed_end(), kNewEpoch - 1);
+  EXPECT_EQ(make_selector(make_commit(8), 10'010ms, next).find_missed_end(), std::nullopt);
+  EXPECT_EQ(make_selector(make_commit(9), 10'010ms, next).find_missed_end(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace braidcast
