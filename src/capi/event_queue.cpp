@@ -32,8 +32,9 @@ void EventQueue::push_segment(PlayedEvent event) {
   last_segment_ = event.segment.commit.descriptor.segment;
   if (const auto oldest = std::ranges::find_if(events_, is_played); oldest != events_.end()) {
     const bool is_burst = event.deadline - std::get<QueuedSegment>(*oldest).deadline <= kMaxBurstDuration;
-    const std::size_t max_count = is_burst ? kMaxBurstSegmentCount : kMaxUnreadSegmentCount;
-    if (std::cmp_greater_equal(std::ranges::count_if(events_, is_played), max_count)) skip_unread_events();
+    const Duration unread_duration =
+        std::ranges::count_if(events_, is_played) * event.segment.commit.descriptor.target_duration;
+    if (unread_duration >= (is_burst ? kMaxUnreadBurstDuration : kMaxUnreadDuration)) skip_unread_events();
   }
   if (!keyframe_gate_.can_play(event.segment.commit.flags)) return drop_segment(event);
   event.follows_gap |= keyframe_gate_.has_break();

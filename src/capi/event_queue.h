@@ -29,11 +29,11 @@ using ApplicationEvent = std::variant<QueuedSegment, SkippedRange, LogEvent, Fin
 // nor grows the queue: its unread segments become skips, and playback resumes at a keyframe.
 class EventQueue {
  public:
-  static constexpr std::size_t kMaxUnreadSegmentCount = 4;
+  static constexpr Duration kMaxUnreadDuration = 4s;
   // The limit for a burst: segments that an encoder delivers at once, whose deadlines lie within kMaxBurstDuration.
-  static constexpr std::size_t kMaxBurstSegmentCount = 64;
+  static constexpr Duration kMaxUnreadBurstDuration = 64s;
   static constexpr Duration kMaxBurstDuration = 1s;
-  static constexpr std::size_t kMaxUnreadEventCount = 256;
+  static constexpr std::size_t kMaxUnreadEventCount = 1024;
   static constexpr std::string_view kStalledReason = "player_stalled";
 
   void push_event(const Event& event);

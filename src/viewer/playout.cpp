@@ -16,8 +16,10 @@ constexpr Duration kPollInterval = 10ms;  // For conditions that change without 
 // How many times faster than real time a player is expected to read a burst.
 constexpr int kMinReadSpeedFactor = 10;
 // Jobs wait for one segment of a backlog, and move to the next before that one is due.
-constexpr std::size_t kBacklogSegmentCount = 2;
+constexpr Duration kScheduledBacklogDuration = 2s;
 constexpr Duration kMaxBacklogDuration = 30s;  // The error of a predicted number grows with the outage.
+// A successor publishes at most this much again. More is from a split network.
+constexpr Duration kMaxTakeoverOverlap = 2s;
 // Above the offset between two feeds that count as simultaneous, and the error of a clock estimate.
 constexpr Duration kMinEpochLead = 500ms;
 
@@ -207,7 +209,8 @@ bool Playout::schedule_backlog(TimePoint now) {
   const bool is_overdue = played_count_ > 0 && newest_segment != announced_end_.last_segment &&
                           ingest_time + 2 * duration < now && now < ingest_time + kMaxBacklogDuration;
   for (SegmentNumber segment = newest_segment + 1;
-       is_overdue && ingest_time + duration < now && backlog_segments_.size() < kBacklogSegmentCount;
+       is_overdue && ingest_time + duration < now &&
+       std::ssize(backlog_segments_) * timeline_.get_newest().target_duration < kScheduledBacklogDuration;
        ++segment, ingest_time += duration) {
     const TimePoint deadline = ingest_time + live_delay_ - kFinalGuard;
     if (deadline > now) backlog_segments_.push_back(segment);
@@ -301,10 +304,12 @@ Duration Playout::get_release_guard(TimePoint now) const {
   return std::min(release_guard_.get_duration() - clock_gain, ReleaseGuard::kMinDuration);
 }
 
-// A viewer that has followed the lower epoch for three commits of a split has senders on that side. When the split
+// A viewer that has followed the lower epoch for seconds of a split has senders on that side. When the split
 // heals, they still hold its segments, and the new copy of a part would start from its first packet.
 bool Playout::keeps_download(const TimelineEntry& entry) const {
-  return entry.commit && entry.segment > timeline_.get_newest().previous_epoch_last_segment + 2 &&
+  return entry.commit &&
+         entry.segment > timeline_.get_newest().previous_epoch_last_segment +
+                             kMaxTakeoverOverlap / entry.commit->descriptor.target_duration &&
          entry.epoch != timeline_.get_newest().epoch && fetcher_.has_segment(entry.segment);
 }
 

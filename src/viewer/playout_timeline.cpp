@@ -8,8 +8,8 @@
 namespace braidcast {
 namespace {
 
-// Four times the seeders' window. After a longer separation, the reports of these cover the earlier segments too.
-constexpr SegmentNumber kMaxAddedEntryCount = 128;
+// Four times the seeders' window. After a longer separation, the reports of its entries cover the earlier ones too.
+constexpr Duration kMaxAddedDuration = 128s;
 // Epochs are further apart than this, so a larger gap in numbers holds another epoch, whose segments are unknown.
 constexpr SegmentNumber kMaxEpochGap = 100'000;
 // A successor publishes up to two segments again. Earlier media under a higher number is from a split network.
@@ -120,7 +120,8 @@ void PlayoutTimeline::remove_next_end() {
 
 void PlayoutTimeline::add_entries(TimePoint now, SegmentNumber epoch, SegmentNumber last_segment) {
   if (!has_started()) return;
-  const SegmentNumber oldest_segment = last_segment - std::min(last_segment, kMaxAddedEntryCount - 1);
+  const SegmentNumber max_count = kMaxAddedDuration / newest_.target_duration;
+  const SegmentNumber oldest_segment = last_segment - std::min(last_segment, max_count - 1);
   for (SegmentNumber segment = std::max({epoch, min_segment_, oldest_segment}); segment <= last_segment; ++segment) {
     TimelineEntry& entry = insert_entry(segment, epoch);
     entry.learn_time = std::min(entry.learn_time, now);

@@ -89,6 +89,7 @@ void SkipReporter::begin_next_stream(Entries entries, const StreamEnd* end) {
 }
 
 void SkipReporter::add_position(const SegmentDescriptor& descriptor, Duration position) {
+  target_duration_ = descriptor.target_duration;
   if (descriptor.timeline == cursor_.timeline)
     known_end_ = std::max(known_end_, {descriptor.timeline, position, descriptor.epoch});
 }
@@ -220,8 +221,9 @@ TimePoint SkipReporter::report_unreplaced_media(TimePoint now, const TimelineEnt
   if (!has_begun() || timeline != cursor_.timeline || epoch >= next_entry.epoch || is_between_streams()) return kNever;
   while (end_position - cursor_.position > kMaxEstimateError) {
     if (const TimePoint time = get_next_deadline() + kRecordTimeout; now < time) return time;
-    report_skip({next_entry.segment, SkipReason::kIncomplete,
-                 std::min(end_position - cursor_.position, std::max<Duration>(max_segment_duration_, 1s))});
+    report_skip(
+        {next_entry.segment, SkipReason::kIncomplete,
+         std::min(end_position - cursor_.position, std::max<Duration>(max_segment_duration_, target_duration_))});
   }
   return kNever;
 }
@@ -320,7 +322,8 @@ void SkipReporter::report_skip(SkippedEvent event) {
   if (cursor_.last_segment == 0 && event.reason == SkipReason::kNoKeyframe) return;
   cursor_.last_segment = event.segment;
   ++skipped_count_;
-  const Duration segment_duration = std::max<Duration>(fetcher_.get_state().subscription.profile.get_segment_duration(), 1s);
+  const Duration segment_duration =
+      std::max<Duration>(fetcher_.get_state().subscription.profile.get_segment_duration(), target_duration_);
   if (event.duration > max_segment_duration_)
     event.segment_count = std::max(1, static_cast<int>((event.duration + segment_duration / 2) / segment_duration));
   for (int count = 0; count < event.segment_count && !event.precedes_start; ++count) fetcher_.report_segment(false);

@@ -108,6 +108,7 @@ class SkipReporter {
   std::uint64_t skipped_count_ = 0;
   Duration unlocated_duration_{};  // The part of the cursor's time that is a gap which may follow the next entries.
   std::tuple<SegmentNumber, Duration, SegmentNumber> known_end_;  // Timeline, position and epoch.
+  Duration target_duration_ = kDefaultSegmentDuration;
   Duration max_segment_duration_{};
   std::map<SegmentNumber, DatedCommit> newest_commits_;  // By timeline.
   SegmentNumber commit_epoch_ = 0;                       // Of the commit that arrived last.

@@ -1,13 +1,14 @@
 #include "viewer/start_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "fetch/schedule/segment_selection.h"
 
 namespace braidcast {
 namespace {
 
-constexpr SegmentNumber kMaxInitialSegmentCount = 3;
+constexpr Duration kMaxInitialDuration = 3s;  // Of an awaited stream that is still fetched from its first segment.
 // From a stream's first byte until every seeder has its first commit.
 constexpr Duration kMaxFirstCommitDelay = 2s;
 constexpr Duration kMaxStartupAge = 25s;           // Within the seeders' window.
@@ -97,7 +98,7 @@ std::optional<SegmentNumber> StartSelector::select_first_segment(TimePoint now, 
   const Duration transfer_duration = segment_duration * 3 / 4;
   const std::optional<StreamOrigin> origin = find_awaited_origin(now, newest);
   if (origin && origin->position > 0s && origin->position == published_.position) return published_.segment;
-  if (origin && newest.segment - newest.epoch < kMaxInitialSegmentCount) {
+  if (origin && std::cmp_less(newest.segment - newest.epoch, kMaxInitialDuration / newest.target_duration)) {
     // Only a commit shows the stream's rate, but a short live delay leaves no time to wait for it.
     const bool can_wait =
         state.compute_round_count(std::max(now, origin->ingest_time + segment_duration) + transfer_duration,

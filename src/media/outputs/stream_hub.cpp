@@ -6,7 +6,7 @@ namespace {
 // A player that connects this soon after a keyframe starts there instead of waiting for the next.
 constexpr Duration kLateJoinAllowance = 100ms;
 constexpr Duration kReconnectAllowance = 1s;
-constexpr std::size_t kMaxRecentSegmentCount = 16;
+constexpr Duration kMaxRecentDuration = 16s;
 
 // Returns `segment` as the first one of a player.
 PlayerSegment make_first_segment(PlayerSegment segment, const SharedBytes& tables) {
@@ -34,8 +34,10 @@ bool StreamHub::write_segment(const PlayerSegment& segment) {
   const SharedBytes tables = table_cache_.find_missing_tables(*segment.media);
   append_to_playlist(segment, tables);
 
+  const Duration target_duration =
+      segment.commit ? segment.commit->descriptor.target_duration : kDefaultSegmentDuration;
   if (segment.flags.starts_with_keyframe || segment.follows_break() ||
-      recent_segments_.size() >= kMaxRecentSegmentCount) {
+      std::ssize(recent_segments_) * target_duration >= kMaxRecentDuration) {
     recent_segments_.clear();
   }
   if (segment.flags.starts_with_keyframe) {

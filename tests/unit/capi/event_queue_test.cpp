@@ -78,15 +78,15 @@ TEST(EventQueueTest, GapIncludesTheSegmentsAndGapsThatAStalledReaderMissed) {
 }
 
 TEST(EventQueueTest, KeepsABurstWithOneDeadlineUpToItsOwnLimit) {
-  for (const std::size_t count : {EventQueue::kMaxBurstSegmentCount, EventQueue::kMaxBurstSegmentCount + 1}) {
+  constexpr std::size_t kMaxCount = EventQueue::kMaxUnreadBurstDuration / kDefaultSegmentDuration;
+  for (const std::size_t count : {kMaxCount, kMaxCount + 1}) {
     EventQueue queue;
     for (SegmentNumber segment = 0; segment < count; ++segment) {
       PlayedEvent event = make_played_event(segment, true);
       event.deadline = TimePoint{};
       queue.push_event(event);
     }
-    EXPECT_EQ(drain_queue(queue).front(),
-              count == EventQueue::kMaxBurstSegmentCount ? "played 0" : "player_stalled 0+64");
+    EXPECT_EQ(drain_queue(queue).front(), count == kMaxCount ? "played 0" : "player_stalled 0+64");
   }
 }
 
