@@ -107,15 +107,16 @@ Transition classify_within_timeline(const Commit& played, const Commit& candidat
   const bool continues_bytes = has_chained_digests(played, candidate) && abs(distance) < kCutTolerance;
   if (continues_bytes) distance = 0s;
   const PositionError error = subtract_errors(played, candidate);
-  if (candidate.descriptor.epoch == played.descriptor.epoch || candidate.previous_run == played.run) {
-    const Gap gap = add_error(distance, error);
-    if (gap.min_duration >= 0s) return make_gap(gap, continues_bytes);
-    return {gap.max_duration.value_or(0s) < 0s ? Kind::kDuplicate : Kind::kPossibleRepeat};
-  }
+  const bool is_descendant =
+      candidate.descriptor.epoch == played.descriptor.epoch || candidate.previous_run == played.run;
+  if (is_descendant && distance >= error.max_excess) return make_gap(add_error(distance, error), continues_bytes);
   // Each may follow gaps that the other does not. An excess of the played position shortens the distance.
-  const bool is_return = played.previous_run == candidate.run;
-  const PositionError played_error = is_return ? error : played.position_error;
-  const PositionError candidate_error = is_return ? PositionError{} : candidate.position_error;
+  PositionError played_error = is_descendant ? PositionError{} : played.position_error;
+  PositionError candidate_error = is_descendant ? error : candidate.position_error;
+  if (played.previous_run == candidate.run) {
+    played_error = error;
+    candidate_error = {};
+  }
   Gap gap =
       add_error(distance, {candidate_error.max_excess + played_error.max_deficit,
                            candidate_error.max_deficit + played_error.max_excess, candidate_error.unbounded_count});
