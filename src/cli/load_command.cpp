@@ -139,7 +139,7 @@ void run_viewers(const LoadOptions& options, const ViewerConfig& viewer, std::de
   const TimePoint start_time = read_clock();
   const TimePoint end_time = start_time + from_seconds(options.duration_s);
   std::deque<VerifiedPartCache> part_caches;
-  while (part_caches.size() < collectors.size()) part_caches.emplace_back(viewer.token.publisher_public_key);
+  while (part_caches.size() < collectors.size()) part_caches.emplace_back(viewer.token);
   std::vector<ViewerPlan> plans;
   for (int index = 0; index < options.viewer_count; ++index) {
     NodeHostConfig host = options.host;

@@ -118,16 +118,26 @@ void add_access_options(CLI::App& parser, AccessOptions& options) {
       ->type_name("FILE");
   add_address_list_option(parser, "--seeders", options.seeders,
                           "Bootstrap seeders, replacing the link's; one live entry is enough");
+  parser
+      .add_option_function<std::string>(
+          "--stream", [&options](const std::string& name) { options.stream_name = name; },
+          "The stream's name, such as league/match17; default: the pool's default stream")
+      ->type_name("NAME");
 }
 
 ViewerConfig read_access(const AccessOptions& options) {
   const StreamLink link = read_link(options);
+  if (options.stream_name) validate_stream_name("--stream", *options.stream_name);
+  if (!options.stream_name && !link.token.credential.claims.covers_stream("")) {
+    throw UserError("--stream is missing; the token covers no default stream, but names such as {0} and {0}/NAME",
+                    link.token.scopes.front().prefix);
+  }
   if (options.seeders.empty() && link.seeders.empty()) {
     throw UserError("no seeder is given; expected --seeders or a braidcast:// link");
   }
   const std::vector<std::string>& addresses = options.seeders.empty() ? link.seeders : options.seeders;
   return {
-      .token = link.token,
+      .token = select_stream(link.token, options.stream_name.value_or("")),
       .bootstrap_seeders = resolve_endpoints(options.seeders.empty() ? "a seeder in the link" : "--seeders", addresses),
       .bootstrap_addresses = addresses};
 }

@@ -48,6 +48,7 @@ struct AccessOptions {
   std::string link;
   std::string token_path;
   std::vector<std::string> seeders;
+  std::optional<std::string> stream_name;
 };
 void add_access_options(CLI::App& parser, AccessOptions& options);
 // Returns a configuration with the token and the resolved seeders. Throws UserError.

@@ -111,7 +111,7 @@ void Fetcher::remove_segment(TimePoint now, SegmentNumber segment) {
 }
 
 void Fetcher::receive_datagram(TimePoint now, const Datagram& datagram) {
-  if (datagram.payload.empty()) return;
+  if (peek_stream(datagram.payload) != verifier_.get_stream()) return;
   detect_pause(now);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kWelcome) return receive_welcome(now, datagram);

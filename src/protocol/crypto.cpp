@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "protocol/wire.h"
@@ -65,15 +66,24 @@ Signature Signer::sign_message(ByteView message) const {
   return signature;
 }
 
+bool Verifier::has_key(const PublicKey& key) const {
+  return key == public_key_ || (certified_keys_ && std::ranges::count(*certified_keys_, key) > 0);
+}
+
 bool Verifier::verify_signature(ByteView message, const Signature& signature) const {
+  const auto is_signed_by = [&](const PublicKey& key) { return verify_with_key(key, message, signature); };
+  return (certified_keys_ && std::ranges::any_of(*certified_keys_, is_signed_by)) || is_signed_by(public_key_);
+}
+
+bool Verifier::verify_with_key(const PublicKey& key, ByteView message, const Signature& signature) const {
   const auto verify_uncached = [&] {
-    return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), public_key_.data()) == 0;
+    return crypto_sign_verify_detached(signature.data(), message.data(), message.size(), key.data()) == 0;
   };
   if (cache_ == nullptr) return verify_uncached();
 
   std::string& entry = cache_->lookup_key_;
   entry.clear();
-  for (const ByteView field : {ByteView(public_key_), ByteView(signature), message}) {
+  for (const ByteView field : {ByteView(key), ByteView(signature), message}) {
     entry.append(reinterpret_cast<const char*>(field.data()), field.size());
   }
   if (cache_->entries_.contains(entry)) return true;

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <memory>
 #include <string>
 
 #include "common/bytes.h"
@@ -67,16 +68,22 @@ class SignatureCache {
 
 class Verifier {
  public:
-  explicit Verifier(const PublicKey& public_key, SignatureCache* cache = nullptr, StreamNumber stream = kDefaultStream)
-      : public_key_(public_key), cache_(cache), stream_(stream) {}
+  // `certified_keys` sign on behalf of `public_key`. See StreamVerifier.
+  explicit Verifier(const PublicKey& public_key, SignatureCache* cache = nullptr, StreamNumber stream = kDefaultStream,
+                    std::shared_ptr<const std::vector<PublicKey>> certified_keys = nullptr)
+      : public_key_(public_key), cache_(cache), stream_(stream), certified_keys_(std::move(certified_keys)) {}
+  [[nodiscard]] bool has_key(const PublicKey& key) const;
   [[nodiscard]] bool verify_signature(ByteView message, const Signature& signature) const;
   [[nodiscard]] const PublicKey& get_public_key() const { return public_key_; }
   [[nodiscard]] StreamNumber get_stream() const { return stream_; }
 
  private:
+  [[nodiscard]] bool verify_with_key(const PublicKey& key, ByteView message, const Signature& signature) const;
+
   PublicKey public_key_;
   SignatureCache* cache_;
   StreamNumber stream_;
+  std::shared_ptr<const std::vector<PublicKey>> certified_keys_;
 };
 
 }  // namespace braidcast

@@ -48,8 +48,7 @@ ByteView PartAssembler::get_packet(int index) const {
 
 // Returns whether the packets of `origin` can be stored by reference.
 bool PartAssembler::adopt_origin(const Part& origin, const Verifier& verifier) {
-  if (origin.signer_key_ != verifier.get_public_key() || origin.manifest_.header.stream != verifier.get_stream())
-    return false;
+  if (!verifier.has_key(origin.signer_key_) || origin.manifest_.header.stream != verifier.get_stream()) return false;
   if ((origin_ || has_manifest()) && !is_same_manifest(get_source().get_packets(0), origin.get_packets(0)))
     return false;
   if (!origin_) {

@@ -33,7 +33,7 @@ std::string describe_refusal(const Refusal& refusal) {
     case Refusal::Reason::kUnsupportedVersion:
       return describe_version_mismatch(refusal.version);
     case Refusal::Reason::kUnknownStream:
-      return "it does not carry that stream";
+      return "it carries no stream of that name now";
     case Refusal::Reason::kStreamNotInToken:
       return "the token does not cover that stream";
     case Refusal::Reason::kRevokedToken:
@@ -48,7 +48,8 @@ std::string describe_refusal(const Refusal& refusal) {
 void RefusalMonitor::add_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
   refusal_time_ = std::min(refusal_time_, now);
   std::erase_if(refusals_, [&](const auto& item) { return item.first == source; });
-  refusals_.emplace_back(source, refusal);
+  // The stream may not have started yet, so the viewer waits for it.
+  if (refusal.reason != Refusal::Reason::kUnknownStream) refusals_.emplace_back(source, refusal);
   if (!is_final_) message_ = format_refusal(source, refusal);
   // In a large pool, only one of its senders may learn that a viewer exceeds the limit.
   is_final_ |= has_viewer_limit_ && refusal.reason == Refusal::Reason::kViewerLimit;

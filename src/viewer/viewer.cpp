@@ -13,10 +13,6 @@ constexpr Duration kContactWarningInterval = 30s;
 // Datagrams that arrived before a suspension have been read by then.
 constexpr Duration kReceiveQueueDuration = 20ms;
 
-Verifier make_verifier(const ViewerConfig& config) {
-  return Verifier(config.token.publisher_public_key, config.signature_cache);
-}
-
 Credential make_credential(const ViewerConfig& config) {
   Credential credential = config.token.credential;
   credential.claims.viewer_id = static_cast<std::uint32_t>(derive_random_seed(config.entropy, "viewer id"));
@@ -30,8 +26,10 @@ Viewer::Viewer(const ViewerConfig& config, NodeOutput& output)
     : output_(output),
       refusals_(config.token.credential.claims, config.bootstrap_addresses.empty() ? config.bootstrap_seeders.size()
                                                                                    : config.bootstrap_addresses.size()),
-      fetcher_({make_credential(config), make_verifier(config), config.entropy, config.policy}, output, *this),
-      selector_(CandidatePool(config.bootstrap_seeders, make_verifier(config),
+      stream_verifier_(config.token, config.signature_cache),
+      fetcher_({make_credential(config), stream_verifier_.get_verifier(), config.entropy, config.policy}, output,
+               *this),
+      selector_(CandidatePool(config.bootstrap_seeders, stream_verifier_.get_verifier(),
                               derive_random_seed(config.entropy, "candidates"), config.has_sessions),
                 fetcher_, output, derive_random_seed(config.entropy, "senders")),
       playout_(config.live_delay, config.token.content_secret, fetcher_, output, config.outlives_stream),
@@ -128,6 +126,7 @@ void Viewer::handle_edge(TimePoint now, const SegmentDescriptor& descriptor) {
 }
 
 void Viewer::handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) {
+  stream_verifier_.add_certificate(welcome.certificate);
   has_stream_started_ |= welcome.has_open_stream;
   playout_.add_welcome(now, welcome);
   playout_.add_offer(offer);

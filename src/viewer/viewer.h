@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "protocol/stream_verifier.h"
 #include "viewer/epoch_reporter.h"
 #include "viewer/playout.h"
 #include "viewer/refusal_monitor.h"
@@ -10,8 +11,8 @@
 namespace braidcast {
 
 struct ViewerConfig {
-  ViewerToken token;
-  Secret entropy{};  // Fresh for each viewer.
+  ViewerToken token;  // See select_stream.
+  Secret entropy{};   // Fresh for each viewer.
   std::vector<Endpoint> bootstrap_seeders;
   Duration live_delay = 4s;
   FetchPolicy policy;
@@ -100,6 +101,7 @@ class Viewer : public Node, private FetchObserver {
   bool is_finished_ = false;
   TimePoint last_call_time_ = kDistantPast;
   RefusalMonitor refusals_;
+  StreamVerifier stream_verifier_;
   ViewerFetcher fetcher_;
   SenderSelector selector_;
   Playout playout_;

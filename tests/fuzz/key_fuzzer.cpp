@@ -17,7 +17,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_parser(parse_publisher_key, view_text(data, size));
   check_parser(parse_seeder_key, view_text(data, size));
   check_parser(parse_viewer_token, view_text(data, size));
-  ignore_user_error([&] { parse_issuer_key(view_text(data, size)); });  // It also accepts a publisher key.
+  ignore_user_error([&] { parse_issuer_key(view_text(data, size)); });  // These two also accept a publisher key.
+  ignore_user_error([&] { parse_stream_key(view_text(data, size)); });
   return 0;
 }
 

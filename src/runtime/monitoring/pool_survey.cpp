@@ -26,7 +26,7 @@ PoolSurvey::PoolSurvey(const PoolSurveyConfig& config, NodeOutput& output)
              .is_survey = true,
              .refusal_token = static_cast<std::uint32_t>(config.nonce >> 32)},
       handshake_key_(derive_handshake_key(config.token.credential)),
-      verifier_(config.token.publisher_public_key) {
+      verifier_(config.token) {
   for (const Endpoint& endpoint : config.bootstrap_seeders) add_entry(endpoint);
 }
 
@@ -69,6 +69,7 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   }
   const auto welcome = decode_message<Welcome>(datagram.payload);
   if (!welcome || welcome->nonce != hello_.nonce || !verify_mac(datagram.payload, handshake_key_)) return;
+  verifier_.add_certificate(welcome->certificate);
 
   const SegmentNumber newest_segment = welcome->newest_commit ? welcome->newest_commit->descriptor.segment : 0;
   // Waiting viewers take partial grants and return them, so one Welcome can overstate what is free.
@@ -79,7 +80,8 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   entry->second.seeder.media_rate = welcome->media_rate.value_or(DataRate{});
   entry->second.process_id = welcome->process_id;
   entry->second.unanswered_count = 0;
-  if (newest_segment != 0 && !commits_.contains(newest_segment) && verify_record(*welcome->newest_commit, verifier_)) {
+  if (newest_segment != 0 && !commits_.contains(newest_segment) &&
+      verify_record(*welcome->newest_commit, verifier_.get_verifier())) {
     commits_.emplace(newest_segment, *welcome->newest_commit);
   }
   if (const auto commit = commits_.find(newest_segment); commit != commits_.end()) {
@@ -89,7 +91,8 @@ void PoolSurvey::receive_datagram(TimePoint /*now*/, const Datagram& datagram) {
   }
   for (const MemberRecord& member : welcome->members) {
     const auto known = entries_.find(member.endpoint);
-    if ((known != entries_.end() && known->second.is_member) || !verify_record(member, verifier_)) continue;
+    if ((known != entries_.end() && known->second.is_member) || !verify_record(member, verifier_.get_verifier()))
+      continue;
     Entry& member_entry = add_entry(member.endpoint);
     member_entry.is_member = true;
     member_entry.seeder.upload_cap = member.upload_cap;

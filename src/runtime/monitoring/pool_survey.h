@@ -4,6 +4,7 @@
 
 #include "protocol/messages.h"
 #include "protocol/node.h"
+#include "protocol/stream_verifier.h"
 
 namespace braidcast {
 
@@ -55,7 +56,7 @@ class PoolSurvey : public Node {
   NodeOutput& output_;
   Hello hello_;
   MessageKey handshake_key_;
-  Verifier verifier_;
+  StreamVerifier verifier_;
   std::map<Endpoint, Entry> entries_;
   std::multimap<TimePoint, Endpoint> hello_queue_;
   std::map<SegmentNumber, Commit> commits_;

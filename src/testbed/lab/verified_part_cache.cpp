@@ -1,5 +1,7 @@
 #include "testbed/lab/verified_part_cache.h"
 
+#include "protocol/messages.h"
+
 namespace braidcast {
 namespace {
 
@@ -10,10 +12,13 @@ constexpr std::size_t kMaxCachedPartCount = 256;
 
 Datagram VerifiedPartCache::share_packet(const Datagram& datagram) {
   if (datagram.origin != nullptr) return datagram;
+  if (has_message_type(datagram.payload, MessageType::kWelcome) && peek_stream(datagram.payload) != kDefaultStream) {
+    if (const auto welcome = decode_message<Welcome>(datagram.payload)) verifier_.add_certificate(welcome->certificate);
+  }
   const std::optional<PacketHeader> header = parse_packet_header(datagram.payload);
   if (!header) return datagram;
   PartAssembler& assembler = get_assembler({header->segment, header->part_index});
-  if (!assembler.get_part()) assembler.add_packet(*header, datagram.payload, nullptr, verifier_);
+  if (!assembler.get_part()) assembler.add_packet(*header, datagram.payload, nullptr, verifier_.get_verifier());
   const Part* part = assembler.get_part().get();
   if (part == nullptr || header->packet_index >= part->get_packet_count()) return datagram;
   const ByteView packet = part->get_packets(header->packet_index);

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "protocol/part_assembler.h"
+#include "protocol/stream_verifier.h"
 #include "runtime/host/node_decorator.h"
 
 namespace braidcast {
@@ -13,7 +14,7 @@ namespace braidcast {
 // byte is passed on by reference, so its viewer neither hashes nor copies it. Any other reaches its viewer unchanged.
 class VerifiedPartCache {
  public:
-  explicit VerifiedPartCache(const PublicKey& publisher_key) : verifier_(publisher_key) {}
+  explicit VerifiedPartCache(const ViewerToken& token) : verifier_(token) {}
 
   // The result is valid until the next call.
   Datagram share_packet(const Datagram& datagram);
@@ -23,7 +24,7 @@ class VerifiedPartCache {
 
   PartAssembler& get_assembler(const Key& key);
 
-  Verifier verifier_;
+  StreamVerifier verifier_;
   absl::flat_hash_map<Key, PartAssembler> assemblers_;
   std::deque<Key> keys_;  // Oldest first.
   std::pair<Key, PartAssembler*> last_entry_{};

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/error.h"
+#include "protocol/stream_verifier.h"
 #include "protocol/token_messages.h"
 #include "support/sample_segment.h"
 
@@ -84,6 +85,36 @@ TEST(StreamKeyTest, ReplacementKeepsOnlyTheContentSecret) {
   EXPECT_EQ(first.content_secret, second.content_secret);
   EXPECT_NE(first.signer_seed, second.signer_seed);
   EXPECT_NE(first.stream_secret, second.stream_secret);
+}
+
+bool accepts_key(const Verifier& verifier, const StreamKey& key) {
+  EpochRecord record;
+  sign_record(record, Signer(key.signer_seed, verifier.get_stream()));
+  return verify_record(record, verifier);
+}
+
+TEST(StreamVerifierTest, AcceptsOnlyKeysThatThePoolHasCertifiedForItsStream) {
+  StreamVerifier verifier(select_stream(make_token({""}, {"league"}), "league/1"));
+  const Verifier copy = verifier.get_verifier();  // NOLINT(performance-unnecessary-copy-initialization)
+  for (const StreamKey& other : {make_stream_key("league/2"), issue_stream_key({{9}}, {"league/1", 1})}) {
+    verifier.add_certificate(other.certificate);
+    EXPECT_FALSE(accepts_key(copy, other));
+  }
+  const StreamKey key = make_stream_key("league/1");
+  EXPECT_FALSE(accepts_key(copy, key));
+  verifier.add_certificate(key.certificate);
+  EXPECT_TRUE(accepts_key(copy, key));
+
+  StreamVerifier default_verifier(make_token({""}, {""}));
+  default_verifier.add_certificate(key.certificate);
+  EXPECT_FALSE(accepts_key(default_verifier.get_verifier(), key));
+}
+
+TEST(StreamVerifierTest, OldCertificatesDoNotDisplaceTheLatestOnes) {
+  StreamVerifier verifier(select_stream(make_token({""}, {"a"}), "a"));
+  const auto make_key = [](std::uint64_t time) { return issue_stream_key(kPublisherKey, {"a", time, time}); };
+  for (const int time : {5, 6, 1, 2, 3, 4, 1}) verifier.add_certificate(make_key(time).certificate);
+  for (int time = 1; time <= 6; ++time) EXPECT_EQ(accepts_key(verifier.get_verifier(), make_key(time)), time > 2);
 }
 
 TEST(ScopeTest, TokenDecryptsExactlyTheStreamsThatItsClaimsCover) {

@@ -10,8 +10,8 @@ namespace {
 TEST(VerifiedPartCacheTest, SharesOnlyPacketsThatEqualAVerifiedPartInEveryByte) {
   const Segment segment = sample::seal_segment(sample::generate_media(3 * kPacketMediaSize));
   const Part& part = *segment.parts[0];
-  VerifiedPartCache cache(derive_signer(sample::kPublisherKey).get_public_key());
-  VerifiedPartCache foreign_cache(PublicKey{});
+  VerifiedPartCache cache(issue_viewer_token(sample::kPublisherKey, 1, 0));
+  VerifiedPartCache foreign_cache(ViewerToken{});
   const auto is_corruption_shared = [&](std::size_t offset) {
     Bytes packet(part.get_packets(1).begin(), part.get_packets(1).end());
     packet[offset] ^= 1;

@@ -25,6 +25,10 @@ TEST(RefusalMonitorTest, SeedersOfAnotherPoolOrVersionEndAViewerOnlyAsAMajority)
   }
 }
 
+TEST(RefusalMonitorTest, ViewerWaitsForAStreamThatHasNotStarted) {
+  EXPECT_GT(count_required_refusals(kUnknownStream, kDistantPast), 5);
+}
+
 TEST(RefusalMonitorTest, AcceptedTokenExpiresOnTheWordOfTwoSeeders) {
   EXPECT_EQ(count_required_refusals(kExpiredToken, kDistantPast), 1);
   EXPECT_EQ(count_required_refusals(kExpiredToken, TimePoint{}), 2);
