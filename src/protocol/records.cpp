@@ -1,6 +1,7 @@
 #include "protocol/records.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace braidcast {
 namespace {
@@ -46,8 +47,10 @@ StreamHistory compute_stream_history(const std::optional<Commit>& previous, cons
   const SegmentDescriptor& descriptor = commit.descriptor;
   if (previous && previous->descriptor.timeline == descriptor.timeline) {
     StreamHistory history = previous->history;
-    if (descriptor.position - previous->get_end_position() >= kMinPauseDuration)
-      history.resume_position = descriptor.position;
+    if (descriptor.position - previous->get_end_position() >= kMinPauseDuration) {
+      history.previous_resume_position = std::exchange(history.resume_position, descriptor.position);
+      ++history.pause_count;
+    }
     return history;
   }
   if (!previous || !previous->flags.is_end_of_stream) return {};

@@ -63,11 +63,12 @@ struct IngestRecord {
 
 // What precedes a segment, for a viewer or a successor that did not receive the earlier commits.
 struct StreamHistory {
-  SegmentNumber ended_timeline = 0;  // Of the stream that ended before this timeline began, or 0.
-  Duration ended_position{};         // The end of that stream.
-  Duration resume_position{};        // Where the input last resumed after a pause on this timeline, or 0.
-  Duration input_origin{};           // The position of the input's first byte, as far as known. May be negative.
-  Duration ended_offset{};           // Grows by each earlier stream's length. 0 if none led up to the ended one.
+  SegmentNumber ended_timeline = 0;     // Of the stream that ended before this timeline began, or 0.
+  Duration ended_position{};            // The end of that stream.
+  Duration resume_position{};           // Where the input last resumed after a pause on this timeline, or 0.
+  Duration previous_resume_position{};  // The same for the pause before that one.
+  Duration ended_offset{};              // Grows by each earlier stream's length. 0 if none led up to the ended one.
+  std::uint8_t pause_count = 0;         // On this timeline, modulo 256.
 
   bool operator==(const StreamHistory&) const = default;
 };
@@ -138,7 +139,7 @@ struct EpochRecord {
 // On the wire.
 inline constexpr std::size_t kMaxDescriptorSize = 55 + SegmentDescriptor::Extensions::kMaxSize;
 inline constexpr std::size_t kMaxCommitSize =
-    264 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
+    265 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
 inline constexpr std::size_t kMaxEpochRecordSize = 85 + EpochRecord::Extensions::kMaxSize;
 inline constexpr std::size_t kMinMemberRecordSize = 103;
 inline constexpr std::size_t kMaxMemberRecordSize = kMinMemberRecordSize + MemberRecord::Extensions::kMaxSize;

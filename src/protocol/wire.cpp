@@ -159,8 +159,9 @@ void WireWriter::write_commit(const Commit& commit) {
     write_u64(commit.history.ended_timeline);
     write_short_duration(*this, commit.history.ended_position);
     write_short_duration(*this, commit.history.resume_position);
-    write_short_duration(*this, commit.history.input_origin);
+    write_short_duration(*this, commit.history.previous_resume_position);
     write_short_duration(*this, commit.history.ended_offset);
+    write_u8(commit.history.pause_count);
   }
   write_u64(commit.run);
   write_u64(commit.previous_run);
@@ -196,8 +197,12 @@ Commit WireReader::read_commit() {
              commit.group.starts_group, commit.group.follows_break, commit.group.follows_full_group, has_history,
              commit.flags.is_video_paused);
   if (has_history) {
-    commit.history = {read_u64(), read_short_duration(*this), read_short_duration(*this), read_short_duration(*this),
-                      read_short_duration(*this)};
+    commit.history = {read_u64(),
+                      read_short_duration(*this),
+                      read_short_duration(*this),
+                      read_short_duration(*this),
+                      read_short_duration(*this),
+                      read_u8()};
   }
   require_condition(has_history == (commit.history != StreamHistory{}));
   commit.run = read_u64();

@@ -62,9 +62,12 @@ Duration SkipReporter::estimate_rest(const StreamEnd& end) const {
   if (const std::optional<DatedCommit> newest = find_newest_commit(end.timeline)) {
     const Duration rest = end.position - newest->commit.descriptor.position;
     const Duration distance = cursor_.measure_distance(*newest) + rest;
-    // What was omitted as a possible copy has ended before it reached the cursor, so it may have been other media.
-    const bool is_other_media =
-        distance < -kMaxEstimateError && !cursor_.has_stream_ended && newest->commit.file_fingerprint == 0;
+    // What was omitted as a possible copy has ended without reaching the played bytes, so it may have been other media.
+    const MediaDigest last_digest =
+        newest->commit.media_size > 0 ? newest->commit.digest : newest->commit.previous_digest;
+    const bool is_other_media = distance + cursor_.reported_duration < kMaxEstimateError && !cursor_.has_stream_ended &&
+                                newest->commit.file_fingerprint == 0 && cursor_.reference &&
+                                cursor_.reference->commit.digest != last_digest;
     return is_other_media ? newest->ingest_time.value() + rest - cursor_.ingest_time : distance;
   }
   // A stream that is longer than the elapsed time is the other side's copy of the viewer's, in a split network.

@@ -48,10 +48,12 @@ void StartSelector::add_welcome(TimePoint now, const Welcome& welcome) {
 void StartSelector::add_commit(const Commit& commit) {
   if (commit.descriptor.segment <= published_.segment) return;
   published_ = commit.descriptor;
-  resume_position_ = commit.history.resume_position;
-  // A commit names only the latest pause. After several breaks, media may lie anywhere since the viewer joined.
-  if (published_.timeline == initial_commit_.descriptor.timeline && commit.previous_run != initial_commit_.run)
-    resume_position_ = std::min(resume_position_, get_join_position());
+  const bool is_initial_timeline = published_.timeline == initial_commit_.descriptor.timeline;
+  const std::uint8_t pause_count =
+      is_initial_timeline ? commit.history.pause_count - initial_commit_.history.pause_count : 1;
+  resume_position_ = pause_count == 2 ? commit.history.previous_resume_position : commit.history.resume_position;
+  // A commit names two pauses. After more, media may lie anywhere since the viewer joined.
+  if (pause_count > 2) resume_position_ = std::min(commit.history.previous_resume_position, get_join_position());
   update_missed_end(commit);
 }
 
@@ -84,7 +86,8 @@ std::optional<StreamOrigin> StartSelector::find_awaited_origin(TimePoint now, co
     if (later.timeline == initial_commit_.descriptor.timeline && position <= initial_commit_.descriptor.position)
       return std::nullopt;
     const TimePoint time{later.ingest_time.time_since_epoch() - *offset - (later.position - position)};
-    if (time + kMaxFirstCommitDelay < waiting_time_ && time < welcome_time_) return std::nullopt;
+    const bool is_join = later.timeline == initial_commit_.descriptor.timeline && position == get_join_position();
+    if (!is_join && time + kMaxFirstCommitDelay < waiting_time_ && time < welcome_time_) return std::nullopt;
     return StreamOrigin{later.timeline, position, time};
   };
   const std::optional<StreamOrigin> origin = find_origin(newest, 0s);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -118,14 +117,20 @@ TEST_F(OriginContentTest, EndsThePlaylistAfterASkipOfAllOriginsNearTheEnd) {
   EXPECT_THAT(origins[0].format_playlist(now), Optional(EndsWith("#EXT-X-ENDLIST\n")));
 }
 
-// Expected failure: an origin that skipped cannot tell whether another one has the whole final playlist.
-TEST_F(OriginContentTest, KnownIssueFinalPlaylistsDifferAfterASkipOfOneOriginNearTheEnd) {
+// An origin that skipped cannot tell whether another one has the whole final playlist, and the previous test requires
+// an answer. Its list must therefore be one that RFC 8216, Section 6.2.2 allows after the whole one.
+TEST_F(OriginContentTest, FinalPlaylistAfterASkipIsASuffixOfTheWholeOne) {
   play_seconds(8);
   advance_stream();
   origins[1].add_segment(now, segment, now);
   play_seconds(3, true);
   now += 4s;
-  EXPECT_NONFATAL_FAILURE(compare_origins(), "playlists[0]");
+  const std::string whole_list = origins[1].format_playlist(now).value();
+  const std::string short_list = origins[0].format_playlist(now).value();
+  EXPECT_THAT(whole_list, EndsWith(short_list.substr(short_list.find("#EXTINF"))));
+  EXPECT_THAT(whole_list, testing::HasSubstr("#EXT-X-MEDIA-SEQUENCE:6\n"));
+  EXPECT_THAT(short_list, testing::HasSubstr("#EXT-X-MEDIA-SEQUENCE:10\n"));
+  compare_media_segments();
 }
 
 class PublisherRestartTest : public OriginContentTest {

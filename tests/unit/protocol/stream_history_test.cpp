@@ -31,7 +31,8 @@ TEST(StreamHistoryTest, MeasuresAnyNumberOfEndedStreams) {
     commit = append_commit(commit, timeline, 3h - 1s);
     EXPECT_EQ(measure_ended_streams(first, commit), 10s + 3h * static_cast<int>(timeline - 2));
   }
-  commit.history.input_origin = -2h;
+  commit.history.previous_resume_position = 2h;
+  commit.history.pause_count = 7;
   ByteArray<kMaxCommitSize> buffer;
   WireWriter(buffer).write_commit(commit);
   EXPECT_EQ(WireReader(buffer).read_commit(), commit);

@@ -36,5 +36,17 @@ TEST_F(StartSelectorTest, FindsTheEndInTheHistoryOfTheNextStream) {
   EXPECT_EQ(make_selector(make_commit(9), 10'010ms, next).find_missed_end(), std::nullopt);
 }
 
+// The viewer joins at 7 s, in a pause that lasts until 10 s. Further pauses end every 10 s.
+TEST_F(StartSelectorTest, ViewerThatWaitedInAPauseAccountsForTheMediaBetweenLaterPauses) {
+  const Commit initial = make_commit(2);
+  Commit newest = initial;
+  for (const int index : {10, 20, 30}) {
+    const Commit previous = std::exchange(newest, make_commit(index));
+    newest.history = compute_stream_history(previous, newest);
+    const StartSelector selector = make_selector(initial, 7s, newest);
+    EXPECT_EQ(selector.find_awaited_origin(now, newest.descriptor).value().position, index < 30 ? 10s : 7s);
+  }
+}
+
 }  // namespace
 }  // namespace braidcast
