@@ -1,27 +1,16 @@
 #include "cli/toml_options.h"
 
-#include <toml++/toml.h>
-
 #include <CLI/CLI.hpp>
 
 #include "common/error.h"
-#include "common/file_descriptor.h"
+#include "runtime/config/small_file.h"
+#include "runtime/config/toml_parser.h"
 #include "runtime/logging/log.h"
 
 namespace braidcast {
 namespace {
 
-// A list of ten thousand seeders fits. The limit stops a video or a device from being read.
-constexpr std::streamsize kMaxConfigSize = 1 << 20;
-
-// toml++ would seek in the stream, and take a pipe for empty.
-std::string read_text(std::istream& input) {
-  std::string text(kMaxConfigSize, '\0');
-  text.resize(input.read(text.data(), kMaxConfigSize).gcount());
-  if (input.bad()) throw UserError("--config: cannot read the file: {}", format_errno());
-  if (!input.eof()) throw UserError("--config: the file has {} bytes or more; expected fewer", kMaxConfigSize);
-  return text;
-}
+constexpr std::size_t kMaxConfigSize = 1 << 20;  // A list of ten thousand seeders fits.
 
 std::string format_value(std::string_view key, const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
@@ -51,7 +40,7 @@ class TomlReader : public CLI::ConfigTOML {
   std::vector<CLI::ConfigItem> from_config(std::istream& input) const override {
     toml::table table;
     try {
-      table = toml::parse(read_text(input));
+      table = parse_toml(read_small_stream(input, kMaxConfigSize, "--config"));
     } catch (const toml::parse_error& error) {
       throw UserError("--config: line {} is not valid TOML: {}", error.source().begin.line, error.description());
     }

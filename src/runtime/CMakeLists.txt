@@ -1,8 +1,11 @@
 find_package(spdlog REQUIRED)
 find_library(PROMETHEUS_CORE_LIBRARY prometheus-cpp-core REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+find_package(SQLite3 REQUIRED)
+find_package(tomlplusplus REQUIRED)
 add_module(runtime braidcast_publisher braidcast_seeder braidcast_viewer braidcast_webtransport absl::strings
-           spdlog::spdlog Boost::headers ${PROMETHEUS_CORE_LIBRARY} Threads::Threads)
+           spdlog::spdlog Boost::headers ${PROMETHEUS_CORE_LIBRARY} SQLite::SQLite3 tomlplusplus::tomlplusplus
+           Threads::Threads)
 
 # What drives a node of any role. libbraidcast links only this and the viewer core, so a use of server code fails there.
 set(host_pattern "/runtime/((address|loop|udp)/.*|host/(node|tunnel)_host|logging/(log|background_writer))[.]cpp$")

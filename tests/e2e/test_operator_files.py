@@ -141,3 +141,21 @@ def test_high_skip_limit_does_not_permit_unstarted_viewers(tmp_path):
     result = run_braidcast("sim", scenario_path, "--report", tmp_path / "report.json")
     assert json.loads((tmp_path / "report.json").read_text())["unstarted_viewers"] > 0
     assert result.returncode == 1
+
+
+@pytest.mark.parametrize("arguments", [[*SEED, "--config"], ["sim"], ["lab"]])
+def test_deeply_nested_toml_key_is_refused(tmp_path, arguments):
+    (tmp_path / "deep.toml").write_text(".".join(200_000 * "a") + " = 1\n")
+    result = run_braidcast(*arguments, tmp_path / "deep.toml")
+    assert result.returncode == 2 and "a key has over 16 dotted parts" in result.stderr
+
+
+@pytest.mark.parametrize("arguments", [
+    ["revoke", "--key", "keys/issuer.key", "--seeders", "127.0.0.1:1", "--token-file"], ["token", "--key"],
+    [*TOKEN, "--config"], ["watch", "--output", "-", "--token-file"], ["sim"], ["lab"], ["merge-reports"]])
+def test_endless_file_is_refused_within_bounded_memory(deployment, arguments):
+    process = subprocess.Popen([BRAIDCAST, *arguments, "/dev/zero"], cwd=deployment.directory,
+                               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (2, 2)))
+    _, status, usage = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(status)
+    assert process.returncode == 2 and usage.ru_maxrss < 300_000

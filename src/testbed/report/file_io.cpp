@@ -10,6 +10,8 @@
 namespace braidcast {
 
 std::string read_file(const std::filesystem::path& path) {
+  // A device may never end.
+  if (std::error_code error; is_other(path, error)) throw UserError("{} is not a regular file", path.string());
   const std::ifstream file(path, std::ios::binary);
   if (!file) throw UserError("cannot read {}: {}", path.string(), std::strerror(errno));
   std::ostringstream content;

@@ -4,6 +4,8 @@
 
 #include "common/error.h"
 #include "fetch/policy.h"
+#include "runtime/config/small_file.h"
+#include "runtime/config/toml_parser.h"
 #include "testbed/check/records.h"
 #include "testbed/scenario/encoder_periods.h"
 #include "testbed/scenario/table_reader.h"
@@ -269,7 +271,7 @@ const char* format_fault_action(FaultAction action) { return kActionNames.at(sta
 
 Scenario parse_scenario(std::string_view toml_text, std::string_view source_name) {
   try {
-    return read_scenario(toml::parse(toml_text, source_name), std::string(source_name));
+    return read_scenario(parse_toml(toml_text, source_name), std::string(source_name));
   } catch (const toml::parse_error& error) {
     throw_syntax_error(source_name, error);
   }
@@ -278,7 +280,9 @@ Scenario parse_scenario(std::string_view toml_text, std::string_view source_name
 Scenario load_scenario(const std::filesystem::path& path) {
   if (!std::filesystem::is_regular_file(path)) throw UserError("scenario {:?} is not a file", path.string());
   try {
-    Scenario scenario = read_scenario(toml::parse_file(path.string()), path.stem());
+    constexpr std::size_t kMaxScenarioSize = 4 << 20;  // Tens of thousands of faults fit.
+    const std::string text = read_small_file(path, kMaxScenarioSize, path.string());
+    Scenario scenario = read_scenario(parse_toml(text, path.string()), path.stem());
     scenario.traces = parse_trace_files(read_trace_files(scenario, path.parent_path()));
     return scenario;
   } catch (const toml::parse_error& error) {
