@@ -5,7 +5,7 @@
 #include "cli/role_options.h"
 #include "cli/state_directory.h"
 #include "protocol/wire.h"
-#include "runtime/revocation/revocation_file.h"
+#include "runtime/revocation/revocation_database.h"
 #include "runtime/storage/commit_file.h"
 #include "runtime/storage/epoch_file.h"
 #include "runtime/viewer/live_delay.h"
@@ -64,8 +64,8 @@ int run_publish_command(const PublishOptions& options) {
   CommitFile checkpoint_file(state_directory, public_key, "checkpoint");
   for (const Commit& commit : checkpoint_file.load_commits()) config.checkpoint = commit;
   config.save_checkpoint = [&](const Commit& commit) { checkpoint_file.save_commits({&commit, 1}); };
-  RevocationFile revocation_file(state_directory, public_key);
-  config.revocation_storage = &revocation_file;
+  RevocationDatabase revocations(state_directory, public_key);
+  config.revocation_storage = &revocations;
   PublishSession session(make_server_role_config(options.server), config, options.input_location);
   if (session.run_until_finished()) return kExitSuccess;
   return select_exit_status(session.get_publisher());

@@ -1,9 +1,4 @@
-#include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
-#include <absl/strings/strip.h>
-
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <fstream>
 
 #include "cli/key_files.h"
@@ -11,15 +6,11 @@
 #include "common/error.h"
 #include "runtime/logging/log.h"
 #include "runtime/revocation/revocation_submitter.h"
+#include "runtime/revocation/token_list.h"
 #include "serve/revocation_log.h"
 
 namespace braidcast {
 namespace {
-
-constexpr std::size_t kTokenIdDigitCount = 16;
-constexpr std::string_view kTokenPrefix = "braidcast-viewer-v";
-constexpr std::size_t kMinTokenSize = 80;
-constexpr std::size_t kMaxTokenCount = 2'000'000;
 
 struct RevokeOptions {
   std::string key_path;
@@ -29,66 +20,25 @@ struct RevokeOptions {
   double timeout_s = 10;
 };
 
-// Returns the fragment if `text` is one URL. Any other text before a `#` stays, because it may name another token.
-std::string_view strip_page_address(std::string_view text) {
-  const std::size_t index = text.find("#braidcast-");
-  if (index == std::string_view::npos) return text;
-  const std::string address(text.substr(0, index));
-  const bool has_scheme =
-      absl::StartsWithIgnoreCase(address, "http://") || absl::StartsWithIgnoreCase(address, "https://");
-  const bool has_separator = address.find_first_of(has_scheme ? " \t\r\n" : " \t\r\n,;|") != std::string::npos;
-  const std::size_t token_index = address.find(kTokenPrefix);
-  const bool has_token = token_index != std::string::npos && index - token_index >= kMinTokenSize;
-  return has_separator || has_token ? text : text.substr(index + 1);
-}
-
-// `text` is a token ID, a token, a link, a page's address or a line of `token --with-id`. `source` names it in an
-// error.
-std::uint64_t parse_token_id(std::string_view text, const std::string& source, const IssuerKey& key) {
-  std::uint64_t token_id = 0;
-  const std::size_t digit_count = std::from_chars(text.begin(), text.end(), token_id, 16).ptr - text.begin();
-  const bool has_id = digit_count == kTokenIdDigitCount;
-  if (has_id) text.remove_prefix(digit_count);
-  if (has_id && text.empty()) return token_id;
-  text.remove_prefix(std::min(text.find_first_not_of(" \t,;"), text.size()));
-  text = strip_page_address(text);
-  if (text.find(kTokenPrefix) != text.rfind(kTokenPrefix))
-    throw UserError("{} has several tokens, so nothing was revoked; expected one", source);
-  try {
-    const ViewerToken token = parse_stream_link(text).token;
-    if (token.publisher_public_key != key.publisher_public_key) throw UserError("it belongs to another set of keys");
-    const std::uint64_t claimed_id = token.credential.claims.token_id;
-    if (has_id && claimed_id != token_id) throw UserError("its token has the ID {:016x}", claimed_id);
-    return claimed_id;
-  } catch (const UserError& error) {
-    throw UserError("{} is neither an ID of {} hex digits nor a token of --key, so nothing was revoked: {}", source,
-                    kTokenIdDigitCount, error.what());
-  }
-}
-
-void read_token_ids(const std::string& path, const IssuerKey& key, std::vector<std::uint64_t>& token_ids) {
-  std::ifstream named_file;
-  if (path != "-") named_file.open(path);
-  std::istream& file = path == "-" ? std::cin : named_file;
-  std::string line;
-  for (int line_number = 1; token_ids.size() <= kMaxTokenCount && std::getline(file, line); ++line_number) {
-    const std::string text(absl::StripAsciiWhitespace(absl::StripPrefix(line, "\xEF\xBB\xBF")));
-    if (!text.empty()) token_ids.push_back(parse_token_id(text, fmt::format("line {} of {}", line_number, path), key));
-  }
-  if ((file.fail() && !file.eof()) || std::ferror(stdin) != 0)
+std::vector<std::uint64_t> read_token_list(const std::string& path, const IssuerKey& key) {
+  std::ifstream file;
+  if (path != "-") file.open(path);
+  std::vector<std::uint64_t> token_ids;
+  if (file) token_ids = read_token_ids(path == "-" ? std::cin : file, path, key);
+  if (std::ferror(stdin) != 0 || (path != "-" && !file.is_open()))
     throw UserError("--token-file {}: cannot read the file: {}", path, format_errno());
+  return token_ids;
 }
 
 // Sorted, so that a repeated command adds no revocation.
 std::vector<std::uint64_t> collect_token_ids(const RevokeOptions& options, const IssuerKey& key) {
-  std::vector<std::uint64_t> token_ids(options.tokens.size());
-  for (std::size_t index = 0; index < options.tokens.size(); ++index) {
-    token_ids[index] = parse_token_id(options.tokens[index], fmt::format("TOKEN {}", index + 1), key);
-  }
-  if (!options.token_path.empty()) read_token_ids(options.token_path, key, token_ids);
+  std::vector<std::uint64_t> token_ids;
+  if (!options.token_path.empty()) token_ids = read_token_list(options.token_path, key);
+  for (std::size_t index = 0; index < options.tokens.size(); ++index)
+    token_ids.push_back(parse_token_id(options.tokens[index], fmt::format("TOKEN {}", index + 1), key));
   if (token_ids.empty()) throw UserError("no token is given; expected TOKEN or a --token-file with a token");
-  if (token_ids.size() > kMaxTokenCount)
-    throw UserError("too many tokens are given; expected at most {}", kMaxTokenCount);
+  if (token_ids.size() > kMaxListedTokenCount)
+    throw UserError("too many tokens are given; expected at most {}", kMaxListedTokenCount);
   std::ranges::sort(token_ids);
   token_ids.erase(std::unique(token_ids.begin(), token_ids.end()), token_ids.end());
   return token_ids;
@@ -109,6 +59,10 @@ int revoke_tokens(const RevokeOptions& options) {
   if (result.get_copy_count() == kMinRevocationCopyCount) {
     log_info("revoked {} tokens; at least {} servers confirmed that they saved them", config.token_ids.size(),
              kMinRevocationCopyCount);
+    if (!result.has_independent_confirmations()) {
+      log_warning(
+          "the confirmations came through one seeder, which could forge them; to check it, list a second live one");
+    }
     return kExitSuccess;
   }
   if (result.has_answer()) {

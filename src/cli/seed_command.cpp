@@ -5,7 +5,7 @@
 #include "cli/state_directory.h"
 #include "common/error.h"
 #include "runtime/loop/core_count.h"
-#include "runtime/revocation/revocation_file.h"
+#include "runtime/revocation/revocation_database.h"
 #include "runtime/seeder/seeder_process.h"
 #include "runtime/seeder/serving_threads.h"
 #include "runtime/storage/commit_file.h"
@@ -26,9 +26,9 @@ int run_seed_command(const SeedOptions& options) {
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
                       .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps)};
-  RevocationFile revocation_file(select_state_directory(options.state_directory, options.server.key_path),
+  RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
-  config.revocation_storage = &revocation_file;
+  config.revocation_storage = &revocations;
   CommitFile final_commit_file(select_state_directory(options.state_directory, options.server.key_path),
                                config.key.publisher_public_key, "final-commits");
   config.final_commit_storage = {final_commit_file.load_commits(),

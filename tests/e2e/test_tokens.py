@@ -1,4 +1,5 @@
 import shutil
+import subprocess
 
 from processes import REPOSITORY, allocate_address, fetch_metrics, fetch_url, run_braidcast, wait_until
 
@@ -35,6 +36,16 @@ def start_pool(deployment, name):
 def wait_for_revocations(deployment, token_count):
     wait_until(lambda: all(fetch_metrics(seeder.metrics_address)["braidcast_seeder_revoked_tokens"] == token_count
                            for seeder in deployment.seeders), f"{token_count} revoked tokens", timeout_s=5)
+
+
+def count_saved_revocations(state_directory):
+    """Uses the documented backup command."""
+    path = next(state_directory.glob("revocations-*.db"), None)
+    if path is None:
+        return 0
+    backup_path = state_directory.with_suffix(".backup")
+    subprocess.run(["sqlite3", path, ".timeout 10000", f".backup {backup_path}"], check=True)
+    return int(subprocess.check_output(["sqlite3", backup_path, "SELECT count(*) FROM revocations"]))
 
 
 def check_denial(viewer, cause, timeout_s=10):
@@ -121,13 +132,13 @@ def test_revocation_and_viewer_limit_with_version_1_keys(deployment, long_sample
     latest_viewer.wait_for_events("played")
     assert not latest_viewer.read_events("skipped")
 
-    # All servers end. Only one seeder keeps its disk, and a crash has left an incomplete line there.
-    wait_until(lambda: any(path.stat().st_size for path in tmp_path.glob("publisher/*")), "the publisher's copy")
-    publisher.kill()
+    # All servers end. Only one seeder has a disk, which is restored from a backup.
+    wait_until(lambda: all(count_saved_revocations(tmp_path / name) for name in ("publisher", "first3")), "two copies")
+    for server in publisher, *deployment.seeders:
+        server.kill()
     for index in range(3):
         shutil.rmtree(tmp_path / f"first{index}")
-    with next(tmp_path.glob("first3/*")).open("a") as file:
-        file.write("0123")
+    shutil.copy(tmp_path / "first3.backup", next(tmp_path.glob("first3/*.db")))
     start_pool(deployment, "first")
     publisher = deployment.start_publisher(long_sample_path, "--state-directory", tmp_path / "standby")
     publisher.wait_for_events("published")

@@ -1,5 +1,7 @@
 #include "runtime/revocation/revocation_submitter.h"
 
+#include "serve/authenticator.h"
+
 namespace braidcast {
 namespace {
 
@@ -10,13 +12,14 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kRetryInterval = 400ms;
 // Repetitions of a long list would otherwise queue confirmations faster than a server sends them.
 constexpr Duration kRetryDelayPerRevocation = 200us;
+constexpr Duration kSilenceTimeout = 5 * kRetryInterval;
 
 }  // namespace
 
 RevocationSubmitter::RevocationSubmitter(const RevocationSubmitterConfig& config, NodeOutput& output)
     : output_(output),
       key_(derive_revocation_key(config.key.issuer_secret)),
-      first_submission_id_(derive_random_seed(generate_secret(), "submission")) {
+      submission_id_key_(derive_mac_key(generate_secret(), "submission")) {
   Progress progress;
   for (std::span token_ids = config.token_ids; !token_ids.empty();) {
     const std::size_t count = std::min<std::size_t>(token_ids.size(), Revocation::kMaxTokenCount);
@@ -33,25 +36,49 @@ std::size_t RevocationSubmitter::get_copy_count() const {
   return copy_count;
 }
 
+bool RevocationSubmitter::has_independent_confirmations() const {
+  return std::ranges::all_of(submissions_, [](const Submission& submission) { return submission.sources.size() > 1; });
+}
+
+bool RevocationSubmitter::Submission::needs_confirmation_from(const Endpoint& server) const {
+  return server_ids.size() < kMinRevocationCopyCount || (sources.size() == 1 && !sources.contains(server));
+}
+
+bool RevocationSubmitter::is_finished(TimePoint now) const {
+  const auto is_awaited = [&](const auto& entry) {
+    const auto needs_confirmation = [&](const Submission& submission) {
+      return submission.needs_confirmation_from(entry.first);
+    };
+    return entry.second.answer_time > now - kSilenceTimeout && std::ranges::any_of(submissions_, needs_confirmation);
+  };
+  return get_copy_count() == kMinRevocationCopyCount && std::ranges::none_of(servers_, is_awaited);
+}
+
 void RevocationSubmitter::receive_datagram(TimePoint now, const Datagram& datagram) {
   const auto server = servers_.find(datagram.source);
   const auto message = authenticate_control_message<RevocationMessage>(datagram.payload, key_);
   if (server == servers_.end() || !message || (message->kind != Kind::kAccepted && message->kind != Kind::kSaved))
     return;
-  const std::uint64_t index = message->submission_id - first_submission_id_;
-  if (index >= submissions_.size()) return;
-  has_answer_ = true;
-  if (message->kind == Kind::kSaved) submissions_[index].server_ids.insert(message->server_id);
   Progress& progress = server->second;
+  const auto entry = progress.indexes_by_submission_id.find(message->submission_id);
+  if (entry == progress.indexes_by_submission_id.end()) return;
+  const std::size_t index = entry->second;
+  has_answer_ = true;
+  progress.answer_time = now;
+  if (message->kind == Kind::kSaved) {
+    submissions_[index].server_ids.insert(message->server_id);
+    submissions_[index].sources.insert(datagram.source);
+  }
   if (progress.unanswered_send_times.erase(index) != 0)
     progress.queue.emplace_back(now + kRetryInterval + kRetryDelayPerRevocation * std::ssize(progress.queue), index);
   fill_window(now, server->first, progress);
 }
 
 void RevocationSubmitter::process_timeouts(TimePoint now) {
-  if (get_copy_count() == kMinRevocationCopyCount) return begin_shutdown(now);
+  if (is_finished(now)) return begin_shutdown(now);
   send_time_ = now + kPollInterval;
   for (auto& [server, progress] : servers_) {
+    progress.answer_time = std::min(progress.answer_time, now);
     std::erase_if(progress.unanswered_send_times, [now, &queue = progress.queue](const auto& entry) {
       if (now - entry.second < kRetryInterval) return false;
       queue.emplace_front(now, entry.first);
@@ -66,16 +93,25 @@ void RevocationSubmitter::begin_shutdown(TimePoint /*now*/) {
   output_.emit_event(FinishedEvent{});
 }
 
+// A repeated submission gets the same ID.
+std::uint32_t RevocationSubmitter::assign_submission_id(const Endpoint& server, std::size_t index,
+                                                        Progress& progress) const {
+  for (int collision_count = 0;; ++collision_count) {
+    const auto id = static_cast<std::uint32_t>(compute_cookie(submission_id_key_, collision_count, server, index));
+    if (progress.indexes_by_submission_id.try_emplace(id, index).first->second == index) return id;
+  }
+}
+
 void RevocationSubmitter::fill_window(TimePoint now, const Endpoint& server, Progress& progress) {
   for (; progress.unanswered_send_times.size() < kWindowSize && !progress.queue.empty() &&
          progress.queue.front().first <= now;
        progress.queue.pop_front()) {
     const std::size_t index = progress.queue.front().second;
-    if (submissions_[index].server_ids.size() >= kMinRevocationCopyCount) continue;
+    if (!submissions_[index].needs_confirmation_from(server)) continue;
     progress.unanswered_send_times[index] = now;
     MessageBuffer buffer;
     const RevocationMessage message{.kind = Kind::kSubmission,
-                                    .submission_id = static_cast<std::uint32_t>(first_submission_id_ + index),
+                                    .submission_id = assign_submission_id(server, index, progress),
                                     .revocation = submissions_[index].revocation};
     output_.send_message(server, encode_message(message, key_, buffer));
   }

@@ -19,12 +19,16 @@ struct RevocationSubmitterConfig {
 };
 
 // Sends signed revocations to the servers, until kMinRevocationCopyCount of them or of their peers have saved each.
+// All seeders have one key, so a dishonest one can confirm under several server IDs. It therefore also waits for a
+// second listed server's confirmation, unless the others are silent.
 class RevocationSubmitter : public Node {
  public:
   RevocationSubmitter(const RevocationSubmitterConfig& config, NodeOutput& output);
 
   // The fewest server processes that have saved any one revocation, up to kMinRevocationCopyCount.
   [[nodiscard]] std::size_t get_copy_count() const;
+  // Whether the confirmations of every revocation came from two listed addresses.
+  [[nodiscard]] bool has_independent_confirmations() const;
   [[nodiscard]] bool has_answer() const { return has_answer_; }
 
   void receive_datagram(TimePoint now, const Datagram& datagram) override;
@@ -36,18 +40,26 @@ class RevocationSubmitter : public Node {
   struct Submission {
     Revocation revocation;
     std::set<std::uint64_t> server_ids;  // Of those that have saved it. One server may have several addresses.
+    std::set<Endpoint> sources;          // Of those confirmations.
+
+    [[nodiscard]] bool needs_confirmation_from(const Endpoint& server) const;
   };
   // Each index in `submissions_` is in one of the two, until it is confirmed.
   struct Progress {
     std::deque<std::pair<TimePoint, std::size_t>> queue;  // With the earliest send times.
     std::map<std::size_t, TimePoint> unanswered_send_times;
+    // The IDs are unpredictable, so that neither an old answer nor another server's confirms anything.
+    std::map<std::uint32_t, std::size_t> indexes_by_submission_id;
+    TimePoint answer_time = kNever;  // Until the first answer, that of the first submission.
   };
 
+  [[nodiscard]] bool is_finished(TimePoint now) const;
+  std::uint32_t assign_submission_id(const Endpoint& server, std::size_t index, Progress& progress) const;
   void fill_window(TimePoint now, const Endpoint& server, Progress& progress);
 
   NodeOutput& output_;
   MessageKey key_;
-  std::uint32_t first_submission_id_;  // It is random, so that an old answer confirms nothing.
+  MacKey submission_id_key_;
   std::vector<Submission> submissions_;
   std::map<Endpoint, Progress> servers_;
   bool has_answer_ = false;

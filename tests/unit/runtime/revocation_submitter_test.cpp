@@ -1,30 +1,52 @@
 #include "runtime/revocation/revocation_submitter.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "../serve/gossip_pool.h"
 
 namespace braidcast {
 namespace {
 
-// The submitter reaches only server 1, under two addresses.
 class RevocationSubmitterTest : public testing::Test, private NodeOutput {
  protected:
+  // Returns the copy count.
   std::size_t run_submitter() {
-    RevocationSubmitter submitter({derive_issuer_key(kGossipKey), {7}, {addresses_.begin(), addresses_.end()}}, *this);
+    RevocationSubmitter submitter({derive_issuer_key(kGossipKey), {7}, addresses_}, *this);
     pool_.handle_other_message = [&](const GossipPool::Message& message) {
-      if (message.source.port != 1) return;
-      for (const Endpoint& address : addresses_) submitter.receive_datagram(pool_.now, {address, message.payload});
+      for (const Endpoint& address : addresses_) {
+        if (address.port == message.source.port) submitter.receive_datagram(pool_.now, {address, message.payload});
+      }
     };
-    pool_.run_until(
+    run_duration_ = pool_.run_until(
         [&] {
           submitter.process_timeouts(pool_.now);
           return submitter.get_next_timeout() == kNever;
         },
         10s);
+    has_independent_confirmations_ = submitter.has_independent_confirmations();
     return submitter.get_copy_count();
   }
 
+  // Server 1 discards each submission, and confirms it under two IDs, also from the address of server 2. That one gets
+  // no submission for `outage_duration`.
+  void make_first_server_dishonest(Duration outage_duration) {
+    pool_.is_blocked = [this, outage_end_time = pool_.now + outage_duration](const GossipPool::Message& datagram) {
+      const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
+      if (message.kind != RevocationMessage::Kind::kSubmission) return false;
+      if (datagram.destination.port != 1) return pool_.now < outage_end_time;
+      for (const std::uint64_t id : {1, 2, 3, 4}) {
+        pool_.send_message(
+            GossipPool::get_endpoint(id <= 2 ? 1 : 2), datagram.source,
+            {.kind = RevocationMessage::Kind::kSaved, .server_id = id, .submission_id = message.submission_id});
+      }
+      return true;
+    };
+  }
+
+  // By default, two addresses of server 1.
+  std::vector<Endpoint> addresses_{GossipPool::get_endpoint(1), Endpoint::from_ipv4(1, 1)};
+  Duration run_duration_{};
+  bool has_independent_confirmations_ = false;
   GossipPool pool_{3, /*seed=*/1};
 
  private:
@@ -32,8 +54,6 @@ class RevocationSubmitterTest : public testing::Test, private NodeOutput {
     pool_.messages.push_back({{.port = 9999}, burst.destination, {burst.message.begin(), burst.message.end()}});
   }
   void emit_event(Event /*event*/) override {}
-
-  std::array<Endpoint, 2> addresses_{GossipPool::get_endpoint(1), Endpoint::from_ipv4(1, 1)};
 };
 
 TEST_F(RevocationSubmitterTest, GetsTheSecondCopyThroughTheListedServer) {
@@ -47,20 +67,21 @@ TEST_F(RevocationSubmitterTest, CountsNeitherASecondAddressNorAServerThatCannotS
   EXPECT_EQ(run_submitter(), 1);
 }
 
-// Expected failure: all seeders have the same key, so one can confirm under several server IDs.
-TEST_F(RevocationSubmitterTest, KnownIssueDishonestSeederConfirmsAlone) {
-  pool_.is_blocked = [this](const GossipPool::Message& datagram) {
-    const RevocationMessage message = decode_control_message<RevocationMessage>(datagram.payload).value();
-    if (message.kind != RevocationMessage::Kind::kSubmission) return false;
-    for (const std::uint64_t id : {1, 2}) {
-      pool_.send_message(
-          datagram.destination, datagram.source,
-          {.kind = RevocationMessage::Kind::kSaved, .server_id = id, .submission_id = message.submission_id});
-    }
-    return true;
-  };
-  const std::size_t copy_count = run_submitter();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(copy_count, 2), "copy_count");
+TEST_F(RevocationSubmitterTest, ReachesAnHonestSeederAfterADishonestOneHasConfirmedTwice) {
+  addresses_[1] = GossipPool::get_endpoint(2);
+  make_first_server_dishonest(/*outage_duration=*/1s);
+  EXPECT_EQ(run_submitter(), 2);
+  EXPECT_TRUE(has_independent_confirmations_);
+  EXPECT_EQ(pool_.peers[2].storage.revocations.size(), 1);
+}
+
+// An honest seeder that relays a peer's confirmation sends the same datagrams.
+TEST_F(RevocationSubmitterTest, ReportsThatAllConfirmationsCameThroughOneSeeder) {
+  addresses_[1] = GossipPool::get_endpoint(2);
+  make_first_server_dishonest(/*outage_duration=*/1h);
+  EXPECT_EQ(run_submitter(), 2);
+  EXPECT_FALSE(has_independent_confirmations_);
+  EXPECT_LE(run_duration_, 2s);
 }
 
 }  // namespace

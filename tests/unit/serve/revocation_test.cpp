@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <set>
 
@@ -177,13 +177,25 @@ TEST(RevocationTest, FalseSummaryNeitherEndsNorBlocksTheCatchUp) {
   }
 }
 
-// Expected failure: servers with empty disks cannot know that a stopped one has revocations.
-TEST(RevocationTest, KnownIssuePoolIsCurrentWithoutTheRevocationsOfAStoppedServer) {
-  GossipPool pool(4, /*seed=*/1);
-  pool.start_server(3, make_history(1, true));
-  pool.peers[3].exchange.reset();
-  measure_catch_up(pool, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!pool.peers[1].exchange->is_current() || pool.get_count(1) == 1), "is_current");
+// No seeder can wait for such a revocation: the pool sends the same datagrams whether or not it exists.
+TEST(RevocationTest, RevocationOfAStoppedServerIsUnobservableUntilItReturns) {
+  std::array<std::vector<Bytes>, 2> payloads;
+  for (const int count : {0, 1}) {
+    GossipPool pool(4, /*seed=*/1);
+    pool.start_server(3, make_history(count, true));
+    pool.peers[3].exchange.reset();
+    pool.is_blocked = [&](const GossipPool::Message& message) {
+      payloads[count].push_back(message.payload);
+      return false;
+    };
+    pool.run_for(10s);
+    EXPECT_TRUE(pool.peers[1].exchange->is_current());
+    pool.is_blocked = [](const GossipPool::Message&) { return false; };
+    pool.start_server(3, make_history(count, true));
+    EXPECT_LE(pool.measure_convergence(count), 5s);
+  }
+  EXPECT_FALSE(payloads[0].empty());
+  EXPECT_EQ(payloads[0], payloads[1]);
 }
 
 TEST(RevocationTest, CatchesUpAgainAfterAPause) {
