@@ -113,8 +113,10 @@ void JobTable::finish_jobs(TimePoint now, JobMonitor& monitor) {
         path->get_usable_rate() <= DataRate{})
       release_jobs(*path);
     // The later jobs of a lost request need not wait for their own timeouts.
-    if (path->get_liveness().has_lost_request())
-      path->cancel_jobs([&](const PendingJob& job) { return path->get_liveness().is_in_lost_request(job); });
+    if (!path->get_liveness().has_lost_request()) continue;
+    const std::size_t job_count = path->get_jobs().size();
+    path->cancel_jobs([&](const PendingJob& job) { return path->get_liveness().is_in_lost_request(job); });
+    has_ended_jobs_ = has_ended_jobs_ || path->get_jobs().size() < job_count;
   }
   if (std::exchange(has_ended_jobs_, false)) update_pending_packets(now);
   BRAIDCAST_ASSERT(std::ranges::all_of(
