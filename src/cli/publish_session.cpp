@@ -92,11 +92,14 @@ void PublishSession::handle_input_event(const InputEvent& event) {
     input_duration_ += end->duration;
     if (input_->get_kind() == InputKind::kFile) update_file_reading();
   } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
+    ++break_count_;
+    missing_duration_ += gap->duration;
     publisher_.call_node([&](TimePoint now) {
       publisher_.get_node().add_input_gap(now, {gap->duration, gap->min_duration, gap->max_duration},
                                           select_junction(gap->kind));
     });
   } else if (const auto* transport = std::get_if<InputTransport>(&event)) {
+    is_input_verified_ = transport->is_verified;
     publisher_.get_node().set_input_transport(transport->is_verified, transport->delay);
   } else if (std::holds_alternative<InputLoss>(event)) {
     publisher_.call_node([&](TimePoint now) { publisher_.get_node().add_input_loss(now); });
@@ -112,6 +115,12 @@ void PublishSession::handle_input_event(const InputEvent& event) {
 MonitorSnapshot PublishSession::take_snapshot() {
   const PublisherStatistics statistics = publisher_.get_node().get_statistics();
   MonitorSnapshot snapshot = make_publisher_snapshot(statistics, publisher_.get_socket_statistics());
+  snapshot.add_metric("publisher_input_unverified", !is_input_verified_,
+                      "1 if the input is plain UDP, on which some faults cannot be detected");
+  snapshot.add_metric("publisher_input_breaks_total", break_count_,
+                      "Points of the input at which media may be missing");
+  snapshot.add_metric("publisher_input_missing_seconds_total", to_seconds(missing_duration_),
+                      "The estimated media that is missing there");
   for (const std::string& problem : {input_->get_problem(), statistics.feed_problem}) {
     if (problem.empty()) continue;
     snapshot.health_problem += (snapshot.health_problem.empty() ? "" : "; ") + problem;

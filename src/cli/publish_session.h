@@ -30,6 +30,9 @@ class PublishSession {
   std::unique_ptr<Input> input_;
   Duration input_duration_{};  // Of its segments so far.
   MediaDetector media_detector_;
+  bool is_input_verified_ = true;
+  int break_count_ = 0;
+  Duration missing_duration_{};
   HostedNode<Publisher> publisher_;
   Timer readiness_timer_;
 };

@@ -105,7 +105,7 @@ class Input::Reader {
       context_.log_info(fmt::format("input resumed after {:.1f} s", to_seconds(input_time_ - last_media_time_)));
     }
     if (gate_.is_open()) last_media_time_ = input_time_;
-    segmenter_.append_packets(input_time_, passed->packets, passed->continuity);
+    segmenter_.append_packets(input_time_, passed->packets, passed->continuity, passed->sender_change);
   }
 
   // Within a gap the input counts as idle, so that a standby takes over.
@@ -146,7 +146,15 @@ class Input::Reader {
 
   void forward_event(InputEvent event) {
     if (remove_preroll(event)) return;
-    if (const auto* gap = std::get_if<InputBreak>(&event)) gap_duration_ += gap->duration;
+    if (const auto* gap = std::get_if<InputBreak>(&event)) {
+      if (gap->kind == InputBreak::Kind::kLoss) {
+        gap_duration_ += gap->duration;
+      } else if (gap->duration > 0s || gap->kind == InputBreak::Kind::kOverlap) {
+        context_.log_warning(fmt::format(
+            "input {} a gap: {:.2f} s of media are missing by estimate, and at most {:.2f} s",
+            gap->duration > 0s ? "has" : "may have", to_seconds(gap->duration), to_seconds(gap->max_duration)));
+      }
+    }
     if (const auto* end = std::get_if<SegmentEnd>(&event)) {
       total_duration_ += end->duration;
       // For viewers, a gap lasts until the next keyframe.

@@ -87,19 +87,39 @@ def test_network_inputs_continue_after_an_encoder_crash(tmp_path, sample_path):
         publisher.wait_for_events("published", 2)
         encoder.kill()
         encoder.wait()
-        assert start_encoder(deployment, sample_path, *arguments).wait(60) == 0
-        publisher.wait_for_log(r"(?s)discontinuity.*no input")
+        # Other timestamps keep the second run from passing for a late copy of the first.
+        assert start_encoder(deployment, sample_path, "-output_ts_offset", "100", *arguments).wait(60) == 0
+        publisher.wait_for_log(r"(?s)has a gap.*no input")
         wait_until(lambda: len(viewer.read_events("played")) == len(publisher.read_events("published")), "playback")
 
         assert compute_frame_checksums(viewer.output_path)[:2 * FRAME_RATE] == expected[:2 * FRAME_RATE]
         # The second run is decoded alone, because a frame that the crash truncated disturbs ffmpeg's decoder.
         output, second_run_path = viewer.output_path.read_bytes(), deployment.directory / "second_run.ts"
-        second_run_path.write_bytes(output[output.index(output[:4 * 188], 1):])
+        second_run_path.write_bytes(output[output.index(output[:3 * 188], 1):])
         # ffmpeg closes an SRT or RTP output before its last packets are delivered.
         assert compute_frame_checksums(second_run_path)[:5 * FRAME_RATE] == expected[:5 * FRAME_RATE]
         assert "correct-horse" not in publisher.read_log()
+        is_unverified = name.startswith("udp")
+        assert ("input is unverified" in publisher.read_log()) == is_unverified
+        assert {event.get("is_unverified", False) for event in publisher.read_events("published")} == {is_unverified}
 
     run_cases(tmp_path, check_input, NETWORK_INPUTS)
+
+
+def test_encoder_that_restarts_with_the_same_clip_repeats_nothing(deployment, sample_path):
+    deployment.start_seeders(3)
+    viewer, url = deployment.start_viewer(), f"udp://{allocate_address()}?pkt_size=1316"
+    publisher = start_network_publisher(deployment, url)
+    encoder = start_encoder(deployment, sample_path, "-f", "mpegts", url)
+    publisher.wait_for_events("published", 2)
+    encoder.kill()
+    assert start_encoder(deployment, sample_path, "-f", "mpegts", url).wait(60) == 0
+    publisher.wait_for_log(r"(?s)omitting input.*has a gap.*no input")
+    wait_until(lambda: compute_frame_checksums(viewer.output_path)[-1:] == compute_frame_checksums(sample_path)[-1:],
+               "the last frame")
+    checksums = compute_frame_checksums(viewer.output_path)
+    assert len(set(checksums)) == len(checksums)
+    assert viewer.read_events("skipped")
 
 
 def check_rtp_sample(deployment, viewer, _sample_path):

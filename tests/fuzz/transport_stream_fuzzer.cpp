@@ -119,7 +119,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       segmented.insert(segmented.end(), open_segment.begin(), open_segment.end());
       hub.write_segment({++segment_number, std::make_shared<Bytes>(std::exchange(open_segment, {})), end->flags});
     } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
-      assert_invariant(open_segment.empty() && gap->duration > 0s, "a gap has a duration and lies between segments");
+      assert_invariant(open_segment.empty() && gap->min_duration <= gap->duration && gap->duration <= gap->max_duration,
+                       "a break lies between segments, and its bounds contain its estimate");
     }
   });
 

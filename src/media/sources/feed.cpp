@@ -13,9 +13,6 @@ namespace {
 constexpr std::size_t kMaxSenderCount = 8;
 // A sender of plain MPEG-TS can change to RTP only after a pause this long.
 constexpr Duration kMinRestartDuration = 300ms;
-constexpr Duration kMaxCopyLag = 1s;
-constexpr Duration kMaxCopyJitter = 250ms;
-constexpr Duration kMaxLateCopyLag = 12s;  // The same limit as between the feeds of two publishers.
 // Together with the publisher's own timeout, it covers the lag of any second path.
 constexpr Duration kMaxDuplicateDuration = RtpReceiver::kMergeTimeout / 2;
 
@@ -83,69 +80,36 @@ TimePoint Feed::get_held_media_time() const {
   return get_horizon() != kNever || has_only_duplicates ? rtp_media_time_ : kDistantPast;
 }
 
-TimePoint Feed::get_alignment_time() const {
-  return index_.can_align() ? kDistantPast : first_media_time_ + kMaxCopyLag;
+void Feed::take_over(Feed* previous, RepeatFilter& filter) {
+  if (previous != nullptr) {
+    previous->lock_ = {.next_index = filter.get_next_index()};
+    if (!has_overlap(*previous)) complete_last_packet(*previous);
+  }
+  first_fragment_.clear();
+  filter.change_sender(first_media_time_, std::exchange(lock_, {}));
 }
 
-void Feed::continue_from(const Feed& previous) {
-  // An encoder that restarts with the same file sends the same bytes again. Its lag is about the time between the
-  // starts of both feeds, either of which may lack its first datagrams. A copy starts within the stream, and so lags
-  // less.
-  const Duration tolerance = kMaxCopyLag + kMaxCopyJitter;
-  const Duration restart_lag = first_media_time_ - std::min(previous.first_media_time_, first_media_time_);
-  const Duration max_lag =
-      has_overlap(previous) ? Duration::max() : std::clamp(restart_lag - tolerance, tolerance, kMaxLateCopyLag);
-  const bool is_replay = !has_overlap(previous) && index_.has_same_start(previous.index_) &&
-                         first_media_time_ - previous.first_media_time_ > kMaxCopyLag;
-  auto displacement = is_replay ? std::nullopt : previous.index_.find_displacement(index_, max_lag);
-  // Each iteration of a looped clip is such a start too.
-  if (displacement && !has_overlap(previous) && previous.index_.is_clip_restart(index_, -*displacement, tolerance))
-    displacement = previous.index_.find_displacement(index_, tolerance);
-  // Filler that went on after the media is not part of the shared stream.
-  const bool has_stopped = previous.last_packet_time_ - previous.last_media_time_ <= FillerGate::kOpenDuration;
-  const std::int64_t end_offset = has_stopped ? previous.index_.get_size() : previous.media_end_offset_;
-  if (displacement) {
-    // A copy that lags may not have reached the byte at which it took over.
-    start_offset_ = std::max(end_offset, previous.start_offset_) + *displacement;
-    start_continuity_ = start_offset_ >= queue_offset_ ? Continuity::kContinuous : Continuity::kBroken;
-    return;
-  }
-  discard_runs_before(previous.last_media_time_);
-  start_continuity_ = has_overlap(previous) ? Continuity::kBroken : Continuity::kNewSender;
-  // The sender's address may have changed within a packet.
+// The sender's address may have changed within a packet.
+void Feed::complete_last_packet(const Feed& previous) {
   const ByteView last_fragment = previous.framer_.get_fragment();
-  if (queue_offset_ == 0 && !runs_.empty() && !last_fragment.empty() &&
-      last_fragment.size() + first_fragment_.size() == kTsPacketSize) {
-    PacketRun& run = runs_.front();
-    run.packets.insert(run.packets.begin(), first_fragment_.begin(), first_fragment_.end());
-    run.packets.insert(run.packets.begin(), last_fragment.begin(), last_fragment.end());
-    run.starts_within_packet = true;
-    discarded_size_ -= first_fragment_.size();
-    queue_offset_ -= std::int64_t{kTsPacketSize};
-  }
-  start_offset_ = queue_offset_;
+  if (runs_.empty() || first_fragment_.empty() || last_fragment.size() + first_fragment_.size() != kTsPacketSize)
+    return;
+  PacketRun& run = runs_.front();
+  run.packets.insert(run.packets.begin(), first_fragment_.begin(), first_fragment_.end());
+  run.packets.insert(run.packets.begin(), last_fragment.begin(), last_fragment.end());
+  run.starts_within_packet = true;
+  discarded_size_ -= first_fragment_.size();
 }
 
-void Feed::take_runs(std::vector<PacketRun>& runs) {
-  for (; !runs_.empty(); runs_.pop_front()) {
-    PacketRun& run = runs_.front();
-    const std::int64_t dropped_size =
-        std::clamp<std::int64_t>(start_offset_ - queue_offset_, 0, std::ssize(run.packets));
-    queue_offset_ += std::ssize(run.packets);
-    run.packets.erase(run.packets.begin(), run.packets.begin() + dropped_size);
-    if (run.packets.empty()) continue;
-    if (dropped_size > 0) run = {run.ingest_time, std::move(run.packets)};
-    if (const std::optional<Continuity> continuity = std::exchange(start_continuity_, std::nullopt)) {
-      run.continuity = std::max(run.continuity, *continuity);
-      run.is_unverified = true;
-    }
-    runs.push_back(std::move(run));
-  }
+void Feed::take_runs(RepeatFilter& filter, std::vector<PacketRun>& output) {
+  for (; !runs_.empty(); runs_.pop_front()) filter.filter_run(std::move(runs_.front()), output);
 }
 
-void Feed::discard_runs_before(TimePoint time) {
+void Feed::discard_runs_before(TimePoint time, const PacketHistory& history) {
   for (; !runs_.empty() && runs_.front().ingest_time < time; runs_.pop_front()) {
-    queue_offset_ += std::ssize(runs_.front().packets);
+    if (const std::optional<Duration> lag = history.measure_lag(runs_.front())) lock_.lag = lag;
+    lock_.next_index.reset();
+    first_fragment_.clear();
   }
 }
 
@@ -193,9 +157,7 @@ void Feed::append_data(ByteView data, PacketRun run) {
   }
   unframed_prefix_.clear();
   last_packet_time_ = arrival_time;
-  index_.append_packets(arrival_time, result.packets);
   if (media_detector_.read_packets(result.packets)) {
-    media_end_offset_ = index_.get_size();
     first_media_time_ = std::min(first_media_time_, arrival_time);
     last_media_time_ = std::max(last_media_time_, arrival_time);
   }

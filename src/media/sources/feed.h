@@ -4,11 +4,11 @@
 #include <string>
 #include <utility>
 
+#include "media/sources/repeat_filter.h"
 #include "media/sources/rtp_receiver.h"
 #include "media/ts/duplicate_filter.h"
 #include "media/ts/filler_gate.h"
 #include "media/ts/packet_framer.h"
-#include "media/ts/splice_index.h"
 
 namespace braidcast {
 
@@ -39,13 +39,14 @@ class Feed {
   void process_timeouts(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
 
-  // From when continue_from can tell whether this feed is a copy.
-  [[nodiscard]] TimePoint get_alignment_time() const;
-  // Makes the queue begin where the media of `previous` ended: at the next byte if both carry one stream.
-  void continue_from(const Feed& previous);
-  // Appends the queue to `runs`.
-  void take_runs(std::vector<PacketRun>& runs);
-  void discard_runs_before(TimePoint time);
+  // Makes this feed the one that `filter` passes on. `previous` is null for the first.
+  void take_over(Feed* previous, RepeatFilter& filter);
+  // Passes the queue through `filter` to `output`.
+  void take_runs(RepeatFilter& filter, std::vector<PacketRun>& output);
+  // For a waiting feed. The discarded runs measure its lag behind `history`.
+  void discard_runs_before(TimePoint time, const PacketHistory& history);
+  // Call it when the feed that its lag refers to is replaced.
+  void reset_lag() { lock_.lag.reset(); }
   std::size_t take_discarded_size() { return std::exchange(discarded_size_, 0); }
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
@@ -58,12 +59,13 @@ class Feed {
   [[nodiscard]] TimePoint get_last_message_time() const { return last_message_time_; }
   // Whether both had media at the same time, and so are not one sender that restarted or changed its address.
   [[nodiscard]] bool has_overlap(const Feed& previous) const { return first_media_time_ < previous.last_media_time_; }
-  [[nodiscard]] bool has_packets() const { return index_.get_size() > 0; }
+  [[nodiscard]] bool has_packets() const { return last_packet_time_ != kDistantPast; }
   [[nodiscard]] TimePoint get_last_media_time() const { return last_media_time_; }
   // Names what the sender sends, in words that follow "input is", if that is not MPEG-TS.
   [[nodiscard]] std::optional<std::string> identify_unsupported_format() const;
 
  private:
+  void complete_last_packet(const Feed& previous);
   void append_datagram(TimePoint arrival_time, ByteView datagram, Continuity continuity);
   // `run` describes `data`, and gets its whole packets.
   void append_data(ByteView data, PacketRun run);
@@ -77,15 +79,10 @@ class Feed {
   TimePoint rtp_media_time_ = kDistantPast;
   DuplicateFilter duplicate_filter_;
   PacketFramer framer_;
-  Bytes first_fragment_;  // The bytes before the first whole packet.
+  Bytes first_fragment_;  // The bytes before the first whole packet, while that is in the queue.
   MediaDetector media_detector_;
-  SpliceIndex index_;
   std::deque<PacketRun> runs_;
-  // Offsets in index_.
-  std::int64_t queue_offset_ = 0;
-  std::int64_t start_offset_ = 0;  // take_runs drops the bytes before it.
-  std::int64_t media_end_offset_ = 0;
-  std::optional<Continuity> start_continuity_;
+  SenderLock lock_;
   Continuity continuity_ = Continuity::kContinuous;  // For the next run.
   std::size_t discarded_size_ = 0;
   Bytes unframed_prefix_;                 // The first bytes since the last whole packet.

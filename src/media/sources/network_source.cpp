@@ -4,12 +4,13 @@
 
 #include <algorithm>
 
+#include "protocol/continuity.h"
+
 namespace braidcast {
 namespace {
 
 constexpr std::size_t kMaxFeedCount = 8;
 constexpr Duration kIdleFeedTimeout = 3s;
-constexpr Duration kMaxStandbyQueueDuration = 2s;  // The wait before a switch, and the lead of a faster copy.
 constexpr Duration kProblemLifetime = 10s;
 
 }  // namespace
@@ -27,7 +28,7 @@ SourceData NetworkSource::read_data(Duration timeout) {
   SourceData data{.horizon = now_};
   const auto take_runs = [&] {
     if (!has_current_feed_) return;
-    feeds_.front().take_runs(data.runs);
+    feeds_.front().take_runs(filter_, data.runs);
     data.held_media_time = feeds_.front().get_held_media_time();
     data.discarded_size += feeds_.front().take_discarded_size();
   };
@@ -35,6 +36,11 @@ SourceData NetworkSource::read_data(Duration timeout) {
   if (now_ >= get_switch_time()) {
     switch_feed();
     take_runs();
+  }
+  filter_.process_timeouts(now_, data.runs);
+  data.horizon = std::min(data.horizon, filter_.get_hold_time());
+  if (message && filter_.is_omitting()) {
+    report_problem(Problem::kRepetition, "omitting input that equals published media: it may be a late copy");
   }
   trim_standby_feeds();
   if (!data.runs.empty() && transport_ != feeds_.front().get_transport())
@@ -90,15 +96,18 @@ void NetworkSource::route_message(const SenderMessage& message) {
 
 void NetworkSource::switch_feed() {
   const auto successor = find_successor();
-  if (has_current_feed_) successor->continue_from(feeds_.front());
+  successor->take_over(has_current_feed_ ? &feeds_.front() : nullptr, filter_);
+  for (Feed& feed : feeds_) feed.reset_lag();
   feeds_.splice(feeds_.begin(), feeds_, successor);
   has_current_feed_ = true;
   if (switch_log_limiter_.admit_warning(now_)) context_.log_info("receiving input from " + successor->get_name());
 }
 
 void NetworkSource::trim_standby_feeds() {
+  // A queue has to keep the last frame of a still picture, but not endless filler.
+  const TimePoint min_time = std::max(get_last_media_time(), now_ - kMaxCopyLag) - PacketHistory::kMaxLead;
   for (auto feed = get_first_standby(); feed != feeds_.end();) {
-    feed->discard_runs_before(now_ - kMaxStandbyQueueDuration);
+    feed->discard_runs_before(min_time, filter_.get_history());
     if (has_current_feed_ && now_ == get_last_media_time() && feed->has_overlap(feeds_.front()) &&
         feeds_.front().has_overlap(*feed) && standby_warning_limiter_.admit_warning(now_)) {
       context_.log_warning(
@@ -115,8 +124,7 @@ TimePoint NetworkSource::get_last_media_time() const {
 TimePoint NetworkSource::get_switch_time() {
   const auto successor = find_successor();
   if (successor == feeds_.end()) return kNever;
-  const TimePoint time = get_last_media_time() + kSenderTimeout + feeds_.front().get_max_wait(get_last_media_time());
-  return has_current_feed_ ? std::max(time, successor->get_alignment_time()) : time;
+  return get_last_media_time() + kSenderTimeout + feeds_.front().get_max_wait(get_last_media_time());
 }
 
 // When two encoders stop together, the one that stops a moment later is no successor.

@@ -22,7 +22,7 @@ class NetworkSource : public Source {
   [[nodiscard]] std::string get_problem() const final;
 
  protected:
-  enum class Problem : std::uint8_t { kOverflow, kFormat, kSocket, kStreamId, kPassphrase };
+  enum class Problem : std::uint8_t { kOverflow, kFormat, kSocket, kStreamId, kPassphrase, kRepetition };
 
   // Waits for at most `timeout`. Returns std::nullopt only if no message is queued.
   virtual std::optional<SenderMessage> receive_message(Duration timeout) = 0;
@@ -44,6 +44,7 @@ class NetworkSource : public Source {
   SourceContext context_;
   std::list<Feed> feeds_;  // The first is the current one, if has_current_feed_.
   bool has_current_feed_ = false;
+  RepeatFilter filter_;
   TimePoint now_ = kDistantPast;             // All messages up to this time have been received.
   std::optional<InputTransport> transport_;  // As last reported.
   std::string problem_;

@@ -32,7 +32,8 @@ bool BacklogProbe::has_writer_continued() const {
 bool BacklogProbe::append_packets(TimePoint now, ByteView packets) {
   append_bytes(packets_, packets);
   visit_packets(packets, [&](TsPacket packet) {
-    if (const std::optional<ClockSample> clock = clock_.read_packet(packet)) last_reading_ = {now, clock->position};
+    if (const std::optional<ClockSample> clock = parser_.read_packet(packet).clock)
+      last_reading_ = {now, clock->position};
   });
   const MediaClockReading reading{now, last_reading_.position};
   if (compute_gain(live_edge_, reading) > 0s || packets_.empty()) live_edge_ = reading;

@@ -2,7 +2,7 @@
 // difference is that it runs out.
 #pragma once
 
-#include "media/ts/pacing_clock.h"
+#include "media/ts/stream_parser.h"
 
 namespace braidcast {
 
@@ -46,7 +46,7 @@ class BacklogProbe {
   bool needs_live_edge_;
   CatchUpDetector detector_;
   MediaClockReading live_edge_;
-  PacingClock clock_;
+  StreamParser parser_;
   MediaClockReading last_reading_;
   Bytes packets_;
   bool is_live_ = false;

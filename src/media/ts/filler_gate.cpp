@@ -32,6 +32,7 @@ std::optional<PacketRun> FillerGate::filter_run(PacketRun run) {
   const TimePoint now = last_run_time_ = run.ingest_time;
   if (run.continuity >= Continuity::kNewSender) queue_.clear();
   continuity_ = std::max(continuity_, run.continuity);
+  if (run.sender_change) sender_change_ = run.sender_change;
   if (!is_lossless_ && (now - last_media_time_ > kMaxFrameInterval || filler_size_ > kMaxFillerSize)) {
     while (!queue_.empty() && now - queue_.front().ingest_time > kMaxQueueDuration) queue_.pop_front();
   }
@@ -54,6 +55,7 @@ PacketRun FillerGate::flush_queue(PacketRun run) {
   for (; !queue_.empty(); queue_.pop_front()) append_bytes(filler, queue_.front().packets);
   run.packets.insert(run.packets.begin(), filler.begin(), filler.end());
   run.continuity = std::exchange(continuity_, Continuity::kContinuous);
+  run.sender_change = std::exchange(sender_change_, std::nullopt);
   return run;
 }
 

@@ -53,6 +53,7 @@ class FillerGate {
   std::deque<PacketRun> queue_;
   std::size_t filler_size_ = 0;                      // Since that time.
   Continuity continuity_ = Continuity::kContinuous;  // The most severe one since the last run that passed.
+  std::optional<SenderChange> sender_change_;
 };
 
 }  // namespace braidcast

@@ -22,13 +22,15 @@ void Pacer::append_packets(TimePoint now, ByteView packets) {
   // Tables directly before a clock sample wait with it, because they may be the first bytes of its segment.
   Bytes tables;
   visit_packets(packets, [&](TsPacket packet) {
-    if (const std::optional<ClockSample> clock = clock_.read_packet(packet)) {
+    if (const std::optional<ClockSample> clock = parser_.read_packet(packet).clock) {
       if (runs_.back().packets.empty()) runs_.pop_back();
       runs_.push_back({add_clock_sample(now, *clock), clock->position});
+      runs_.back().is_writer_live = live_writer_detector_.get_live_origin().has_value();
       size_since_clock_ = 0;
     }
     append_bytes(tables, packet.get_bytes());
-    const bool is_table = clock_.is_table(packet);
+    const bool is_table =
+        packet.get_pid() < kFirstElementaryPid || packet.get_pid() == parser_.get_tables().get_program().pmt_pid;
     if (!is_table) {
       append_bytes(runs_.back().packets, tables);
       tables.clear();
@@ -46,17 +48,30 @@ void Pacer::append_packets(TimePoint now, ByteView packets) {
 }
 
 std::optional<PacketRun> Pacer::take_due_run(TimePoint now) {
+  skip_queued_jump();
   if (get_next_timeout() > now) return std::nullopt;
   PacketRun run{get_next_timeout(), std::move(runs_.front().packets)};
   queued_size_ -= run.packets.size();
   const Duration position = runs_.front().position;
+  released_arrival_time_ = runs_.front().arrival_time;
   runs_.pop_front();
+  released_position_ = position;
   if (const std::optional<TimePoint> live_origin = live_writer_detector_.get_live_origin(); live_origin && origin_) {
     const TimePoint min_origin =
-        runs_.empty() ? kDistantPast : *origin_ - (runs_.front().position - position) / kInverseDrainShare;
+        runs_.empty() ? kDistantPast
+                      : *origin_ - std::min(runs_.front().position - position, kMinJumpDuration) / kInverseDrainShare;
     origin_ = std::clamp(*live_origin, min_origin, *origin_);
   }
   return run;
+}
+
+void Pacer::skip_queued_jump() {
+  if (runs_.empty() || !origin_ || !(runs_.front().is_writer_live || live_writer_detector_.get_live_origin())) return;
+  const Duration step = runs_.front().position - released_position_;
+  const Duration excess = step - (runs_.front().arrival_time - released_arrival_time_);
+  if (excess <= kMinJumpDuration) return;
+  *origin_ -= excess;
+  released_position_ = runs_.front().position;
 }
 
 void Pacer::begin_backlog(TimePoint now, std::optional<MediaClockReading> live_edge) {

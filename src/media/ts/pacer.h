@@ -42,8 +42,11 @@ class Pacer {
     TimePoint arrival_time;  // Dated back for a backlog.
     Duration position{};
     Bytes packets;
+    bool is_writer_live = false;  // At its arrival. A jump then hides that from LiveWriterDetector for seconds.
   };
 
+  // Does not wait for a step of the clock that a live writer has not waited for.
+  void skip_queued_jump();
   // Returns its arrival time.
   TimePoint add_clock_sample(TimePoint now, const ClockSample& clock);
   [[nodiscard]] TimePoint get_arrival_time(TimePoint now) const;
@@ -51,12 +54,15 @@ class Pacer {
   [[nodiscard]] Duration get_max_lead() const { return is_pipe_ ? kMaxPipeLead : 0s; }
 
   bool is_pipe_;
-  PacingClock clock_;
+  StreamParser parser_;
   std::deque<Run> runs_;
   std::size_t queued_size_ = 0;
   std::optional<TimePoint> origin_;  // When the clock's position was 0.
   MediaClockReading last_reading_;   // With its arrival time.
   TimePoint pacing_end_time_{};      // No later packet has had to wait.
+  // Of the latest run that was taken.
+  Duration released_position_{};
+  TimePoint released_arrival_time_{};
   LiveWriterDetector live_writer_detector_;
   std::optional<CatchUpDetector> backlog_;
   Duration live_edge_position_ = Duration::min();

@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
-// Timestamps that advance by this much more than the arrival times belong to another clock.
-constexpr Duration kMaxArrivalJitter = 1s;
+// A longer time without media, beyond the duration of the last frame, is reported.
+constexpr Duration kMaxSilence = 1s;
 // After this long without any frame, viewers no longer wait for a keyframe.
 constexpr Duration kMaxFrameInterval = 10s;
 // A clean splice whose first frame is late by less than this has lost nothing.
 constexpr Duration kSpliceTolerance = 200ms;
-// Of a loss that took no frame.
-constexpr Duration kMinGapDuration = 1ms;
 // At a low frame rate, the other streams of a frame's duration arrive after it. Beyond this, a frame counts only as far
 // as they have.
 constexpr Duration kMaxAssumedFrameDuration = 100ms;
@@ -22,15 +22,21 @@ constexpr Duration kMaxSoleFrameDuration = 1s;
 
 }  // namespace
 
+void IngestedFrame::record_progress(TimePoint now, const StreamProgress& progress) {
+  // Streams that arrive together with the frames may merely be ahead of them.
+  if (now - ingest_time > std::min(duration * 3 / 2, kMaxAssumedFrameDuration) &&
+      frame.position + progress.duration > point.position)
+    point = {now, frame.position + progress.duration, progress.timestamp};
+}
+
 void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
                                   const std::optional<IngestedFrame>& last_frame) {
-  if (interruption_ != Interruption::kNone) report_gap(ingest_time, last_frame);
+  if (media_detector_.read_packets(packets)) record_media(ingest_time);
+  if (break_) report_break(ingest_time, last_frame);
   write_time_ = ingest_time;
-  if (last_frame && last_frame_ && last_frame->frame.timestamp != last_frame_->frame.timestamp) {
-    const std::optional<Duration> step = measure_step(*last_frame);
-    arrival_lag_ =
-        step ? std::max<Duration>(arrival_lag_ + (last_frame->ingest_time - last_frame_->ingest_time) - *step, 0s) : 0s;
-  }
+  if (last_frame && last_frame_ && last_frame->point != last_frame_->point)
+    meter_.add_step(last_frame_->point, last_frame->point);
+  if (last_frame && media_time_) media_time_ = std::max(*media_time_, last_frame->point.arrival_time);
   last_frame_ = last_frame;
   while (!packets.empty()) {
     if (segment_ && segment_->size + kTsPacketSize > kMaxSegmentSize) finish_segment(true);
@@ -48,12 +54,7 @@ void SegmentWriter::write_packets(TimePoint ingest_time, ByteView packets,
 }
 
 void SegmentWriter::begin_frame(TimePoint ingest_time, const Frame& frame, std::uint16_t pid, bool is_cut) {
-  // A gap that ended without a frame was measured by ingest times, but a new boundary stream's position omits the
-  // outage.
-  if (frame.follows_loss && interruption_ == Interruption::kNone && last_frame_ && last_frame_->pid != pid) {
-    const Duration step = frame.position - last_frame_->frame.position;
-    start_position_ -= std::max<Duration>(ingest_time - last_frame_->ingest_time - step, 0s);
-  }
+  record_media(ingest_time);
   // A segment that has only tables and other streams so far can still start with this frame.
   if (segment_ && (segment_->payload_pids[pid] || frame.is_discontinuity || (last_frame_ && last_frame_->pid != pid))) {
     if (!is_cut) return;
@@ -73,10 +74,10 @@ void SegmentWriter::finish_segment(bool may_lack_frames) {
       may_lack_frames && (!last_frame_ || segment_->ingest_time - last_frame_->ingest_time > kMaxFrameInterval);
   if (!last_frame_) return finish_segment_at({});
   const Duration assumed_duration = last_frame_->has_other_streams ? kMaxAssumedFrameDuration : kMaxSoleFrameDuration;
-  const Duration max_duration = flags_.is_end_of_stream || interruption_ == Interruption::kSplice
-                                    ? Duration::max()
-                                    : std::max(write_time_ - last_frame_->ingest_time, assumed_duration);
-  finish_segment_at(last_frame_->frame.position + std::min(last_frame_->duration, max_duration));
+  const Duration age = write_time_ - last_frame_->ingest_time;
+  const Duration max_duration = flags_.is_end_of_stream || break_ ? Duration::max() : std::max(age, assumed_duration);
+  finish_segment_at(std::max(last_frame_->frame.position + std::min(last_frame_->duration, max_duration),
+                             last_frame_->point.position));
 }
 
 void SegmentWriter::finish_stream(TimePoint now) {
@@ -89,7 +90,7 @@ void SegmentWriter::finish_stream(TimePoint now) {
 }
 
 void SegmentWriter::begin_gap(TimePoint discard_time, const std::optional<IngestedFrame>& last_frame) {
-  interruption_ = Interruption::kLoss;
+  begin_break(InputBreak::Kind::kLoss);
   flags_ = {.is_discontinuity = true};
   if (write_time_ != kNever) return;
   write_time_ = discard_time;
@@ -97,35 +98,65 @@ void SegmentWriter::begin_gap(TimePoint discard_time, const std::optional<Ingest
 }
 
 void SegmentWriter::begin_splice() {
-  interruption_ = std::max(interruption_, Interruption::kSplice);
+  begin_break(break_ && break_->sender_change ? InputBreak::Kind::kLoss : InputBreak::Kind::kSilence);
   finish_segment(true);
 }
 
-void SegmentWriter::report_gap(TimePoint ingest_time, const std::optional<IngestedFrame>& next) {
-  Duration duration = ingest_time - write_time_;
-  Duration tolerance = Duration::max();
-  if (next) {
-    const Duration offset = std::max<Duration>(ingest_time - next->ingest_time, 0s);  // 0 at the start of a frame.
-    const Duration end_position = std::exchange(start_position_, next->frame.position + offset);
-    if (last_frame_) {
-      const std::optional<Duration> step = measure_step(*next);
-      duration = step.value_or(next->arrival_time - last_frame_->arrival_time) + offset -
-                 (end_position - last_frame_->frame.position);
-      // Timestamps and counters that both continue show a pause of one encoder.
-      if (!step || (next->frame.follows_counter_jump && next->frame.follows_silence)) tolerance = kSpliceTolerance;
-    }
-  }
-  if (std::exchange(interruption_, Interruption::kNone) == Interruption::kLoss || duration > tolerance) {
-    duration = std::max(duration, kMinGapDuration);
-    handle_event_(InputBreak{.duration = duration, .max_duration = duration + kMaxArrivalJitter});
-  }
+void SegmentWriter::change_sender(TimePoint previous_end_time, TimePoint now, const SenderChange& change) {
+  BRAIDCAST_ASSERT(!segment_);
+  PendingBreak& pending = begin_break(InputBreak::Kind::kOverlap);
+  pending.sender_change = change;
+  pending.sender_change_time = now;
+  pending.silence += now - previous_end_time;
+  media_time_ = now;
 }
 
-std::optional<Duration> SegmentWriter::measure_step(const IngestedFrame& next) const {
-  const IngestedFrame& last = last_frame_.value();
-  const auto step = std::chrono::round<Duration>(subtract_timestamps(next.frame.timestamp, last.frame.timestamp));
-  const Duration max_step = next.ingest_time - last.ingest_time + arrival_lag_ + kMaxArrivalJitter;
-  return step > 0s && step <= max_step ? std::optional(step) : std::nullopt;
+PendingBreak& SegmentWriter::begin_break(InputBreak::Kind kind) {
+  if (!break_) break_ = PendingBreak{};
+  break_->kind = std::max(break_->kind, kind);
+  return *break_;
+}
+
+void SegmentWriter::record_media(TimePoint ingest_time) {
+  const Duration silence = ingest_time - media_time_.value_or(ingest_time);
+  if (silence >= 0s) media_time_ = ingest_time;
+  if (!is_live_ || silence <= kMaxSilence + (last_frame_ ? std::min(last_frame_->duration, kMaxSoleFrameDuration) : 0s))
+    return;
+  finish_segment(false);
+  begin_break(InputBreak::Kind::kSilence).silence += silence;
+}
+
+void SegmentWriter::report_break(TimePoint ingest_time, const std::optional<IngestedFrame>& next) {
+  const PendingBreak pending = std::exchange(break_, std::nullopt).value();
+  BreakIntervals intervals{ingest_time - std::min(write_time_, ingest_time)};
+  bool lacks_media = false;
+  const bool is_loss = pending.kind == InputBreak::Kind::kLoss;
+  if (next && (is_loss || (last_frame_ && next->point != last_frame_->point))) {
+    const bool starts_frame = ingest_time <= next->ingest_time;
+    // The tables before the first frame of a substitute stream are followed by earlier media of that stream.
+    const bool has_earlier_media = next->is_video_paused && last_frame_ && !last_frame_->is_video_paused;
+    const Duration offset = starts_frame && !has_earlier_media ? next->frame.position - next->point.position
+                                                               : ingest_time - next->point.arrival_time;
+    if (last_frame_) {
+      intervals =
+          measure_intervals(last_frame_->point, next->point, offset - (start_position_ - last_frame_->point.position));
+      lacks_media = starts_frame && is_restart(next->frame, intervals);
+      // One sender may lengthen a frame, but not at the moment at which another takes over.
+      lacks_media |= pending.sender_change &&
+                     intervals.by_timestamps > std::max(last_frame_->duration, kMaxAssumedFrameDuration / 2);
+    }
+    if (is_loss || lacks_media) start_position_ = next->point.position + offset;
+  }
+  if (pending.kind == InputBreak::Kind::kSilence && !lacks_media && pending.silence == 0s) return;
+  const InputBreak event = meter_.measure_break(pending, intervals, lacks_media);
+  BRAIDCAST_ASSERT(!segment_ && event.min_duration <= event.duration && event.duration <= event.max_duration);
+  handle_event_(event);
+}
+
+// Timestamps and counters that both continue show a pause of one encoder.
+bool SegmentWriter::is_restart(const Frame& frame, const BreakIntervals& intervals) const {
+  if (!meter_.has_same_time_base(intervals)) return frame.is_discontinuity && intervals.by_arrival > kSpliceTolerance;
+  return frame.is_discontinuity && frame.follows_counter_jump && intervals.by_timestamps > kSpliceTolerance;
 }
 
 void SegmentWriter::finish_segment_at(Duration end_position) {
@@ -137,7 +168,7 @@ void SegmentWriter::finish_segment_at(Duration end_position) {
   if (last_frame_) {
     end.flags.is_video_paused = last_frame_->is_video_paused;
     const Ticks offset = std::chrono::round<Ticks>(end_position - last_frame_->frame.position);
-    end.end_timestamp = static_cast<MediaTimestamp>(last_frame_->frame.timestamp + offset.count());
+    end.end_timestamp = static_cast<MediaTimestamp>(last_frame_->frame.program_timestamp + offset.count());
   }
   handle_event_(end);
   segment_.reset();

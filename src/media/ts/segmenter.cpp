@@ -21,10 +21,15 @@ constexpr Ticks kMaxStaleFrameAge = 2s;
 
 }  // namespace
 
-void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity continuity) {
+void Segmenter::append_packets(TimePoint now, ByteView packets, Continuity continuity,
+                               const std::optional<SenderChange>& sender_change) {
   resume_time_ = std::min(resume_time_, now);
   if (is_loss(continuity)) begin_gap(now, continuity);
   process_timeouts(now);
+  if (sender_change) {
+    finish_segment();
+    writer_.change_sender(std::min(arrival_time_, now), now, *sender_change);
+  }
   // A stall of all streams does not complete a frame, and the tables before it do not date the frame after it.
   const Duration silence = packets.empty() ? 0s : now - std::exchange(arrival_time_, now);
   if (silence > kMaxPacketInterval && incomplete_frame_time_) incomplete_frame_time_ = now;
@@ -80,6 +85,7 @@ void Segmenter::append_packet(TimePoint now, TsPacket packet) {
   } else if (!candidate_ && now - incomplete_frame_time_.value_or(now) > kMaxPacketInterval) {
     incomplete_frame_time_.reset();
   }
+  if (last_frame_) last_frame_->record_progress(now, analysis.progress);
   if (analysis.frame) assign_frame(now, *analysis.frame);
   if (candidate_ && (analysis.frame || held_packets_.size() - candidate_->offset >= kMaxCandidateSize)) {
     candidate_.reset();
@@ -125,7 +131,9 @@ void Segmenter::assign_frame(TimePoint now, Frame frame) {
   const Program& program = parser_.get_tables().get_program();
   const std::uint16_t pid = program.boundary_stream.pid;
   const bool has_new_pid = last_frame_ && last_frame_->pid != pid;
-  last_frame_ = IngestedFrame{frame, pid, can_cut ? hold_time_ : now, now, duration, is_video_paused};
+  last_frame_ = IngestedFrame{
+      frame,          pid, can_cut ? hold_time_ : now, {now, frame.position, frame.program_timestamp}, duration,
+      is_video_paused};
   last_frame_->has_other_streams = program.boundary_stream.is_video() && program.streams.size() > 1;
 
   const bool is_entry_point = frame.is_keyframe || monitor_.lacks_keyframes();
@@ -169,7 +177,8 @@ void Segmenter::begin_gap(TimePoint now, Continuity continuity) {
 bool Segmenter::is_stale(TimePoint now, const Frame& frame) const {
   if (!released_timestamp_ || now - resume_time_ > kStaleFrameWindow) return false;
   const Ticks age = subtract_timestamps(*released_timestamp_, frame.timestamp);
-  return frame.is_reordered || (age >= 0s && age <= kMaxStaleFrameAge);
+  // The position of a delayed frame does not yet include the outage.
+  return frame.is_reordered || (frame.is_delayed && !frame.is_keyframe) || (age >= 0s && age <= kMaxStaleFrameAge);
 }
 
 void Segmenter::finish_segment() {

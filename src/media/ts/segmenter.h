@@ -28,10 +28,11 @@ class Segmenter {
   static constexpr Duration kGapTimeout = 2100ms;
 
   Segmenter(InputKind kind, const InputEventHandler& handle_event)
-      : kind_(kind), monitor_(handle_event), writer_(handle_event) {}
+      : kind_(kind), monitor_(handle_event), writer_(kind != InputKind::kFile, handle_event) {}
 
   // `packets` holds whole packets.
-  void append_packets(TimePoint now, ByteView packets, Continuity continuity = Continuity::kContinuous);
+  void append_packets(TimePoint now, ByteView packets, Continuity continuity = Continuity::kContinuous,
+                      const std::optional<SenderChange>& sender_change = std::nullopt);
   void finish_stream(TimePoint now);
 
   void process_timeouts(TimePoint now);

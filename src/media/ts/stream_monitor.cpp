@@ -128,7 +128,9 @@ void StreamMonitor::report_missing_media(const std::string& message) {
 }
 
 void StreamMonitor::observe_keyframe(const Frame& frame) {
-  const Duration interval = frame.position - std::exchange(keyframe_position_, frame.position);
+  const Duration position =
+      frame.position - std::chrono::round<Duration>(subtract_timestamps(frame.program_timestamp, frame.timestamp));
+  const Duration interval = position - std::exchange(keyframe_position_, position);
   if (!std::exchange(may_lack_keyframe_, false) && interval > kLongKeyframeInterval &&
       !std::exchange(has_reported_keyframe_interval_, true)) {
     log_warning(

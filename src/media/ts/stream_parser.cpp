@@ -14,8 +14,6 @@ namespace {
 constexpr std::size_t kMaxPrefixSize = 16'384;
 // Parameter sets, SEI and the picture may each have a PES packet.
 constexpr int kMaxPesCountPerFrame = 4;
-// Between two streams of a multiplex (ITU-T H.222.0, Section 2.4.2).
-constexpr std::chrono::seconds kMaxSkew = 1s;
 // The boundary stream is silent once another stream has advanced this far beyond its expected frame.
 constexpr Duration kMaxSilence = 2 * kMaxSkew;
 // Assumed after a stream's first frame, which may be that of a slide show.
@@ -42,17 +40,13 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   if (program.boundary_stream != previous_stream) {
     // In a multiplex, the PMT of a preferred program may merely have arrived later than another.
     has_new_boundary_stream_ = has_frames_ && !tables_.lists_stream(previous_stream);
-    if (!has_new_boundary_stream_) frame_timeline_.change_clock({});
-    paused_clocks_.clear();
+    timeline_.change_program({});
     reset_boundary_stream();
   }
   const std::uint16_t pid = packet.get_pid();
   if (pid == kNullPid) return analysis;
   analysis.changes_program |= packet.starts_unit() && track_activity(packet);
-  if (analysis.changes_program) {
-    last_pcr_.reset();
-    reset_continuity_counters();
-  }
+  if (analysis.changes_program) reset_continuity_counters();
 
   using Step = ContinuityCounter::Step;
   const auto counter = continuity_counters_.find(pid);
@@ -64,27 +58,33 @@ PacketAnalysis StreamParser::read_packet(TsPacket packet) {
   const bool has_counter_jump = step == Step::kJump || (is_listed && packet.has_discontinuity_indicator());
   has_counter_jump_ |= has_counter_jump;
   if (has_counter_jump || (pid == program.pcr_pid && packet.has_discontinuity_indicator())) {
-    frame_timeline_.suspect_discontinuity();
-    clock_timeline_.suspect_discontinuity();
+    timeline_.suspect_discontinuity();
   }
   if (const auto entry = audio_dropout_detectors_.find(pid); entry != audio_dropout_detectors_.end()) {
     if (has_counter_jump) entry->second = {};
     analysis.audio_dropout_duration = entry->second.read_packet(packet, parse_decoding_timestamp(packet));
   }
 
-  std::optional<std::uint64_t> clock_timestamp = pid == program.pcr_pid ? packet.get_pcr() : std::nullopt;
-  if (clock_timestamp) last_pcr_ = clock_timestamp;
-  if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt) {
-    if (!last_pcr_) clock_timestamp = partial_frame_->timestamp;
+  read_timestamps(packet);
+  if (const std::optional<bool> is_keyframe = analysis.has_boundary_payload ? extend_frame(packet) : std::nullopt)
     analysis.frame = finish_frame(*is_keyframe, packet.is_scrambled());
-  }
   analysis.ends_frame = analysis.has_boundary_payload && !partial_frame_ && packet.has_stuffing();
-  if (clock_timestamp) {
-    const bool is_jump = clock_timeline_.add_timestamp(*clock_timestamp);
-    const Ticks lag = subtract_timestamps(clock_timeline_.get_timestamp(), *clock_timestamp);
-    analysis.clock = {clock_timeline_.get_position(), is_jump, std::chrono::round<Duration>(lag)};
-  }
+  analysis.clock = timeline_.take_sample();
+  analysis.progress = timeline_.get_progress();
   return analysis;
+}
+
+// The timestamps of subtitles and other data may be far from those of the media.
+void StreamParser::read_timestamps(TsPacket packet) {
+  const Program& program = tables_.get_program();
+  const std::uint16_t pid = packet.get_pid();
+  if (const std::optional<std::uint64_t> pcr = packet.get_pcr(); pcr && pid == program.pcr_pid) timeline_.add_pcr(*pcr);
+  const std::optional<std::uint64_t> timestamp = parse_decoding_timestamp(packet);
+  if (!timestamp) return;
+  const bool is_frame = pid == program.boundary_stream.pid;
+  const auto stream = std::ranges::find(program.streams, pid, &ElementaryStream::pid);
+  if (is_frame || (stream != program.streams.end() && stream->kind != StreamKind::kOther))
+    timeline_.add_timestamp(pid, *timestamp, is_frame);
 }
 
 void StreamParser::record_loss() {
@@ -93,14 +93,12 @@ void StreamParser::record_loss() {
   frame_number_tracker_.record_loss();
   continuity_counters_.clear();
   reset_continuity_counters();
-  frame_timeline_.suspect_discontinuity();
+  timeline_.record_loss();
 }
 
 void StreamParser::restart_stream() {
-  paused_clocks_.clear();
   reset_boundary_stream();
-  frame_timeline_.suspect_discontinuity();
-  clock_timeline_.suspect_discontinuity();
+  timeline_.record_loss();
 }
 
 // Replaces a boundary stream that has no readable PES packets, until it has again. Returns whether it changed.
@@ -112,32 +110,13 @@ bool StreamParser::track_activity(TsPacket packet) {
   const auto timestamp = parse_decoding_timestamp(packet);
   if (!timestamp && !packet.is_scrambled()) return false;
 
-  // Delayed frames do not rewind the timestamps of the substitute, but a restart of the encoder does.
-  if (const auto previous = substitute_timestamps_.extract(pid); previous && timestamp) {
-    if (subtract_timestamps(previous.mapped(), *timestamp) > kMaxSkew) frame_timeline_.discard_lead();
-  }
   const Ticks silence = timestamp ? silence_detector_.add_timestamp(pid, *timestamp) : Ticks{};
-  const Duration step = frame_timeline_.get_last_step();
+  const Duration step = last_frame_time_.interval;
   const bool is_silent = silence > kMaxSilence + (has_frame_timestamps_ && step == 0s ? kUnknownFrameInterval : step);
   const bool has_resumed = tables_.add_active_pid(pid);
   if (!has_resumed && !(is_silent && tables_.set_active_pids(silence_detector_.get_active_pids()))) return false;
 
-  // After a loss, the gap accounts for the time that `silence` omits.
-  const auto reference = frame_timeline_.get_reference();
-  if (!has_resumed && has_frame_timestamps_ && !has_loss_ && reference) paused_clocks_[boundary_pid] = *reference;
-  if (has_resumed && has_frame_timestamps_) substitute_timestamps_ = {{boundary_pid, frame_timeline_.get_timestamp()}};
-  const auto paused_clock = paused_clocks_.extract(tables_.get_program().boundary_stream.pid);
-  const bool has_same_program = tables_.get_program().number == program_number;
-  if (has_resumed && timestamp && paused_clock && !(has_loss_ && has_same_program)) {
-    frame_timeline_.resume_clock(paused_clock.mapped(), *timestamp);
-  } else if (has_resumed && !has_primary_frames_ && packet.has_random_access_indicator()) {
-    // The video starts late, so its lag is no pause. It follows the substitute's last frame.
-    frame_timeline_.change_clock(std::chrono::round<Ticks>(step));
-  } else if (has_resumed && timestamp && has_same_program) {
-    frame_timeline_.resume_skewed_clock(*timestamp);
-  } else {
-    frame_timeline_.change_clock(std::max(silence, Ticks{}));
-  }
+  if (tables_.get_program().number != program_number) timeline_.change_program(has_resumed ? Ticks{} : silence);
   reset_boundary_stream();
   return true;
 }
@@ -165,7 +144,7 @@ void StreamParser::reset_continuity_counters() {
 PictureLoss StreamParser::find_picture_loss(const PartialFrame& frame) {
   const ElementaryStream& stream = tables_.get_program().boundary_stream;
   if (stream.kind != StreamKind::kH264Video) return stream.is_video() ? PictureLoss::kUnknown : PictureLoss::kNone;
-  const Ticks step = frame.timestamp ? subtract_timestamps(*frame.timestamp, frame_timeline_.get_timestamp()) : Ticks{};
+  const Ticks step = frame.timestamp ? subtract_timestamps(*frame.timestamp, last_frame_time_.timestamp) : Ticks{};
   if (step > 0s) min_frame_step_ = std::min(min_frame_step_, step);
   return frame_number_tracker_.read_frame(frame.prefix, (step - min_frame_step_ / 2) / min_frame_step_);
 }
@@ -177,28 +156,25 @@ Frame StreamParser::finish_frame(bool is_keyframe, bool is_scrambled) {
   if (frame.timestamp || is_scrambled) silence_detector_.end_silence();
   has_frame_timestamps_ |= frame.timestamp.has_value();
   has_frames_ = true;
-  has_primary_frames_ |= !tables_.get_silent_stream();
-  const std::optional<std::uint64_t> timestamp = has_frame_timestamps_ && !is_scrambled ? frame.timestamp : last_pcr_;
-  const bool is_jump = timestamp && frame_timeline_.add_timestamp(*timestamp);
-  if (is_jump) {
-    reset_continuity_counters();
-    paused_clocks_.clear();
-  }
-  const StreamKind kind = tables_.get_program().boundary_stream.kind;
-  return {.position = frame_timeline_.get_position(),
-          .interval = frame_timeline_.get_last_step(),
-          .is_keyframe = is_keyframe,
-          .is_discontinuity = std::exchange(has_new_boundary_stream_, false) || is_jump,
-          .timestamp = frame_timeline_.get_timestamp(),
-          .is_reordered = timestamp && *timestamp != frame_timeline_.get_timestamp(),
-          .is_delayed = frame_timeline_.has_pending_pause(),
-          .follows_loss = std::exchange(has_loss_, false),
-          .follows_counter_jump = std::exchange(has_counter_jump_, false),
-          .lacks_reference_pictures = picture_loss == PictureLoss::kCertain,
-          .may_follow_loss = picture_loss != PictureLoss::kNone,
-          .follows_silence =
-              !frame_timeline_.is_last_step_reduced() && other_stream_progress < frame_timeline_.get_last_step() / 2,
-          .lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(kind, frame.prefix)};
+  const std::optional<std::uint64_t> timestamp =
+      has_frame_timestamps_ && !is_scrambled ? frame.timestamp : timeline_.get_last_pcr();
+  const ElementaryStream& stream = tables_.get_program().boundary_stream;
+  // This has no effect if read_timestamps has found the whole PES header in its first packet.
+  if (timestamp) timeline_.add_timestamp(stream.pid, *timestamp, true);
+  const Duration previous_position = std::exchange(last_frame_time_, timeline_.take_frame_time()).position;
+  Frame result{last_frame_time_};
+  if (result.is_discontinuity) reset_continuity_counters();
+  result.is_discontinuity |= std::exchange(has_new_boundary_stream_, false);
+  result.is_keyframe = is_keyframe;
+  result.is_reordered = timestamp && *timestamp != result.timestamp;
+  result.follows_loss = std::exchange(has_loss_, false);
+  result.follows_counter_jump = std::exchange(has_counter_jump_, false);
+  result.lacks_reference_pictures = picture_loss == PictureLoss::kCertain;
+  result.may_follow_loss = picture_loss != PictureLoss::kNone;
+  result.follows_silence =
+      other_stream_progress < result.interval / 2 && result.position - previous_position > result.interval / 2;
+  result.lacks_parameter_sets = is_keyframe && !is_scrambled && lacks_parameter_sets(stream.kind, frame.prefix);
+  return result;
 }
 
 // Returns whether the frame is a keyframe, once that is known.

@@ -12,27 +12,15 @@ namespace braidcast {
 std::optional<std::uint64_t> parse_decoding_timestamp(TsPacket packet);
 
 // A PES packet of the boundary stream: normally one picture, or a few audio frames.
-struct Frame {
-  Duration position{};  // The decoding time, counted from the first frame and across discontinuities.
-  Duration interval{};  // From the previous frame.
+struct Frame : FrameTime {
   bool is_keyframe = false;
-  bool is_discontinuity = false;
-  std::uint64_t timestamp = 0;            // The stream's own value at `position`, in 90 kHz ticks.
-  bool is_reordered = false;              // Its own timestamp is lower than that.
-  bool is_delayed = false;                // It was captured before a pause that `position` includes.
+  bool is_reordered = false;              // Its own timestamp is below `timestamp`.
   bool follows_loss = false;              // record_loss was called since the previous frame.
   bool follows_counter_jump = false;      // In one of the program's streams.
   bool lacks_reference_pictures = false;  // By the coded video.
   bool may_follow_loss = false;           // The coded video does not rule out missing pictures.
   bool follows_silence = false;           // No other stream continued during `interval`.
   bool lacks_parameter_sets = false;      // Set only for a keyframe.
-};
-
-// A reading of the program's PCR, or of the DTS in a stream without one.
-struct ClockSample {
-  Duration position{};
-  bool is_discontinuity = false;
-  Duration lag{};  // How far a reordered reading lies before `position`.
 };
 
 struct PacketAnalysis {
@@ -42,6 +30,7 @@ struct PacketAnalysis {
   bool ends_frame = false;            // It visibly ends a frame. One frame end in 184 is not visible.
   std::optional<Frame> frame;         // Set on the packet that settles whether a frame is a keyframe.
   std::optional<ClockSample> clock;
+  StreamProgress progress;            // See Timeline::get_progress.
   Duration audio_dropout_duration{};  // Set a few PES packets after the dropout.
 };
 
@@ -67,6 +56,7 @@ class StreamParser {
   };
 
   bool track_activity(TsPacket packet);
+  void read_timestamps(TsPacket packet);
   void reset_boundary_stream();
   void reset_continuity_counters();
   PictureLoss find_picture_loss(const PartialFrame& frame);
@@ -74,22 +64,18 @@ class StreamParser {
   std::optional<bool> extend_frame(TsPacket packet);
 
   ProgramTracker tables_;
-  Timeline frame_timeline_;
-  Timeline clock_timeline_;
-  std::map<std::uint16_t, Timeline::ClockReference> paused_clocks_;  // By the PID of a replaced boundary stream.
-  std::map<std::uint16_t, std::uint64_t> substitute_timestamps_;     // At the end of the last pause, by PID.
+  Timeline timeline_;
+  FrameTime last_frame_time_;
   std::optional<PartialFrame> partial_frame_;
   std::map<std::uint16_t, ContinuityCounter> continuity_counters_;  // For each PID of the program.
   std::map<std::uint16_t, AudioDropoutDetector> audio_dropout_detectors_;
   FrameNumberTracker frame_number_tracker_;
   Ticks min_frame_step_ = 1s;
   SilenceDetector silence_detector_;
-  std::optional<std::uint64_t> last_pcr_;
   bool has_frame_timestamps_ = false;  // In the current boundary stream.
   bool has_loss_ = false;              // Since the last frame.
   bool has_counter_jump_ = false;      // The same.
   bool has_frames_ = false;
-  bool has_primary_frames_ = false;  // Of a stream that is no substitute.
   bool has_new_boundary_stream_ = false;
 };
 

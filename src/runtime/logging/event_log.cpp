@@ -51,10 +51,11 @@ void EventLog::write_published(const PublishedEvent& event) {
   const SegmentDescriptor& descriptor = event.commit.descriptor;
   write_event("published", descriptor.segment,
               fmt::format(R"(,"size_bytes":{},"sha256":"{}","ingest_time_ms":{},"holder_count":{})"
-                          R"(,"position_ms":{},"duration_ms":{})",
+                          R"(,"position_ms":{},"duration_ms":{}{})",
                           event.commit.media_size, format_hex(event.media_sha256),
                           to_whole_milliseconds(descriptor.ingest_time.time_since_epoch()), event.holder_count,
-                          to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration)));
+                          to_whole_milliseconds(descriptor.position), to_whole_milliseconds(event.commit.duration),
+                          event.commit.flags.is_unverified ? R"(,"is_unverified":true)" : ""));
 }
 
 void EventLog::write_played(SegmentNumber segment, ByteView media, Duration unix_time, Duration lateness,

@@ -85,7 +85,7 @@ inline SegmentRecorder ingest_datagrams(const std::vector<TimedDatagram>& datagr
   const auto forward_runs = [&](TimePoint now) {
     recorder.now = std::max(recorder.now, now);
     for (const PacketRun& run : detector.take_runs(recorder.now)) {
-      segmenter.append_packets(run.ingest_time, run.packets, run.continuity);
+      segmenter.append_packets(run.ingest_time, run.packets, run.continuity, run.sender_change);
     }
   };
   for (PacketRun& run : source.read_runs()) {

@@ -1,6 +1,5 @@
 // A proven loss is a gap however short it is, and without one no packet is discarded.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "common/random.h"
 #include "datagram_feed.h"
@@ -86,6 +85,19 @@ class InputEvidenceTest : public testing::Test {
     EXPECT_TRUE(check_playback(source, recorder));
   }
 
+  // Checks that no media is repeated, and that the only break covers both a late copy and a repetition of `lag`.
+  InputBreak expect_reported_omission(const Bytes& source, Duration lag) {
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_TRUE(recorder.join_media() == source);
+    EXPECT_EQ(recorder.breaks.size(), 1);
+    const InputBreak event = recorder.breaks.empty() ? InputBreak{} : recorder.breaks.begin()->second;
+    EXPECT_EQ(event.kind, InputBreak::Kind::kOverlap);
+    EXPECT_EQ(event.min_duration, 0s);
+    EXPECT_GE(event.max_duration, lag);
+    EXPECT_LE(event.max_duration, lag + 1s);
+    return event;
+  }
+
   // Checks how long after the end of its media each segment is finished. A timeout finishes the last.
   void expect_max_cut_delay(Duration max_delay) const {
     const SegmentRecorder recorder = ingest_datagrams(datagrams);
@@ -144,7 +156,7 @@ TEST_F(ProvenLossTest, LossBetweenTheFramesOfASlideShowIsAGap) {
   encode_until(6s);
   add_rtp_headers(datagrams);
   datagrams.erase(find_datagram(3300ms), find_datagram(3900ms));
-  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(800ms));
+  EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(720ms));  // From the audio at 3.28 s.
 }
 
 TEST_F(ProvenLossTest, GapInASingleStreamWithLongFramesExcludesThePlayedOne) {
@@ -417,20 +429,62 @@ TEST_F(FeedCopyTest, CopyThatStartsAfterTheFirstSenderStopsContinuesAtTheNextByt
   }
 }
 
-TEST_F(FeedCopyTest, EncoderThatRestartsWithTheSameClipIsNoCopy) {
-  encode_until(2s);
-  add_copy(Datagrams(datagrams), 0s, 3s);
-  const SegmentRecorder recorder = ingest_datagrams(datagrams);
-  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
-  EXPECT_THAT(recorder.gaps, ElementsAre(1s));
+TEST_F(FeedCopyTest, RestartWithTheSameClipOmitsAndReportsWhatWasPublished) {
+  encode_until(6s);
+  const Datagrams clip = datagrams;
+  for (const Duration start_time : {0ms, 120ms}) {
+    datagrams = clip;
+    datagrams.erase(find_datagram(2s), datagrams.end());
+    add_copy(clip, start_time, 3s);
+    EXPECT_EQ(expect_reported_omission(join_datagrams(clip), 3s).duration, 3s);
+  }
 }
 
-TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheFirstRunLacksItsStart) {
-  encode_until(2s);
+TEST_F(FeedCopyTest, RestartWithTheSameClipIsPlayedWholeAfterTheLongestLagOfACopy) {
+  encode_until(4s);
+  add_copy(Datagrams(datagrams), 0s, 13s);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_TRUE(recorder.join_media() == join_datagrams(datagrams));
+  EXPECT_THAT(recorder.gaps, ElementsAre(9s));
+}
+
+TEST_F(FeedCopyTest, CopyThatBeginsBeforeTheFirstSenderDidRepeatsNothing) {
+  encode_until(8s);
   const Datagrams clip = datagrams;
-  datagrams.erase(datagrams.begin(), find_datagram(120ms));
-  add_copy(clip, 0s, 2100ms);
-  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
+  datagrams.erase(find_datagram(4s), datagrams.end());
+  datagrams.erase(datagrams.begin(), find_datagram(2s));
+  add_copy(clip, 0s, 4100ms);
+  const SegmentRecorder recorder = ingest_datagrams(datagrams);
+  EXPECT_EQ(recorder.join_media().size(), join_datagrams(clip).size());
+  EXPECT_EQ(recorder.breaks.size(), 2);
+}
+
+TEST_F(FeedCopyTest, CopyWithAMeasuredLagContinuesWithoutABreak) {
+  encode_until(32s);
+  const Datagrams originals = datagrams;
+  for (const Duration lag : {-1000ms, 0ms, 900ms, 11'000ms}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(20'500ms), datagrams.end());
+    add_copy(originals, 2s, lag);
+    const SegmentRecorder recorder = ingest_datagrams(datagrams);
+    EXPECT_TRUE(recorder.join_media() == join_datagrams(originals));
+    EXPECT_EQ(recorder.breaks.size(), lag > 1s ? 1 : 0);
+    for (const auto& [index, event] : recorder.breaks) EXPECT_EQ(event.kind, InputBreak::Kind::kSilence);
+  }
+}
+
+TEST_F(FeedCopyTest, CopyContinuesAtTheNextByteWithinAStillPicture) {
+  frame_interval = keyframe_interval = 2800ms;
+  audio_interval = 1ms;
+  table_interval = 1h;
+  encode_until(15s);
+  const Datagrams originals = datagrams;
+  for (const Duration lag : {100ms, 4000ms}) {
+    datagrams = originals;
+    datagrams.erase(find_datagram(7s), datagrams.end());
+    add_copy(originals, 0s, lag);
+    expect_exact_delivery(join_datagrams(originals));
+  }
 }
 
 TEST_F(FeedCopyTest, LagOfOver1SecondIsACopyIfBothSentAtOnceOrJitterExplainsIt) {
@@ -454,12 +508,6 @@ TEST_F(FeedCopyTest, LateCopyThatStartsWithinTheStreamAfterTheFirstSenderStopsRe
     add_copy(originals, 14'700ms - lag, lag);
     expect_exact_delivery(join_datagrams(originals));
   }
-}
-
-TEST_F(FeedCopyTest, RestartWithTheSameClipIsNoCopyAlthoughTheSecondRunLacksItsStart) {
-  encode_until(4s);
-  add_copy(Datagrams(datagrams), 1s, 4100ms);
-  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
 }
 
 TEST_F(FeedCopyTest, LateCopyWithReorderedFramesRepeatsNothing) {
@@ -509,67 +557,71 @@ TEST_F(RestartedEncoderTest, LateCopyThatStartsNearTheRestartRepeatsNothing) {
   }
 }
 
-TEST_F(RestartedEncoderTest, SenderThatRepeatsTheSecondClipIsNoCopy) {
-  send_from_two_senders(7s);
-  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
-}
-
-// Expected failure: these are the datagrams of a late copy in LateCopyThatStartsNearTheRestartRepeatsNothing.
-TEST_F(RestartedEncoderTest, KnownIssueRepeatedClipThatLacksItsStartPassesForACopy) {
-  const std::size_t source_size = join_datagrams(send_from_two_senders(7040ms)).size();
-  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(media_size, source_size), "media_size");
-}
-
-// Expected failure: these are the datagrams of the repeated clip in SenderThatRepeatsTheSecondClipIsNoCopy.
-TEST_F(RestartedEncoderTest, KnownIssueLateCopyThatStartsExactlyAtTheRestartRepeatsMedia) {
-  const std::size_t source_size = join_datagrams(send_from_two_senders(7s)).size();
-  const std::size_t media_size = ingest_datagrams(datagrams).join_media().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(media_size, source_size), "media_size");
+// A late copy and a sender that repeats the second clip send the same datagrams at the same times.
+TEST_F(RestartedEncoderTest, SenderThatStartsAtTheRestartRepeatsNothingAndIsReported) {
+  for (const Duration start_time : {7000ms, 7040ms})
+    expect_reported_omission(join_datagrams(send_from_two_senders(start_time)), 12'080ms - start_time);
 }
 
 class LoopedFeedTest : public InputEvidenceTest {
  protected:
-  // Returns the first `duration` of an endless loop of an 8 s clip.
-  Datagrams encode_loop(Duration duration) {
-    for (Duration start_time{}; start_time < duration; start_time += 8s) {
+  // Loops an 8 s clip until `end_time`, and returns all datagrams.
+  Datagrams encode_loop(Duration end_time) {
+    for (Duration start_time = time; start_time < end_time; start_time += 8s) {
       random = Random(1);
-      clock_offset = 100s - start_time;
-      encode_until(std::min<Duration>(start_time + 8s, duration));
+      clock_offset = 1000s - start_time;
+      builder = {};
+      encode_until(std::min<Duration>(start_time + 8s, end_time));
     }
     return datagrams;
   }
 };
 
-TEST_F(LoopedFeedTest, RestartIsNoCopyOfALaterIteration) {
-  const Datagrams loop = encode_loop(19s);
-  for (const auto& [start_time, end_time] : {std::pair(120ms, 16s), {4000ms, 19s}, {6000ms, 13s}}) {
+TEST_F(LoopedFeedTest, ReconnectionEqualsACopyThatIsOneIterationLateAndIsReported) {
+  const Datagrams loop = encode_loop(40s);
+  datagrams.erase(find_datagram(32s), datagrams.end());
+  const Bytes expected = join_datagrams(datagrams);
+  datagrams.erase(find_datagram(17'300ms), datagrams.end());
+  const Datagrams first_connection = datagrams;
+  add_copy(loop, 10'800ms, 8s);
+  datagrams.erase(find_datagram(40s), datagrams.end());
+  const Datagrams late_copy = std::exchange(datagrams, first_connection);
+  add_copy(loop, 18'800ms, 0s);
+  EXPECT_TRUE(datagrams == late_copy);
+  EXPECT_EQ(expect_reported_omission(expected, 8s).duration, 8s);
+}
+
+TEST_F(LoopedFeedTest, OutageIncludesItsWholeIterations) {
+  encode_loop(32s);
+  add_rtp_headers(datagrams);
+  const Datagrams loop = datagrams;
+  for (const Duration start_time : {3s, 11s}) {
     datagrams = loop;
-    datagrams.erase(find_datagram(end_time), datagrams.end());
-    datagrams.erase(datagrams.begin(), find_datagram(start_time));
-    add_copy(loop, 0s, end_time + 100ms);
-    const Bytes media = ingest_datagrams(datagrams).join_media();
-    const Bytes expected = join_datagrams(loop);
-    ASSERT_GT(media.size(), expected.size());
-    EXPECT_TRUE(std::ranges::equal(ByteView(media).last(expected.size()), expected))
-        << "start_time_ms=" << start_time / 1ms;
+    datagrams.erase(find_datagram(start_time), find_datagram(start_time + 17s));
+    EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(17s));
   }
 }
 
-TEST_F(LoopedFeedTest, RestartIsNoCopyAlthoughItLacksItsStart) {
-  const Datagrams loop = encode_loop(19s);
-  datagrams.erase(find_datagram(14s), datagrams.end());
-  add_copy(loop, 1s, 13'100ms);
-  EXPECT_TRUE(ingest_datagrams(datagrams).join_media() == join_datagrams(datagrams));
-}
-
-TEST_F(LoopedFeedTest, LateCopyThatStartsWithinAnIterationRepeatsNothing) {
-  const Datagrams loop = encode_loop(22s);
-  for (const Duration lag : {2s, 7s}) {
+TEST_F(LoopedFeedTest, LateCopyWithoutALockIsTakenForTheLatestThatItCanBe) {
+  const Datagrams loop = encode_loop(32s);
+  for (const auto& [lag, omitted_duration] : {std::pair(2s, 8s), {7s, 0s}}) {
     datagrams = loop;
+    datagrams.erase(find_datagram(32s - omitted_duration), datagrams.end());
+    const Bytes expected = join_datagrams(datagrams);
     datagrams.erase(find_datagram(20s), datagrams.end());
     add_copy(loop, 20'200ms - lag, lag);
-    expect_exact_delivery(join_datagrams(loop));
+    expect_reported_omission(expected, lag + omitted_duration);
+  }
+}
+
+TEST_F(LoopedFeedTest, LagThatWasMeasuredBeforeASlateSelectsTheIteration) {
+  encode_until(20s);
+  const Datagrams feed = encode_loop(52s);
+  for (const Duration lag : {200ms, 8200ms}) {
+    datagrams = feed;
+    datagrams.erase(find_datagram(47s), datagrams.end());
+    add_copy(feed, 0s, lag);
+    expect_exact_delivery(join_datagrams(feed));
   }
 }
 
@@ -757,14 +809,6 @@ TEST_F(UndetectableFaultTest, LossOf16PacketsWithinAFrameEqualsAnIntactStreamWit
   expect_exact_delivery(join_datagrams(datagrams));
 }
 
-// Expected failure: the test above shows that the transport stream has no evidence of this loss.
-TEST_F(UndetectableFaultTest, KnownIssueLossOf16PacketsOnPlainUdpIsNotReported) {
-  encode_clip(0);
-  const SourceStream source(join_datagrams(datagrams));
-  lose_16_packets();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
-}
-
 TEST_F(UndetectableFaultTest, LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWithALaterStartOfIt) {
   encode_until(2s);
   datagrams.erase(find_datagram(120ms) - 1);
@@ -778,14 +822,6 @@ TEST_F(UndetectableFaultTest, LossOfTheFirstPacketsOfAPidEqualsAnIntactStreamWit
   encode_until(2s);
   EXPECT_TRUE(datagrams == received);
   expect_exact_delivery(join_datagrams(datagrams));
-}
-
-// Expected failure: no earlier packet of that PID gives its counter a value to continue.
-TEST_F(UndetectableFaultTest, KnownIssueLossOfTheFirstPacketsOfAPidIsNotReported) {
-  encode_until(2s);
-  const SourceStream source(join_datagrams(datagrams));
-  datagrams.erase(find_datagram(120ms) - 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
 }
 
 TEST_F(UndetectableFaultTest, SwapOfDatagramsWithoutACommonPidEqualsAnIntactStreamWithAnotherInterleaving) {
@@ -805,14 +841,6 @@ TEST_F(UndetectableFaultTest, SwapOfDatagramsWithoutACommonPidEqualsAnIntactStre
   encode_until(3s);
   EXPECT_TRUE(datagrams == received);
   expect_exact_delivery(join_datagrams(datagrams));
-}
-
-// Expected failure: both orders of an audio and a video datagram are valid multiplexes.
-TEST_F(UndetectableFaultTest, KnownIssueSwapOfDatagramsWithoutACommonPidIsNotReported) {
-  encode_until(3s);
-  const SourceStream source(join_datagrams(datagrams));
-  std::swap(find_datagram(kFaultTime)[-1].bytes, find_datagram(kFaultTime)->bytes);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
 }
 
 TEST_F(UndetectableFaultTest, DuplicateOfTablesWithConstantCountersEqualsAnIntactStreamThatRepeatsThem) {
@@ -835,18 +863,6 @@ TEST_F(UndetectableFaultTest, DuplicateOfTablesWithConstantCountersEqualsAnIntac
   expect_exact_delivery(join_datagrams(datagrams));
 }
 
-// Expected failure: with constant counters, the muxer itself repeats that datagram.
-TEST_F(UndetectableFaultTest, KnownIssueDuplicateOfTablesWithConstantCountersIsPlayed) {
-  separates_tables = true;
-  while (time < 3s) {
-    builder.counters[kPatPid] = builder.counters[builder.pmt_pid] = 0;
-    encode_until(time + 200ms);
-  }
-  const SourceStream source(join_datagrams(datagrams));
-  datagrams.insert(find_datagram(1400ms), *find_datagram(1400ms));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(check_playback(source, ingest_datagrams(datagrams))), "no later range");
-}
-
 // No wait suffices in general: the next packet of a sparse PID may follow the deadline of the segment with the hole.
 TEST_F(UndetectableFaultTest, LossOfASubtitleEqualsAnIntactStreamUntilTheNextSubtitle) {
   const auto encode_stream = [&](std::initializer_list<Duration> subtitle_times) {
@@ -865,25 +881,34 @@ TEST_F(UndetectableFaultTest, LossOfASubtitleEqualsAnIntactStreamUntilTheNextSub
   expect_exact_delivery(join_datagrams(datagrams));
 }
 
-// Expected failure: the counter jumps after kMaxHoldDuration, when the segment with the hole is already published.
-TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfALostSubtitle) {
+TEST_F(ProvenLossTest, LostSubtitleIsReportedAtTheNextOne) {
   for (Duration subtitle_time = 400ms; subtitle_time < 5s; subtitle_time += 1s) {
     encode_until(subtitle_time);
     send_packets(builder.build_pes(0x100, time + clock_offset, draw_bytes(100)));
   }
   encode_until(6s);
-  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2400ms), "no later range");
+  datagrams.erase(find_datagram(2400ms));
+  EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
 }
 
-// Expected failure: the cut at 3 s does not wait for audio whose steady interval makes it due only at 3.08 s.
-TEST_F(ProvenLossTest, KnownIssueGapFollowsTheHoleOfEarlyAudioBeforeACut) {
+// The cut at 3 s does not wait for audio whose steady interval makes it due only at 3.08 s.
+TEST_F(UndetectableFaultTest, LossOfEarlyAudioEqualsAnIntactStreamUntilAfterTheCutAndIsThenReported) {
   audio_interval = 1h;
-  for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
-    encode_until(audio_time_ms * 1ms);
-    send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, draw_bytes(300)));
-  }
-  encode_until(5s);
-  EXPECT_NONFATAL_FAILURE(expect_gap_for_lost_datagram(2920ms), "no later range");
+  const auto encode_stream = [&](bool has_early_audio) {
+    for (const int audio_time_ms : {560, 920, 1280, 1640, 2000, 2360, 2720, 2920, 3120, 3320}) {
+      encode_until(audio_time_ms * 1ms);
+      if (has_early_audio || audio_time_ms != 2920) send_packets(builder.build_pes(builder.audio_pid, time + clock_offset, Bytes(300)));
+    }
+    encode_until(5s);
+  };
+  encode_stream(false);
+  const Datagrams intact(datagrams.begin(), find_datagram(3120ms));
+  restart_encoder();
+
+  encode_stream(true);
+  datagrams.erase(find_datagram(2920ms));
+  EXPECT_TRUE(Datagrams(datagrams.begin(), find_datagram(3120ms)) == intact);
+  EXPECT_EQ(ingest_datagrams(datagrams).gaps.size(), 1);
 }
 
 TEST_F(UndetectableFaultTest, LossOfWholePicturesEqualsAnIntactStreamWithASplice) {
@@ -899,15 +924,6 @@ TEST_F(UndetectableFaultTest, LossOfWholePicturesEqualsAnIntactStreamWithASplice
   encode_until(3s);
   EXPECT_TRUE(datagrams == received);
   EXPECT_THAT(ingest_datagrams(datagrams).gaps, ElementsAre(840ms));  // The previous picture may lack its end.
-}
-
-// Expected failure: frame_num and the timestamps skip as they do after a loss of 16 packets.
-TEST_F(IntactInputTest, KnownIssueSpliceWithoutAnIdrPictureIsAGapOnPlainUdp) {
-  encode_until(1200ms);
-  time += 280ms;
-  frame_number += 7;
-  encode_until(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ingest_datagrams(datagrams).gaps, IsEmpty()), "is empty");
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "media/ts/input_loss_detector.h"
 
 #include <bitstream/mpeg/aac.h>
-#include <gtest/gtest-spi.h>
 
 #include "segmenter_fixture.h"
 
@@ -177,11 +176,14 @@ TEST_F(HiddenLossTest, GapCoversTheHoleWithinAnInterleavedPesPacket) {
   EXPECT_EQ(recorder.segments.at(1).duration, 680ms);
 }
 
-// Expected failure: without a pause, nothing holds the packets after the loss until their PES packet ends.
-TEST_F(HiddenLossTest, KnownIssueGapFollowsTheHoleOfABurstWithinAnInterleavedPesPacket) {
+TEST_F(HiddenLossTest, LossOfABurstEqualsAnIntactStreamUntilItsPesPacketEndsAndIsThenReported) {
   send_audio(165, true);
-  ASSERT_FALSE(recorder.gaps.empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(recorder.segments.at(1).duration, 680ms), "duration");
+  EXPECT_FALSE(recorder.gaps.empty());
+  // Only the last packet differs from that of an encoder that has dropped 160 ms of audio.
+  builder.counters[builder.audio_pid] = 15;
+  std::ranges::find(sent_runs, TimePoint{1750ms}, &PacketRun::ingest_time)->packets =
+      builder.build_packets(builder.audio_pid, Bytes(140), false);
+  EXPECT_TRUE(replay_runs(true).damaged_indexes.empty());
 }
 
 TEST_F(HiddenLossTest, PcrOfAConstantRateMultiplexShowsALossWithinAFrame) {

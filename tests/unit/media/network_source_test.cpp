@@ -129,6 +129,19 @@ TEST(NetworkSourceTest, KeepsPlainDatagramsThatResembleRtpOrRtcp) {
   }
 }
 
+TEST(NetworkSourceTest, MarksPlainUdpAsUnverifiedUntilRtpTakesOver) {
+  ScriptedSource source;
+  for (int index = 0; index < 5; ++index) {
+    source.add_message(index * 100ms, "plain", make_media(index));
+    source.add_message(1s + index * 100ms, "numbered", make_rtp_datagram(index, 10 + index));
+  }
+  std::map<TimePoint, bool> verified_states;
+  for (const PacketRun& run : source.read_runs()) {
+    if (run.transport) verified_states[run.ingest_time] = run.transport->is_verified;
+  }
+  EXPECT_THAT(verified_states, ElementsAre(std::pair(TimePoint{}, false), std::pair(TimePoint{1s}, true)));
+}
+
 TEST(NetworkSourceTest, NamesAnUnsupportedFormat) {
   Bytes long_packet(204);
   long_packet[0] = kTsSyncByte;

@@ -90,6 +90,17 @@ TEST_F(PipePacingTest, TimestampJumpOfALiveWriterCausesNoDelay) {
   EXPECT_EQ(times.back(), 4s - kFrameInterval);
 }
 
+TEST_F(PipePacingTest, TimestampJumpDuringTheLeadOfALiveWriterCausesNoPause) {
+  for (const Duration jump_position : {6s, 9s, 13s}) {
+    const std::vector<Duration> times = pace_stream(
+        32s, [](Duration position) { return position - 5s; }, 0s,
+        [&](Duration position) { return position < jump_position ? position : position + 8s; });
+    for (std::size_t index = 1; index < times.size(); ++index)
+      ASSERT_LE(times[index] - times[index - 1], 200ms)
+          << "jump_position_s=" << jump_position / 1s << " index=" << index;
+  }
+}
+
 TEST_F(PipePacingTest, FastEncoderClockCausesNoDelay) {
   EXPECT_LE(pace_stream(44s, [](Duration position) { return position * 10 / 11; }).back(), 40s);
 }

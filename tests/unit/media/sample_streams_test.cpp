@@ -108,9 +108,10 @@ const Sample kSamples[] = {
     {"mpeg4_visual", "(K-){3}", 6, "MPEG-4 Visual"},
     {"open_gop", "(K-){3}-?", 6},
     {"intra_refresh", "(K-){3}", 6},
-    {"fps_1", "(K-){3}", 5},
+    // The audio after the last frame is due 0.5 s early.
+    {"fps_1", "(K-){3}", 5.5},
     // Its first video packet follows 5.6 s of its 16 s of audio.
-    {"fps_0_25", "K{6}(K-+){2}", 16, "warning: the keyframe interval is 8 s"},
+    {"fps_0_25", "K{7}(K-+){2}", 15.5, "warning: the keyframe interval is 8 s"},
     {"unusual_pids", "K{6}", 6, "program 4711 (H.264, AAC) sets the segment boundaries, by H.264 on PID 0x1ff0"},
 };
 

@@ -23,7 +23,8 @@ struct SegmentRecorder {
   TimePoint now{};
   std::optional<RecordedSegment> open_segment;
   std::vector<RecordedSegment> segments;
-  std::vector<Duration> gaps;
+  std::map<std::size_t, InputBreak> breaks;  // By the index of the next segment.
+  std::vector<Duration> gaps;                // Their estimates above 0.
   Duration pending_gap{};                    // Since the last finished segment.
   std::vector<std::size_t> damaged_indexes;  // Of `segments`, once for each InputLoss.
   std::string log;
@@ -39,7 +40,8 @@ struct SegmentRecorder {
       open_segment.reset();
     } else if (const auto* gap = std::get_if<InputBreak>(&event)) {
       if (open_segment) throw std::logic_error("InputBreak inside a segment");
-      gaps.push_back(gap->duration);
+      breaks.emplace(segments.size(), *gap);
+      if (gap->duration > 0s) gaps.push_back(gap->duration);
       pending_gap += gap->duration;
     } else if (std::holds_alternative<InputLoss>(event)) {
       damaged_indexes.push_back(segments.size());

@@ -68,12 +68,16 @@ TEST(KeyframeDetectorTest, NeedsParameterSetsForAnEntryPointThatIsNotIdr) {
 
 TEST(TimelineTest, TellsAWrapFromARestart) {
   Timeline timeline;
-  EXPECT_FALSE(timeline.add_timestamp((1ULL << 33) - 1800));
-  EXPECT_FALSE(timeline.add_timestamp(1800));
-  EXPECT_EQ(timeline.get_position(), 40ms);
-  EXPECT_TRUE(timeline.add_timestamp(1ULL << 30));
-  EXPECT_TRUE(timeline.add_timestamp(126'000));
-  EXPECT_EQ(timeline.get_position(), 120ms);
+  const auto add_frame = [&](std::uint64_t timestamp) {
+    timeline.add_timestamp(0x41, timestamp, true);
+    return timeline.take_frame_time().is_discontinuity;
+  };
+  EXPECT_FALSE(add_frame((1ULL << 33) - 1800));
+  EXPECT_FALSE(add_frame(1800));
+  EXPECT_EQ(timeline.take_frame_time().position, 40ms);
+  EXPECT_TRUE(add_frame(1ULL << 30));
+  EXPECT_TRUE(add_frame(126'000));
+  EXPECT_EQ(timeline.take_frame_time().position, 120ms);
 }
 
 // Returns the analysis of the last packet.

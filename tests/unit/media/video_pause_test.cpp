@@ -1,7 +1,6 @@
 // The media time of a video pause with continuing audio must be counted exactly once.
 #include <gmock/gmock.h>
 
-#include "media/ts/pacing_clock.h"
 #include "media/ts/segmenter.h"
 #include "segment_recorder.h"
 #include "stream_builder.h"
@@ -96,13 +95,14 @@ double sum_seconds(const SegmentRecorder& recorder) {
   return to_seconds(total_duration);
 }
 
-// Returns how far the pacing clock has gained on the ingest times between its first and its last sample.
+// Returns how far the pacing clock has gained on the ingest times between the first and the last frame.
 Duration measure_pacing_drift(const std::vector<PacketRun>& runs) {
-  PacingClock clock;
+  StreamParser parser;
   std::vector<TimePoint> origins;
   for (const PacketRun& run : runs) {
     visit_packets(run.packets, [&](TsPacket packet) {
-      if (const auto sample = clock.read_packet(packet)) origins.push_back(run.ingest_time - sample->position);
+      const PacketAnalysis analysis = parser.read_packet(packet);
+      if (analysis.clock && analysis.frame) origins.push_back(run.ingest_time - analysis.clock->position);
     });
   }
   return origins.at(0) - origins.back();
@@ -188,9 +188,8 @@ TEST(VideoPauseTest, CountsAnOutageAroundAPauseOnce) {
         const PausingFeed feed{.pause_duration = 9s, .cycle_count = 1, .delayed_frame_count = delayed_frame_count};
         std::vector<PacketRun> runs = feed.generate_runs();
         erase_runs(runs, start_time, start_time + outage_duration).continuity = Continuity::kAfterLoss;
-        // See KnownIssueOutageDuringAPauseOmitsTheOffsetOfTheAudio for the tolerance.
         EXPECT_NEAR(sum_seconds(cut_runs(runs)), to_seconds(feed.get_video_duration()),
-                    0.401 + to_seconds(delayed_frame_count * kFrameInterval))
+                    0.1 + to_seconds(delayed_frame_count * kFrameInterval))
             << "delayed_frame_count=" << delayed_frame_count << " start_time=" << to_seconds(start_time)
             << " outage_duration=" << to_seconds(outage_duration);
       }
@@ -198,14 +197,14 @@ TEST(VideoPauseTest, CountsAnOutageAroundAPauseOnce) {
   }
 }
 
-TEST(VideoPauseTest, KnownIssueOutageDuringAPauseOmitsTheOffsetOfTheAudio) {
+TEST(VideoPauseTest, OutageDuringAPauseIncludesTheOffsetOfTheAudio) {
   const PausingFeed feed{.pause_duration = 9s, .cycle_count = 1};
   std::vector<PacketRun> runs = feed.generate_runs();
   erase_runs(runs, 7s, 10s).continuity = Continuity::kAfterLoss;
-  EXPECT_NEAR(to_seconds(feed.get_video_duration()) - sum_seconds(cut_runs(runs)), 0.4, 0.001);  // It should be 0.
+  EXPECT_NEAR(to_seconds(feed.get_video_duration()) - sum_seconds(cut_runs(runs)), 0, 0.001);
 }
 
-TEST(VideoPauseTest, KnownIssueJoinBeforeADelayedKeyframeCountsThatPauseTwice) {
+TEST(VideoPauseTest, JoinBeforeADelayedKeyframeCountsThatPauseOnce) {
   const PausingFeed feed{.pause_duration = 9s, .cycle_count = 1, .delayed_frame_count = 25};
   std::vector<PacketRun> runs = feed.generate_runs();
   erase_runs(runs, 0s, 5s);
@@ -215,16 +214,24 @@ TEST(VideoPauseTest, KnownIssueJoinBeforeADelayedKeyframeCountsThatPauseTwice) {
   Bytes keyframe = builder.build_frame(feed.origin + 3s, true, 100);
   tsaf_set_randomaccess(keyframe.data());
   runs.at(8s / kFrameInterval).packets = keyframe;
-  EXPECT_NEAR(sum_seconds(cut_runs(runs)) - expected_duration_s, 9, 0.5);  // It should be 0.
+  EXPECT_NEAR(sum_seconds(cut_runs(runs)) - expected_duration_s, 0, 0.1);
 }
 
-TEST(VideoPauseTest, KnownIssueStartOfAPauseIsCountedInALaterSegment) {
-  const SegmentRecorder recorder = cut_runs(PausingFeed{}.generate_runs());
-  EXPECT_GT(std::ranges::max(recorder.segments, {}, &RecordedSegment::duration).duration, 2s);
+TEST(VideoPauseTest, EachSegmentOfAPauseHasTheDurationOfItsOwnMedia) {
+  for (Duration video_duration = 3s; video_duration < 4s; video_duration += kFrameInterval) {
+    std::vector<PacketRun> runs;
+    Clip{.video_duration = video_duration}.append_runs(runs);
+    const std::vector<RecordedSegment> segments = cut_runs(runs).segments;
+    for (std::size_t index = 1; index < segments.size(); ++index) {
+      const RecordedSegment& segment = segments[index - 1];
+      EXPECT_LE(abs(segments[index].ingest_time - segment.ingest_time - segment.duration), 100ms)
+          << "video_duration_ms=" << video_duration / 1ms << " index=" << index;
+    }
+  }
 }
 
 // The video never pauses, but each burst of the other stream looks like a pause.
-TEST(VideoPauseTest, KnownIssueSkewOfSecondsLengthensTheMediaTime) {
+TEST(VideoPauseTest, AudioBurstsDoNotLengthenTheMediaTime) {
   StreamBuilder builder;
   std::vector<PacketRun> runs;
   for (Duration time{}; time < 30s; time += 1s) {
@@ -235,7 +242,7 @@ TEST(VideoPauseTest, KnownIssueSkewOfSecondsLengthensTheMediaTime) {
     }
     runs.push_back({TimePoint{time}, packets});
   }
-  EXPECT_GT(sum_seconds(cut_runs(runs)), 50);  // It should be 30.
+  EXPECT_NEAR(sum_seconds(cut_runs(runs)), 30, 0.001);
 }
 
 TEST(VideoPauseTest, EncoderRestartDuringAPauseDoesNotShortenLaterPauses) {
@@ -261,10 +268,12 @@ TEST(VideoPauseTest, RestartedTimestampsDoNotShortenASlideShow) {
 }
 
 TEST(VideoPauseTest, ForwardTimestampJumpAtTheEndOfAPauseIsNotCounted) {
-  std::vector<PacketRun> runs;
-  Clip{.duration = 9s, .video_duration = 4s}.append_runs(runs);
-  Clip{.start_time = 9s, .origin = 116s}.append_runs(runs);
-  EXPECT_NEAR(sum_seconds(cut_runs(runs)), 21, 0.1);
+  for (const Duration jump : {1200ms, 1900ms, 7000ms}) {
+    std::vector<PacketRun> runs;
+    Clip{.duration = 9s, .video_duration = 4s}.append_runs(runs);
+    Clip{.start_time = 9s, .origin = 109s + jump}.append_runs(runs);
+    EXPECT_NEAR(sum_seconds(cut_runs(runs)), 21, 0.1);
+  }
 }
 
 // ffmpeg's muxer emits the queued video once the audio is `max_interleave_delta` ahead of it.
@@ -281,7 +290,7 @@ TEST(VideoPauseTest, JoinBeforeFramesThatAreFlushedDuringAPauseCountsThatPauseOn
   EXPECT_NEAR(sum_seconds(cut_runs(runs)), 25, 0.1);
 }
 
-TEST(VideoPauseTest, KnownIssueGapEarlyInAPauseIncludesTheAudioBeforeIt) {
+TEST(VideoPauseTest, GapEarlyInAPauseExcludesTheAudioBeforeIt) {
   std::vector<PacketRun> runs;
   Clip{.video_duration = 3s}.append_runs(runs);
   erase_runs(runs, 4s, 6s).continuity = Continuity::kAfterLoss;
@@ -289,10 +298,10 @@ TEST(VideoPauseTest, KnownIssueGapEarlyInAPauseIncludesTheAudioBeforeIt) {
   ASSERT_EQ(recorder.gaps.size(), 1);
   const RecordedSegment segment = std::ranges::max(recorder.segments, {}, &RecordedSegment::gap);
   const Duration missing_duration = segment.ingest_time - TimePoint{4s};
-  EXPECT_NEAR(to_seconds(segment.gap - missing_duration), 1, 0.15);  // It should be 0.
+  EXPECT_NEAR(to_seconds(segment.gap - missing_duration), 0, 0.1);
 }
 
-TEST(VideoPauseTest, KnownIssueEncoderRestartDuringAPauseIsNotReported) {
+TEST(VideoPauseTest, EncoderRestartDuringAPauseIsReported) {
   const auto collect_gaps = [](Duration video_duration) {
     std::vector<PacketRun> runs;
     Clip{.duration = 9s, .video_duration = video_duration}.append_runs(runs);
@@ -300,7 +309,7 @@ TEST(VideoPauseTest, KnownIssueEncoderRestartDuringAPauseIsNotReported) {
     return cut_runs(runs).gaps;
   };
   EXPECT_THAT(collect_gaps(9s), testing::ElementsAre(7s));
-  EXPECT_THAT(collect_gaps(4s), testing::IsEmpty());  // It should be the same.
+  EXPECT_THAT(collect_gaps(4s), testing::ElementsAre(7s));
 }
 
 }  // namespace
