@@ -89,7 +89,7 @@ struct Commit {
   MediaTimestamp end_timestamp = 0;  // Estimates a gap, and never proves continuity.
   StreamHistory history;
   RunId run = 0;
-  RunId previous_run = 0;    // From which `run` branched off, on the same timeline.
+  RunId previous_run = 0;    // From which `run` branched off. On a new timeline, one that it does not repeat.
   std::uint64_t offset = 0;  // Of its first byte in the run. That of a file's run counts from the file's start.
   PositionError position_error;
   Duration ingest_delay{};             // Its ingest time minus its broadcast time. May be negative.

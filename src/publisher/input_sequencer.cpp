@@ -256,7 +256,8 @@ bool InputSequencer::resume_stream(TimePoint now) {
                 .position_error = has_previous ? commit->position_error : PositionError{},
                 .junction = point->junction,
                 .broadcast_id = continues_timeline ? commit->broadcast_id : config_.broadcast_id,
-                .file_fingerprint = config_.file.value_or(InputFile{}).fingerprint};
+                .file_fingerprint = config_.file.value_or(InputFile{}).fingerprint,
+                .compared_run = point->compared_run};
   placement_.position_error.add_gap(gap);
   is_next_commit_late_ |=
       point->junction != Junction::kBreak && predecessor_ && is_continuation_overdue(now, *predecessor_);
@@ -365,7 +366,8 @@ void InputSequencer::open_segment(TimePoint now, const InputSegment& segment) {
 
 void InputSequencer::finish_segment(TimePoint now, const InputSegment& segment) {
   const TimePoint finish_time = std::min(std::max(remove_input_lag(segment.finish_time), ingest_time_), now);
-  pipeline_.finish_segment(finish_time, segment);
+  // The timestamps of a loop would measure a gap without its whole iterations.
+  pipeline_.finish_segment(finish_time, segment, tracker_.find_loop_period() ? 0 : segment.end_timestamp);
   pending_locations_[pipeline_.get_next_segment() - 1] = {
       {segment.get_end_offset(), position_offset_, ingest_time_}, offer_time_, segment.input_run};
   // The last segment may be empty.

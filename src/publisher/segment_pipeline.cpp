@@ -65,6 +65,7 @@ void SegmentPipeline::open_segment(const SegmentPlacement& placement) {
                                      SegmentDescriptor::Extensions::make_default()};
   open_commit_ = {.descriptor = descriptor,
                   .previous_digest = is_contiguous ? previous_digest_ : 0,
+                  .previous_run = placement.compared_run,
                   .offset = placement.file_offset,
                   .position_error = placement.position_error,
                   .ingest_delay = placement.ingest_delay,
@@ -78,7 +79,7 @@ void SegmentPipeline::append_media(ByteView media) {
   for (const PartPointer& part : sealer_.value().append_media(media)) window_.add_part(part);
 }
 
-void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& input) {
+void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& input, MediaTimestamp end_timestamp) {
   window_.add_part(sealer_.value().seal_last_part());
   previous_digest_ = open_commit_.digest = sealer_.value().get_digest();
   sealer_.reset();
@@ -87,7 +88,7 @@ void SegmentPipeline::finish_segment(TimePoint finish_time, const InputSegment& 
   open_commit_.media_size = static_cast<std::uint32_t>(input.media.size());
   open_commit_.duration = input.duration;
   open_commit_.flags = input.flags;
-  open_commit_.end_timestamp = input.end_timestamp;
+  open_commit_.end_timestamp = end_timestamp;
   open_commit_.head_digest = compute_head_digest(digest_key_, input.media);
   pending_segments_.push_back({open_commit_, compute_sha256(input.media), finish_time, open_junction_});
 

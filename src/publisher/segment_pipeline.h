@@ -21,6 +21,7 @@ struct SegmentPlacement {
   BroadcastId broadcast_id = 0;
   std::uint64_t file_fingerprint = 0;
   InputOffset file_offset = 0;
+  RunId compared_run = 0;  // See Succession.
 };
 
 // Takes a publisher's segments from their first byte through their commit, in order, and keeps the window.
@@ -39,7 +40,7 @@ class SegmentPipeline {
   void open_segment(const SegmentPlacement& placement);
   void append_media(ByteView media);
   // All of the media of `input` has been appended.
-  void finish_segment(TimePoint finish_time, const InputSegment& input);
+  void finish_segment(TimePoint finish_time, const InputSegment& input, MediaTimestamp end_timestamp);
   [[nodiscard]] bool has_open_segment() const { return sealer_.has_value(); }
 
   // The oldest finished segment that is not yet published.

@@ -118,7 +118,7 @@ void StreamTracker::update_live_lock(TimePoint now, Record& record) {
   };
   SearchResult result;
   // On a loop, an input that has stopped is more likely cut off than an earlier copy that has ended.
-  const TimePoint silence_end_time = record.loop_period ? kDistantPast : now;
+  const TimePoint silence_end_time = record.loop_period || find_loop_period() ? kDistantPast : now;
   const bool is_contradicted = contradicts_lock();
   if (is_contradicted || !record.lock || record.lock->evidence != Evidence::kProven)
     result = record.search.search_input(buffer_, config_.digest_key, commit, record.expected_time, silence_end_time);
@@ -204,14 +204,17 @@ const StreamTracker::Record* StreamTracker::find_anchor(SegmentNumber timeline) 
   const Record* anchor =
       find_record([&](const Record& each) { return each.location && each.commit.descriptor.timeline == timeline; });
   if (anchor == nullptr || find_location(anchor->commit.descriptor.segment) == nullptr) return nullptr;
-  // Both the stream and the input have continued without a common segment.
-  const Commit& newest =
-      find_record([&](const Record& each) { return each.commit.descriptor.timeline == timeline; })->commit;
+  // The input has the positions of these commits, but not their bytes.
   Duration compared_duration{};
-  for (const InputSegment& segment : buffer_.get_segments()) {
-    if (segment.offset >= anchor->location->end_offset && !segment.gap &&
-        segment.get_end_position() + anchor->location->position_offset < newest.get_end_position() + kCutTolerance)
-      compared_duration += segment.duration;
+  for (auto entry = records_.upper_bound(anchor->commit.descriptor.segment);
+       entry != records_.end() && compared_duration < kMinDivergedDuration; ++entry) {
+    const Commit& commit = entry->second.commit;
+    const Duration end_position = commit.get_end_position() - anchor->location.value().position_offset - kCutTolerance;
+    const auto has_end = [&](const InputSegment& segment) {
+      return !segment.gap && segment.position <= end_position && end_position < segment.get_end_position();
+    };
+    if (commit.descriptor.timeline == timeline && std::ranges::any_of(buffer_.get_segments(), has_end))
+      compared_duration += commit.duration;
   }
   return compared_duration < kMinDivergedDuration ? anchor : nullptr;
 }

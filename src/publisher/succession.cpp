@@ -98,7 +98,10 @@ class Planner {
     for (const InputSegment& segment : buffer_.get_segments()) {
       if (segment.offset < published_offset_) continue;
       const std::optional<Duration> step = measure_step(segment);
-      if (!segment.is_finished() && (is_looping_ || (!step && uses_timestamps_))) break;
+      // Only a whole segment can match a commit.
+      const bool is_known = context_.config.file || is_step_plausible(segment) ||
+                            (covers_predecessor(segment) && (step || !uses_timestamps_));
+      if (!segment.is_finished() && (is_looping_ || !is_known)) break;
       std::optional<Gap> gap = measure_gap(segment, step);
       if (!gap) continue;
       const bool is_same_cut = step && abs(*step) < kCutTolerance && gap->duration == 0s;
@@ -116,6 +119,9 @@ class Planner {
 
   // It begins with the first input that is not concurrent with the predecessor's stream.
   [[nodiscard]] std::optional<Succession> plan_new_timeline() const {
+    // The wall clocks agree well enough for the search to have compared the bytes.
+    const bool is_compared = !is_dated() && !uses_timestamps_ && !context_.config.file &&
+                             abs(measure_interval(buffer_.get_segments().front())) <= kMaxCopyLag;
     for (const InputSegment& segment : buffer_.get_segments()) {
       const Duration max_overlap = segment.offset == 0 && !buffer_.has_ended() ? kMaxStartOverlap : 0s;
       const bool is_later =
@@ -123,7 +129,8 @@ class Planner {
               ? segment.offset >= record_.input_size || segment.get_ingest_time() + max_overlap >= get_end_time()
               : segment.get_end_offset() > record_.input_size || &segment == &buffer_.get_segments().back();
       // A file has waited for the end of the stream.
-      if ((is_later || context_.config.file) && segment.offset >= published_offset_) return Succession{segment.offset};
+      if ((is_later || context_.config.file) && segment.offset >= published_offset_)
+        return Succession{.offset = segment.offset, .compared_run = is_compared ? commit_.run : 0};
     }
     return std::nullopt;
   }
@@ -188,11 +195,15 @@ class Planner {
            Duration{1ms} * first->end_timestamp / 90 - first->duration < interval;
   }
 
+  [[nodiscard]] bool covers_predecessor(const InputSegment& segment) const {
+    return segment.input_run_start_time < record_.expected_time - kDatingTolerance;
+  }
+
   // Whether a copy of the feed would have shown by its bytes or its timestamps, so that no byte can repeat. Requires
   // that `step` is not plausible.
   [[nodiscard]] bool is_other_encoder(const InputSegment& segment, std::optional<Duration> step) const {
-    const bool covers_predecessor = segment.input_run_start_time < record_.expected_time - kDatingTolerance;
-    return anchor_ == nullptr && !is_looping_ && (covers_predecessor || (step && commit_.duration >= kDatingTolerance));
+    return anchor_ == nullptr && !is_looping_ &&
+           (covers_predecessor(segment) || (step && commit_.duration >= kDatingTolerance));
   }
 
   // Returns std::nullopt if `segment` may repeat media.
