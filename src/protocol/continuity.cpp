@@ -82,7 +82,10 @@ Transition classify_by_clocks(const Commit& played, const Commit& candidate, std
   // The time at which a file is read says nothing about its content.
   if (!ingest_step || played.file_fingerprint != 0 || candidate.file_fingerprint != 0)
     return make_gap({ingest_step.value_or(0s) - played.duration});
-  const std::optional<Duration> step = compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
+  const bool is_other_feed = played.run != 0 && candidate.previous_run == played.run &&
+                             candidate.descriptor.timeline != played.descriptor.timeline;
+  const std::optional<Duration> step =
+      is_other_feed ? std::nullopt : compute_timestamp_step(played, candidate.end_timestamp, candidate.duration);
   const Duration interval = compute_interval(played, candidate, *ingest_step);
   std::optional<Gap> gap = measure_unproven_gap(interval, step);
   if (!gap) return {Kind::kPossibleRepeat};

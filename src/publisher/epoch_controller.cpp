@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
+
+using enum EpochState;
 
 // A configured standby leaves this much time to a primary that starts together with it.
 constexpr Duration kStandbyStartDelay = 2s;
@@ -17,8 +21,6 @@ constexpr Duration kStandbyConfirmationDelay = 1s;
 // Every reachable seeder sends a heartbeat within this time, and so reports the newest segment that it knows. A seeder
 // that has just started or returned has by then heard from any other publisher.
 constexpr Duration kLearningDelay = kFastHeartbeatInterval + 50ms;
-// An open segment and the detection of a failure. With less input than this, a takeover loses media.
-constexpr Duration kSufficientInputDuration = 2s;
 // A silent publisher that returns with less of the live delay left cannot deliver its open segment.
 constexpr Duration kMinDeliveryDuration = 1s;
 // A takeover loads the successor and the pool, whose delays must not cause the next one.
@@ -39,6 +41,42 @@ constexpr Duration kCheckpointInterval = 500ms;
 constexpr Duration kMaxResumeDelay = 10min;
 
 }  // namespace
+
+const char* describe_epoch_state(EpochState state) {
+  switch (state) {
+    case kLackingSeeders:
+      return "fewer than three seeders are live";
+    case kLearning:
+      return "the seeders have yet to report the state of the stream";
+    case kAwaitingViewers:
+      return "viewers may yet report where the stream has stopped";
+    case kAwaitingPrimary:
+      return "the primary may yet start";
+    case kAwaitingInput:
+      return "its input has nothing to add";
+    case kAwaitingUplink:
+      return "its own uplink has been too slow";
+    case kFollowing:
+      return "another publisher is active";
+    case kAwaitingReturn:
+      return "the silent publisher may yet return";
+    case kFirstPublisher:
+      return "the seeders know no earlier publisher";
+    case kNamedSuccessor:
+      return "the active publisher has passed the stream on";
+    case kReplacedSilentPublisher:
+      return "most seeders report no active publisher";
+    case kReplacedIdlePublisher:
+      return "the active publisher has no input";
+    case kReplacedStalledPublisher:
+      return "the active publisher is stalled";
+    case kPassedStoppedEpoch:
+      return "a higher epoch has stopped";
+    case kJoinedConcurrentStart:
+      return "another publisher has begun the stream at the same time";
+  }
+  return "";
+}
 
 EpochController::EpochController(const EpochConfig& config, const Signer& signer, const SeederRegistry& registry)
     : config_(config),
@@ -77,6 +115,7 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
   is_higher_epoch_stopped_ |= heartbeat.is_epoch_stopped && heartbeat.epoch == highest_epoch_;
   if (!epoch_record_ || epoch_record_->epoch == highest_epoch_) return false;
   epoch_record_.reset();
+  state_ = kFollowing;
   step_down_time_ = now;
   is_higher_epoch_stopped_ = heartbeat.is_epoch_stopped;
   is_on_standby_ = true;
@@ -85,11 +124,12 @@ bool EpochController::observe_heartbeat(TimePoint now, const Heartbeat& heartbea
 
 std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTime stream_time, const InputState& input,
                                                          bool has_sufficient_uplink) {
-  const bool is_restarting = std::exchange(is_restarting_, false);
+  BRAIDCAST_ASSERT(!epoch_record_);
   const bool has_new_input = std::exchange(last_arrival_time_, input.last_arrival_time) != input.last_arrival_time;
   if (registry_.get_live_count() < kMinHolderCount) {
     contact_start_time_ = sole_input_start_time_ = kNever;
     is_start_delayed_ = false;
+    state_ = kLackingSeeders;
     return std::nullopt;
   }
   contact_start_time_ = std::min(contact_start_time_, now);
@@ -109,20 +149,17 @@ std::optional<EpochRecord> EpochController::update_state(TimePoint now, StreamTi
     primary_wait_time_ = kDistantPast;  // The stream's deadlines apply.
   }
   is_start_delayed_ = !is_on_standby_ && (is_start_delayed_ || awaits_epoch_report(now, input));
-  // Without another publisher, a slow link is better than none, and it may have recovered.
-  if (!has_sufficient_uplink && is_reported(PublisherActivity::kStalled)) return std::nullopt;
-  if (is_higher_epoch_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) &&
-      retry_delay_ == 0s && !input.is_in_missed_stream) {
-    begin_epoch(stream_time, input.own_predecessor != 0 ? input.own_predecessor : get_newest_commit_segment());
-  } else if (is_restarting || should_begin_epoch(now, input)) {
-    begin_epoch(stream_time, get_newest_commit_segment());
+  state_ = select_state(now, input, has_sufficient_uplink);
+  if (is_active(state_)) {
+    const bool continues_own_commit = state_ == kPassedStoppedEpoch && input.own_predecessor != 0;
+    begin_epoch(stream_time, continues_own_commit ? input.own_predecessor : get_newest_commit_segment());
   }
   return epoch_record_;
 }
 
 void EpochController::restart_epoch() {
   epoch_record_.reset();
-  is_restarting_ = true;
+  state_ = kJoinedConcurrentStart;
 }
 
 // After a restart of all servers, only the viewers know how much of a file they have. It loses nothing by the wait.
@@ -142,49 +179,63 @@ bool EpochController::awaits_primary(TimePoint now, const InputState& input) con
 
 bool EpochController::has_awaited_primary(TimePoint now) const { return now - primary_wait_time_ < kPrimaryInputDelay; }
 
-bool EpochController::should_begin_epoch(TimePoint now, const InputState& input) const {
-  if (now - contact_start_time_ < kLearningDelay || input.is_in_missed_stream) return false;
+EpochState EpochController::select_state(TimePoint now, const InputState& input, bool has_sufficient_uplink) const {
+  // Without another publisher, a slow link is better than none, and it may have recovered.
+  const bool is_other_present = is_reported(PublisherActivity::kStalled);
+  if (!has_sufficient_uplink && is_other_present) return kAwaitingUplink;
+  if (is_higher_epoch_stopped_ && now - step_down_time_ < kLearningDelay && input.is_flowing(now) &&
+      retry_delay_ == 0s && !input.is_in_missed_stream)
+    return kPassedStoppedEpoch;
+  if (state_ == kJoinedConcurrentStart) return state_;
+  if (now - contact_start_time_ < kLearningDelay) return kLearning;
+  if (input.is_in_missed_stream) return kAwaitingInput;
+
   const auto is_named = [&](StandbyId flags) {
     return registry_.count_standby_reports(config_.standby_id | flags) >= kMinHolderCount;
   };
-  if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now))) return true;
-  if (is_named(kEndOfInputFlag) && input.has_further_media) return true;
+  if (is_named(0) || (is_named(kInexactFeedFlag) && !input.has_recent_loss(now)) ||
+      (is_named(kEndOfInputFlag) && input.has_further_media))
+    return kNamedSuccessor;
   // It could only mark the end, which a failure of the active publisher must not cause.
-  if (input.is_short) return false;
-  // A supervisor restarts a failed publisher before the seeders notice. It lacks the open segment, so it must neither
-  // precede the standby nor displace it while the seeders still report the new epoch as idle. Nor must a later copy.
-  const bool has_little_input = now - input.first_arrival_time < kSufficientInputDuration;
-  if (is_reported(PublisherActivity::kIdle)) {
-    if (has_awaited_primary(now)) return false;
-    // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
-    const TimePoint start_time = input.has_ended || has_little_input || input.is_behind_stream
-                                     ? sole_input_start_time_
-                                     : std::min(sole_input_start_time_, input.resume_time);
-    return sole_input_start_time_ != kNever &&
-           (input.has_ended ? now : input.last_arrival_time) - start_time >= kFastHeartbeatInterval + kMaxFeedOffset;
-  }
-  const bool is_other_stalled = is_reported(PublisherActivity::kStalled);
-  if (is_other_stalled && now - step_down_time_ < retry_delay_) return false;
-  if ((config_.is_standby || is_other_stalled) && !input.is_flowing(now) && !input.has_ended) return false;
-  if (awaits_epoch_report(now, input) || awaits_primary(now, input)) return false;
-  // Without a known epoch there has been no other publisher.
-  if (highest_epoch_ == 0) return true;
+  if (input.is_short) return kAwaitingInput;
+  if (is_reported(PublisherActivity::kIdle))
+    return should_replace_idle_publisher(now, input) ? kReplacedIdlePublisher : kFollowing;
+
+  const bool has_input = input.is_flowing(now) || input.has_ended;
+  if (is_other_present && now - step_down_time_ < retry_delay_) return kAwaitingUplink;
+  if ((config_.is_standby || is_other_present) && !has_input) return kAwaitingInput;
+  if (awaits_epoch_report(now, input)) return kAwaitingViewers;
+  if (awaits_primary(now, input)) return kAwaitingPrimary;
+  if (highest_epoch_ == 0) return kFirstPublisher;
   // Its feed may have been cut off together with the active publisher, which then still has the stream.
-  if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return false;
+  if ((config_.is_standby || input.has_same_feed) && input.is_interrupted(now)) return kAwaitingInput;
+
   // Without input, it would only delay the return of a publisher whose stream is unfinished.
+  const Duration silence = now - other_active_time_;
   const bool is_stream_unfinished = newest_commit_ && !newest_commit_->flags.is_end_of_stream;
-  const bool lacks_input = input.first_arrival_time == kNever || (!input.is_flowing(now) && !input.has_ended);
-  if (is_on_standby_ && lacks_input && is_stream_unfinished &&
-      now - other_active_time_ < config_.live_delay - kMinDeliveryDuration)
-    return false;
-  // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur.
+  if (is_on_standby_ && (!has_input || input.first_arrival_time == kNever) && is_stream_unfinished &&
+      silence < config_.live_delay - kMinDeliveryDuration)
+    return kAwaitingReturn;
+  // A short stall of the active publisher is worth a takeover only if that loses no media and does not recur. A
+  // restarted publisher lacks the open segment, so it must not precede the standby.
   const bool is_takeover_costly =
       !input.has_same_feed || input.is_behind_stream || now - step_down_time_ < kMinEarlyTakeoverInterval;
-  if (now - other_active_time_ < kLearningDelay * (has_little_input ? 2 : is_takeover_costly ? 1 : 0)) return false;
+  if (silence < kLearningDelay * (input.is_new(now) ? 2 : is_takeover_costly ? 1 : 0)) return kAwaitingReturn;
   // Seeders that have just started or returned may yet report one.
   const int informed_count = registry_.count_voters_live_since(now - kLearningDelay);
-  return 2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) >
-         registry_.get_voter_count();
+  if (2 * (informed_count - registry_.count_activity_reports(PublisherActivity::kIdle)) <= registry_.get_voter_count())
+    return kLearning;
+  return is_other_present ? kReplacedStalledPublisher : kReplacedSilentPublisher;
+}
+
+bool EpochController::should_replace_idle_publisher(TimePoint now, const InputState& input) const {
+  if (has_awaited_primary(now) || sole_input_start_time_ == kNever) return false;
+  // Neither a restarted publisher nor a later copy must displace a standby whose new epoch is still reported as idle.
+  const TimePoint start_time = input.has_ended || input.is_new(now) || input.is_behind_stream
+                                   ? sole_input_start_time_
+                                   : std::min(sole_input_start_time_, input.resume_time);
+  // When a common feed resumes, it may reach the active publisher later, and the news of that takes a heartbeat.
+  return (input.has_ended ? now : input.last_arrival_time) - start_time >= kFastHeartbeatInterval + kMaxFeedOffset;
 }
 
 void EpochController::record_outcome(bool is_stalled, bool has_kept_up) {

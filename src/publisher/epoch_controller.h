@@ -43,6 +43,8 @@ struct InputState {
   }
   // An encoder writes at least once a second, even at the lowest frame rates.
   [[nodiscard]] bool is_flowing(TimePoint now) const { return now - last_arrival_time <= 1s; }
+  // An open segment and the detection of a failure. With less input than this, a takeover loses media.
+  [[nodiscard]] bool is_new(TimePoint now) const { return now - first_arrival_time < 2s; }
   // Whether a feed that had no stall for 2 s has one now.
   [[nodiscard]] bool is_interrupted(TimePoint now) const {
     return !has_ended && now - last_arrival_time > kMaxFeedOffset && last_arrival_time - 2s > resume_time;
@@ -50,6 +52,29 @@ struct InputState {
   // After this time the damaged segment has been published, also if it timed out or this feed is the earlier one.
   [[nodiscard]] bool has_recent_loss(TimePoint now) const { return now - last_loss_time <= 2500ms; }
 };
+
+// Each value from kFirstPublisher on is an active state, and names why the epoch began. The others name what a
+// publisher without an epoch waits for.
+enum class EpochState : std::uint8_t {
+  kLackingSeeders,
+  kLearning,
+  kAwaitingViewers,
+  kAwaitingPrimary,
+  kAwaitingInput,
+  kAwaitingUplink,
+  kFollowing,
+  kAwaitingReturn,
+  kFirstPublisher,
+  kNamedSuccessor,
+  kReplacedSilentPublisher,
+  kReplacedIdlePublisher,
+  kReplacedStalledPublisher,
+  kPassedStoppedEpoch,
+  kJoinedConcurrentStart,
+};
+
+constexpr bool is_active(EpochState state) { return state >= EpochState::kFirstPublisher; }
+const char* describe_epoch_state(EpochState state);
 
 // Decides when a publisher becomes active and when it steps down. It follows the majority of the seeders for whether
 // another publisher is at work, and only signed records for epochs and segment numbers.
@@ -84,6 +109,7 @@ class EpochController {
   [[nodiscard]] bool is_segment_held(TimePoint now, const SegmentDescriptor& descriptor) const;
   [[nodiscard]] bool verify_commit(const Commit& commit) const { return verify_record(commit, verifier_); }
   [[nodiscard]] SegmentNumber get_highest_epoch() const { return highest_epoch_; }
+  [[nodiscard]] EpochState get_state() const { return state_; }
   // Present while active.
   [[nodiscard]] const std::optional<EpochRecord>& get_epoch_record() const { return epoch_record_; }
   // Whether it has enough seeders but leaves the stream to another publisher.
@@ -99,7 +125,9 @@ class EpochController {
   [[nodiscard]] bool has_awaited_primary(TimePoint now) const;
   [[nodiscard]] bool awaits_epoch_report(TimePoint now, const InputState& input) const;
   [[nodiscard]] bool awaits_primary(TimePoint now, const InputState& input) const;
-  [[nodiscard]] bool should_begin_epoch(TimePoint now, const InputState& input) const;
+  [[nodiscard]] EpochState select_state(TimePoint now, const InputState& input, bool has_sufficient_uplink) const;
+  // While most seeders report another publisher.
+  [[nodiscard]] bool should_replace_idle_publisher(TimePoint now, const InputState& input) const;
   void save_number(SegmentNumber number);
   void save_checkpoint(const Heartbeat& heartbeat);
   void set_newest_commit(const Commit& commit);
@@ -113,6 +141,7 @@ class EpochController {
   const SeederRegistry& registry_;
   Verifier verifier_;
   Random random_;
+  EpochState state_ = EpochState::kLackingSeeders;
   std::optional<EpochRecord> epoch_record_;
   SegmentNumber saved_number_ = config_.saved_epoch;
   std::uint32_t saved_discontinuity_count_ = 0;
@@ -131,7 +160,6 @@ class EpochController {
   TimePoint last_arrival_time_ = kDistantPast;
   bool is_higher_epoch_stopped_ = false;  // The epoch that has just ended its own does not publish.
   bool has_seen_stream_ = false;          // It or another publisher has been at work on a stream since its start.
-  bool is_restarting_ = false;
   bool is_start_delayed_ = false;
   bool is_on_standby_ = false;
 };

@@ -334,14 +334,16 @@ void Publisher::update_epoch(TimePoint now) {
                            epoch_controller_.get_wait_start_time(now));
     update_content(now);
     send_notice(now, {.epoch_record = record});
-    output_.emit_event(LogEvent{
-        LogEvent::Level::kInfo,
-        fmt::format("{} with {} seeders, from segment {}", was_on_standby ? "taking over from standby" : "publishing",
-                    registry_.get_live_count(), record->epoch)});
-  } else if (epoch_controller_.is_on_standby() && !was_on_standby) {
     output_.emit_event(
         LogEvent{LogEvent::Level::kInfo,
-                 "on standby: keeping the latest input, to continue the stream if the active publisher fails"});
+                 fmt::format("{} with {} seeders, from segment {}, because {}",
+                             was_on_standby ? "taking over from standby" : "publishing", registry_.get_live_count(),
+                             record->epoch, describe_epoch_state(epoch_controller_.get_state()))});
+  } else if (epoch_controller_.is_on_standby() && !was_on_standby) {
+    output_.emit_event(LogEvent{
+        LogEvent::Level::kInfo,
+        fmt::format("on standby: keeping the latest input, to continue the stream if the active publisher fails; {}",
+                    describe_epoch_state(epoch_controller_.get_state()))});
   }
 }
 

@@ -24,6 +24,9 @@ Transition PlaybackCursor::classify_commit(const DatedCommit& candidate) const {
 
 Duration PlaybackCursor::measure_distance(const DatedCommit& candidate) const {
   if (candidate.commit.descriptor.timeline == timeline) return candidate.commit.descriptor.position - position;
+  // A file that begins a timeline has waited for its publisher.
+  if (!reference && candidate.commit.file_fingerprint != 0 && candidate.commit.previous_run == 0)
+    return candidate.commit.descriptor.position;
   if (!reference) return candidate.ingest_time.value() - ingest_time;
   const std::optional<Duration> step = compute_ingest_step(*reference, candidate);
   const Duration distance = estimate_distance(reference->commit, candidate.commit, step) - reported_duration;

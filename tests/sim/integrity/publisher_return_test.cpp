@@ -480,7 +480,7 @@ TEST(PublisherReturnTest, StatusAfterASplitIsThatOfThePublishersOwnSide) {
   EXPECT_EQ(result.exits.at(1).outcome, InputOutcome::kIncomplete);
 }
 
-TEST(PublisherReturnTest, DISABLED_RestartBeforeTheFirstCommitOfAFileIsNoGap) {
+TEST(PublisherReturnTest, RestartBeforeTheFirstCommitOfAFileIsNoGap) {
   Duration max_excess{};
   for (Duration kill_time = 1200ms; kill_time < 1600ms; kill_time += 10ms) {
     const SuccessionResult result = simulate_succession(

@@ -169,7 +169,7 @@ TEST(SuccessionTest, LiveFeedsThatJoinDifferentIterationsGiveTheSameCommits) {
   EXPECT_EQ(second_iteration.commits, first_iteration.commits);
 }
 
-TEST(SuccessionTest, DISABLED_FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
+TEST(SuccessionTest, FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
   for (const Duration lag : {0s, 7s}) {
     const SuccessionResult result = simulate_looped_file_after_live_feed(lag);
     EXPECT_EQ(sum_played_duration(result, 0), 3s + 21s);
@@ -178,7 +178,7 @@ TEST(SuccessionTest, DISABLED_FileAfterALiveFeedPlaysWholeBehindAnUnknownGap) {
   }
 }
 
-TEST(SuccessionTest, DISABLED_LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {
+TEST(SuccessionTest, LiveCopyContinuesAFileAtTheNextByteBehindAnUnknownGap) {
   const SuccessionResult result = simulate_succession(
       {{{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms}, {.start_time = 0s, .is_standby = true}}});
   expect_whole_source(result);
@@ -267,6 +267,30 @@ TEST(SuccessionTest, RestartOfAllServersAndViewersContinuesAFileFromItsCheckpoin
   EXPECT_EQ(sum_published_duration(result), 12s) << result.log;
   EXPECT_EQ(sum_played_duration(result, 0), 6s) << result.log;
   expect_clean_end(result, 1);
+}
+
+TEST(SuccessionTest, OldCheckpointContinuesOnlyANamedBroadcast) {
+  for (const BroadcastId id : {0, 1}) {
+    const SuccessionResult result = simulate_succession(
+        {.publishers =
+             {{.kind = kFile, .start_time = -400ms, .kill_time = 6500ms, .broadcast_id = id},
+              {.kind = kFile, .start_time = 9s, .has_saved_epoch = true, .broadcast_id = id, .wall_clock_lead = 11min}},
+         .duration = 30s,
+         .outage_start_time = 6500ms,
+         .outage_end_time = 9s,
+         .viewer_start_time = 9s});
+    EXPECT_EQ(sum_played_duration(result, 0), id == 0 ? 12s : 6s) << result.log;
+  }
+}
+
+TEST(SuccessionTest, LogNamesTheReasonOfEachEpoch) {
+  for (const auto& [primary, reason] : {std::pair(PublisherPlan{.kill_time = 5s}, EpochState::kReplacedSilentPublisher),
+                                        {{.shutdown_time = 5s}, EpochState::kNamedSuccessor},
+                                        {{.input_duration = 5s}, EpochState::kReplacedIdlePublisher}}) {
+    const std::string log = simulate_succession({{primary, {.is_standby = true}}, 8s}).log;
+    EXPECT_THAT(log, HasSubstr(describe_epoch_state(EpochState::kFirstPublisher)));
+    EXPECT_THAT(log, HasSubstr(describe_epoch_state(reason)));
+  }
 }
 
 TEST(SuccessionTest, RestartedRecorderTellsARestartedPoolWhereItsRecordingEnds) {
@@ -655,13 +679,13 @@ TEST(SuccessionTest, StandbyLeavesANewPrimaryTheTimeToOpenItsInput) {
 }
 
 // The publisher begins the file again before any viewer has informed the seeders, but under the same run.
-TEST(SuccessionTest, DISABLED_ImmediateRestartOfAllServersWithoutStatePlaysAFileOnce) {
+TEST(SuccessionTest, ImmediateRestartOfAllServersWithoutStatePlaysAFileOnce) {
   const SuccessionResult result = simulate_total_restart(kFile, 7s);
   expect_exact_reports(result);
   EXPECT_EQ(sum_played_duration(result, 0) + result.skipped_duration, 12s) << result.log;
 }
 
-TEST(SuccessionTest, DISABLED_ImmediateRestartOfAllServersRepeatsNothingOfALaterLiveCopy) {
+TEST(SuccessionTest, ImmediateRestartOfAllServersRepeatsNothingOfALaterLiveCopy) {
   for (const bool has_state : {false, true}) {
     SCOPED_TRACE(fmt::format("has_state={}", has_state));
     const SuccessionResult result = simulate_succession(
@@ -736,19 +760,19 @@ TEST(SuccessionTest, CopyThatLagsByTheWholeStreamAndRestartedEncoderGiveTheSameO
   expect_same_observations({.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s, .encoder = 1}, 2);
 }
 
-TEST(SuccessionTest, DISABLED_BoundsCoverAnEarlierCopyAndAnEncoderWithCloseTimestamps) {
+TEST(SuccessionTest, BoundsCoverAnEarlierCopyAndAnEncoderWithCloseTimestamps) {
   const SuccessionResult result =
       simulate_succession({{{.lag = 3s, .kill_time = 6400ms}, {.start_time = 7s, .encoder = 1}}, 23s});
   for (const Duration missing_duration : {1s, 4s}) expect_bounded_gap(result, missing_duration, 3800ms);
 }
 
-TEST(SuccessionTest, DISABLED_BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder) {
+TEST(SuccessionTest, BoundsCoverACopyThatLagsByTheWholeStreamAndARestartedEncoder) {
   const SuccessionResult result = simulate_succession({{{.kill_time = 2500ms}, {.start_time = 8s, .lag = 5s}}, 16s});
   for (const Duration missing_duration : {1s, 6s}) expect_bounded_gap(result, missing_duration, 5800ms);
 }
 
 // The second publisher gets the bytes and times of a copy that lags by 11 s, and omits the 8 s that match.
-TEST(SuccessionTest, DISABLED_OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported) {
+TEST(SuccessionTest, OmissionOfAClipThatIsSentAgainWithinTheLagOfACopyIsReported) {
   const SuccessionResult result =
       simulate_succession({{{.shutdown_time = 9s, .input_duration = 8s}, {.start_time = 10s, .lag = 11s}}, 30s});
   expect_whole_source(result);
@@ -826,7 +850,7 @@ TEST(SuccessionTest, StandbyThatJoinsALoopedFeedContinuesInTheSameIteration) {
   }
 }
 
-TEST(SuccessionTest, DISABLED_StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds) {
+TEST(SuccessionTest, StandbyWithAnUndeclaredDelayOnALoopRepeatsNothingAndReportsTrueBounds) {
   for (const auto& [loop_duration, lag] :
        {std::pair(4s, 2500ms), {6s, -2000ms}, {6s, 2000ms}, {10s, -2000ms}, {10s, 2000ms}}) {
     const SuccessionResult result = simulate_late_standby_on_loop(loop_duration, 13'800ms, lag);
@@ -863,7 +887,7 @@ TEST(SuccessionTest, StandbyThatJoinsALoopAtAnyPointLosesNothing) {
   }
 }
 
-TEST(SuccessionTest, DISABLED_RestartOnALoopedFeedReportsWhatItOmits) {
+TEST(SuccessionTest, RestartOnALoopedFeedReportsWhatItOmits) {
   const auto simulate_restart = [](Duration kill_time, Duration start_time) {
     return simulate_succession({{{.kind = kPipe, .kill_time = kill_time, .input_duration = 45s, .loop_duration = 7s},
                                  {.kind = kPipe, .start_time = start_time, .input_duration = 45s, .loop_duration = 7s}},

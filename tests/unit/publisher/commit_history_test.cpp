@@ -15,7 +15,7 @@ TEST_F(PublisherTest, CommitsNameThePreviousStreamsEndAndTheLastPause) {
   advance_time(5s);
   publisher_.add_input_gap(now_, {4s, 4s, 4s});
   acknowledge_by_all(ingest_segment({.starts_with_keyframe = true}));
-  EXPECT_EQ(get_published().at(1).commit.history, (StreamHistory{sample::kEpoch, 10s, 5s}));
+  EXPECT_EQ(get_published().at(1).commit.history, (StreamHistory{sample::kEpoch, 10s, 5s, 0s, 0s, 1}));
 }
 
 TEST_F(PublisherTest, ReportsTheStreamRateFromItsFirstCommits) {

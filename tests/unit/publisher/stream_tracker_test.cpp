@@ -1,0 +1,194 @@
+#include "publisher/stream_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/media_digest.h"
+#include "publisher/file_cursor.h"
+#include "publisher/succession.h"
+#include "support/sample_segment.h"
+
+namespace braidcast {
+namespace {
+
+constexpr std::uint32_t kSegmentSize = 1880;
+
+// `content` is the seed of a segment's bytes. Commits are dated by their positions.
+class StreamTrackerTest : public testing::Test {
+ protected:
+  StreamTrackerTest() {
+    tracker_.record_input_start(false);
+    tracker_.set_clock_offset(1, 0s);
+  }
+
+  void append_segment(int content, Duration duration = 1s, MediaTimestamp end_timestamp = 0) {
+    buffer_.append_media(now_, sample::generate_media(kSegmentSize, content));
+    now_ += duration;
+    buffer_.finish_segment(now_, {.starts_with_keyframe = duration >= kCutTolerance}, duration, end_timestamp);
+    tracker_.update_locks(now_);
+  }
+
+  Commit make_commit(const Commit& previous, ByteView media, Duration duration) {
+    const Duration position = previous.get_end_position();
+    return {.descriptor = {++segment_, 1, 0, StreamTime{position}, 1, position},
+            .media_size = static_cast<std::uint32_t>(media.size()),
+            .duration = duration,
+            .digest = compute_segment_digest(MacKey{}, media),
+            .previous_digest = previous.digest,
+            .run = 1,
+            .offset = previous.get_end_offset(),
+            .head_digest = compute_head_digest(MacKey{}, media),
+            .file_fingerprint = previous.file_fingerprint};
+  }
+
+  Commit add_commit(const Commit& previous, int content, Duration duration = 1s) {
+    const Commit commit = make_commit(previous, sample::generate_media(kSegmentSize, content), duration);
+    tracker_.add_commit(commit);
+    tracker_.update_locks(now_);
+    return commit;
+  }
+
+  Succession plan_takeover(const Commit& commit) {
+    tracker_.update_locks(now_);
+    const TimePoint time{commit.descriptor.ingest_time.time_since_epoch()};
+    return plan_succession({config_, buffer_, tracker_, now_}, Predecessor{commit, time, time, now_}).value();
+  }
+
+  // The input joins a loop of 4 s at 9 s. Returns the commit that ends at 16 s, as the input does.
+  Commit join_looped_feed() {
+    Commit commit;
+    now_ += 9s;
+    for (int index = 0; index < 16; ++index) {
+      if (index >= 9) append_segment(index % 4);
+      commit = add_commit(commit, index % 4);
+    }
+    EXPECT_EQ(tracker_.compute_input_lead(), 0s);
+    return commit;
+  }
+
+  TimePoint now_{};
+  SegmentNumber segment_ = 0;
+  InputConfig config_{.is_input_finite = true};
+  InputBuffer buffer_{16s};
+  PublishedRanges ranges_;
+  StreamTracker tracker_{config_, buffer_, ranges_};
+};
+
+TEST_F(StreamTrackerTest, FramelessSegmentThatTwoEpochsHavePublishedIsNotRepeated) {
+  append_segment(1);
+  append_segment(2, 1ms);
+  append_segment(3);
+  const Commit first = add_commit({}, 1);
+  add_commit(first, 2, 1ms);
+  EXPECT_EQ(plan_takeover(add_commit(first, 2, 1ms)).offset, 2 * kSegmentSize);
+}
+
+TEST_F(StreamTrackerTest, FramelessSegmentDoesNotMatchTheSameBytesAtAnotherOffset) {
+  for (const int content : {0, 1}) append_segment(content);
+  for (int index = 0; index < 3; ++index) append_segment(2, 1ms);
+  const Commit third = add_commit(add_commit(add_commit({}, 0), 1), 2, 1ms);
+  add_commit(third, 2, 1ms);
+  EXPECT_EQ(plan_takeover(add_commit(third, 2, 1ms)).offset, 4 * kSegmentSize);
+}
+
+TEST_F(StreamTrackerTest, TakeoverInAnInitialStillPictureContinuesTheRun) {
+  Commit commit;
+  for (int content = 0; content < 3; ++content) {
+    if (content < 2) {
+      commit = make_commit(commit, sample::generate_media(kSegmentSize, content), 1ms);
+      commit.descriptor.ingest_time = StreamTime{now_.time_since_epoch()};
+      commit.end_timestamp = 126'000;
+      tracker_.add_commit(commit);
+    }
+    append_segment(content, 1ms, 126'000);
+    now_ += 1s;
+  }
+  EXPECT_EQ(plan_takeover(commit).offset, 2 * kSegmentSize);
+  EXPECT_EQ(plan_takeover(commit).junction, Junction::kSameRun);
+}
+
+// After a pause of the process, the commits may be read before the input, which keeps its arrival times.
+TEST_F(StreamTrackerTest, BacklogOfALoopedFeedKeepsItsIteration) {
+  Commit commit = join_looped_feed();
+  for (int index = 16; index < 21; ++index) commit = add_commit(commit, index % 4);
+  for (int index = 16; index < 21; ++index) append_segment(index % 4);
+  EXPECT_EQ(tracker_.compute_input_lead(), 0s);
+}
+
+TEST_F(StreamTrackerTest, DamagedSegmentOfALoopedFeedKeepsItsIteration) {
+  Commit commit = join_looped_feed();
+  for (int index = 16; index < 19; ++index) {
+    append_segment(index < 18 ? 9 : index % 4);
+    commit = add_commit(commit, index % 4);
+  }
+  EXPECT_EQ(tracker_.compute_input_lead(), 0s);
+}
+
+TEST_F(StreamTrackerTest, InputOutageOfOverOneIterationKeepsTheLiveIteration) {
+  Commit commit;
+  for (int index = 0; index < 20; ++index) {
+    if (index == 14) {
+      now_ += 5s;
+      buffer_.add_gap({1s, 1s, 5s}, Junction::kBreak);
+    }
+    if (index < 9 || index >= 14) append_segment(index % 4);
+    commit = add_commit(commit, index % 4);
+  }
+  EXPECT_EQ(tracker_.compute_input_lead(), 0s);
+}
+
+TEST_F(StreamTrackerTest, InputStallOfOverOneIterationMakesALaterCopy) {
+  Commit commit;
+  for (int index = 0; index < 20; ++index) {
+    if (index == 14) now_ += 5s;
+    if (index < 9) append_segment(index % 4);
+    if (index >= 14) append_segment((index - 5) % 4);
+    commit = add_commit(commit, index % 4);
+  }
+  EXPECT_EQ(tracker_.compute_input_lead(), -5s);
+}
+
+// A takeover has cut the segment at 12 s in two, and the input joins the loop of 5 s two iterations later.
+TEST_F(StreamTrackerTest, ShortSegmentOfAnOldIterationDoesNotFixTheLock) {
+  Commit commit;
+  now_ += 22s;
+  for (int index = 0; index < 29; ++index) {
+    if (index >= 22) append_segment(index % 5);
+    if (index == 12) {
+      const Bytes media = sample::generate_media(kSegmentSize, index % 5);
+      tracker_.add_commit(commit = make_commit(commit, ByteView(media).first(940), 500ms));
+      tracker_.add_commit(commit = make_commit(commit, ByteView(media).last(940), 500ms));
+    } else {
+      commit = add_commit(commit, index % 5);
+    }
+  }
+  append_segment(4);
+  EXPECT_EQ(plan_takeover(commit).offset, 7 * kSegmentSize);
+  EXPECT_EQ(plan_takeover(commit).junction, Junction::kSameRun);
+}
+
+TEST_F(StreamTrackerTest, FileSeeksToTheNewestCommitAndReturnsIfItsBytesDiffer) {
+  constexpr InputOffset kOffset = InputOffset{10} << 30;
+  config_.file = {1, 2 * kOffset};
+  FileCursor cursor(buffer_, tracker_);
+  add_commit({.offset = kOffset, .file_fingerprint = 1}, 1);
+  cursor.update_target();
+  EXPECT_EQ(cursor.get_read_request(now_).seek_offset, kOffset);
+  cursor.record_seek();
+  append_segment(2);
+  cursor.update_target();
+  EXPECT_EQ(cursor.get_read_request(now_).seek_offset, 0);
+}
+
+TEST_F(StreamTrackerTest, FileIsNotSearchedForALiveFeed) {
+  config_.file = {1, InputOffset{10} << 30};
+  FileCursor cursor(buffer_, tracker_);
+  const Commit commit = add_commit({}, 1);
+  cursor.update_target();
+  EXPECT_FALSE(cursor.is_seeking());
+  now_ += 2s;
+  append_segment(1);
+  EXPECT_EQ(plan_takeover(commit).gap, (Gap{1s, 0s, std::nullopt}));
+}
+
+}  // namespace
+}  // namespace braidcast
