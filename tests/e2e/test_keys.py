@@ -160,3 +160,38 @@ def test_key_given_instead_of_its_path_is_redacted(deployment, name):
         result = run_braidcast("token", *arguments)
         assert result.returncode == 2
         assert "[redacted]" in result.stderr and key[-20:] not in result.stderr
+
+
+def test_scopes_of_an_issuer_key_limit_its_tokens(deployment):
+    key_path = deployment.directory / "league.key"
+    run_braidcast("issuer-key", "--key", deployment.publisher_key_path, "--streams", "league, cup/final",
+                  "--output", key_path, check=True)
+    result = run_braidcast("token", "--key", key_path, "--streams", "cup")
+    assert result.returncode == 2
+    assert "does not cover cup; it covers only the streams under league, cup/final" in result.stderr
+    link = run_braidcast("token", "--key", key_path, "--seeders", deployment.publisher_address, check=True).stdout
+    for arguments, message in [([], "--stream is missing"), (["--stream", "leagues"], "does not cover leagues")]:
+        result = run_braidcast("watch", link.strip(), "--output", "-", *arguments)
+        assert result.returncode == 2
+        assert message in result.stderr
+
+
+@pytest.mark.parametrize("name", ["", "league/", "a b", "../a", "a" * 97])
+def test_invalid_stream_name_creates_no_key(deployment, name):
+    path = deployment.directory / "new.key"
+    for command, option in [("stream-key", "--stream"), ("issuer-key", "--streams"), ("token", "--streams")]:
+        result = run_braidcast(command, "--key", deployment.publisher_key_path, option, name, "--output", path)
+        assert result.returncode == 2
+        assert option in result.stderr
+        assert not path.exists()
+
+
+def test_stream_key_is_private_and_issues_nothing(deployment):
+    path = deployment.directory / "match.key"
+    run_braidcast("stream-key", "--key", deployment.publisher_key_path, "--stream", "league/match17", "--output", path,
+                  check=True, umask=0)
+    assert stat.S_IMODE(path.stat().st_mode) == 0o600
+    for arguments in (["token"], ["token", "--operator"], ["issuer-key"], ["stream-key", "--stream", "league/other"]):
+        result = run_braidcast(*arguments, "--key", path, "--output", deployment.directory / "other")
+        assert result.returncode == 2
+        assert "this is a stream key" in result.stderr
