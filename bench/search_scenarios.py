@@ -18,13 +18,14 @@ from search.link_change_generator import LinkChangeGenerator
 from search.restoration_generators import (MassFailureGenerator, RepeatedFailureGenerator, SmallSeederGenerator,
                                            TightRestorationGenerator)
 from search.simulation import NO_REPORT, SimulationResult, format_scenario, minimize_scenario, simulate_scenario
+from search.site_generator import SiteScenarioGenerator
 from search.split_generator import SplitScenarioGenerator
 from search.takeover_generator import TakeoverScenarioGenerator
 
 GENERATORS = {"hostile": ScenarioGenerator, "brief": BriefScenarioGenerator, "takeover": TakeoverScenarioGenerator,
               "mass": MassFailureGenerator, "small": SmallSeederGenerator, "tight": TightRestorationGenerator,
               "repeated": RepeatedFailureGenerator, "split": SplitScenarioGenerator, "links": LinkChangeGenerator,
-              "fades": FadeGenerator, "continuity": ContinuityScenarioGenerator}
+              "fades": FadeGenerator, "continuity": ContinuityScenarioGenerator, "sites": SiteScenarioGenerator}
 
 
 def check_seed(arguments: argparse.Namespace, seed: int) -> SimulationResult:
@@ -61,7 +62,7 @@ def main() -> int:
                         help="the whole scenario format, the specified ranges with a standby and finite CPUs, "
                         "one takeover, one of four kinds of failure of most of the pool, "
                         "a split network with a second failure, links that change, links that fade, "
-                        "or failures of publishers on looping feeds and late copies")
+                        "failures of sites, or failures of publishers on looping feeds and late copies")
     parser.add_argument("--vary-feeds", action="store_true",
                         help="also draw loops, still pictures, stalls, encoder restarts and late copies")
     parser.add_argument("--policy", help="fetch policy of every viewer")

@@ -21,6 +21,18 @@ struct GroupLimits {
   std::optional<double> max_tcp_share_ratio;
 };
 
+// The `max_` keys of `[sites]`.
+struct SiteLimits {
+  std::optional<double> max_copies_per_site;
+  std::optional<double> max_remote_traffic_ratio;
+};
+
+struct CheckedSites {
+  std::vector<std::string> seeder_group_sites;
+  std::vector<std::string> viewer_group_sites;  // An empty name is no site.
+  SiteLimits limits;
+};
+
 struct CheckedGroup {
   std::string name;
   GroupLimits limits;
@@ -42,6 +54,7 @@ struct CheckConfig {
   // By the index among all viewers.
   std::function<TracedLink(int)> get_traced_link = [](int /*viewer_index*/) { return TracedLink{}; };
   int unobserved_seeder_count = 0;  // Seeders whose records are missing. They may have been holders.
+  std::optional<CheckedSites> sites;
 };
 
 }  // namespace braidcast

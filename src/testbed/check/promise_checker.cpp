@@ -9,6 +9,7 @@
 #include "testbed/check/diagnostics.h"
 #include "testbed/check/publication_outages.h"
 #include "testbed/check/reference_receivers.h"
+#include "testbed/check/site_check.h"
 #include "testbed/check/stream_checks.h"
 
 namespace braidcast {
@@ -217,6 +218,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
       report.diagnostics["segments_with_unverified_replication"] = unverified_count;
     }
     add_server_diagnostics(timeline, report);
+    if (config.sites) check_sites(timeline, *config.sites, report);
   }
 
   ContinuityChecker continuity(timeline, report);

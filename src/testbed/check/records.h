@@ -97,6 +97,7 @@ struct SeederRecord {
   std::int64_t refuted_claim_count = 0;
   std::vector<std::uint32_t> sent_kilobytes;  // To everyone, in each whole second of the true clock from 0.
   std::map<int, std::int64_t> sent_bytes_by_peer_group;
+  std::int64_t remote_packet_count = 0;  // The media packets that it received from other sites.
 };
 
 // Peer groups besides the indexes of the viewer groups.
@@ -149,6 +150,7 @@ struct SenderSpan {
   RecordTime first_time{};
   RecordTime last_time{};
   RecordTime reassign_time = kNoRecordTime;  // The first ReassignedEvent after `last_time`.
+  std::uint32_t packet_count = 0;
 };
 
 // The media packets that one seeder delivered to a traced viewer in one kTraceInterval.

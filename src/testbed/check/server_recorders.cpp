@@ -105,9 +105,10 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
 SeederRecorder::SeederRecorder(RecordCollector& collector, const SeederProfile& profile, TrueTime start_time)
     : collector_(collector), record_{.profile = profile, .start_time = to_record_time(start_time)} {}
 
-void SeederRecorder::record_received(const Datagram& datagram) {
+void SeederRecorder::record_received(const Datagram& datagram, bool is_from_other_site) {
   const std::optional<PacketHeader> header = observe_media_header(datagram.payload);
   if (!header) return;
+  record_.remote_packet_count += is_from_other_site ? 1 : 0;
   if (received_segments_.size() > kMaxReceivedSegmentCount) received_segments_.erase(received_segments_.begin());
   ReceivedSegment& segment = received_segments_[header->segment];
   if (segment.missing_packets.size() <= header->part_index) {

@@ -46,7 +46,7 @@ class SeederRecorder {
  public:
   SeederRecorder(RecordCollector& collector, const SeederProfile& profile, TrueTime start_time);
 
-  void record_received(const Datagram& datagram);
+  void record_received(const Datagram& datagram, bool is_from_other_site = false);
   // `peer_group` is the destination's viewer group index, kServerPeerGroup or kUnknownViewerPeerGroup.
   void record_sent(TrueTime time, const Burst& burst, int peer_group);
   void record_event(TrueTime time, const Event& event);

@@ -76,6 +76,7 @@ void ViewerRecorder::record_media(RecordTime time, const Endpoint& sender) {
     std::iter_swap(open_spans_.begin(), span);
   }
   open_spans_.front().last_time = time;
+  ++open_spans_.front().packet_count;
   open_spans_.front().reassign_time = kNoRecordTime;
   if (record_.profile.index < kTracedViewerCount) add_trace_packet(record_.trace, time, sender);
 }

@@ -68,13 +68,13 @@ BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time, i
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
 BRAIDCAST_SERIALIZE(SeederRecord, profile, start_time, end_time, holdings, audit_count, refuted_claim_count,
-                    sent_kilobytes, sent_bytes_by_peer_group)
+                    sent_kilobytes, sent_bytes_by_peer_group, remote_packet_count)
 BRAIDCAST_SERIALIZE(ViewerProfile, index, group_index, downlink_rate, loss, rtt, tcp_flow_count, path_loss, path_rtt)
 BRAIDCAST_SERIALIZE(SegmentRun, first, count)
 BRAIDCAST_SERIALIZE(KnownSegment, segment, learn_time)
 BRAIDCAST_SERIALIZE(SkipRecord, segment, report_time, reason, duration, previous_played_segment)
 BRAIDCAST_SERIALIZE(GapRecord, segment, min_duration, max_duration, previous_played_segment)
-BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time)
+BRAIDCAST_SERIALIZE(SenderSpan, sender, first_time, last_time, reassign_time, packet_count)
 BRAIDCAST_SERIALIZE(TraceSample, start_time, sender, packet_count)
 BRAIDCAST_SERIALIZE(ViewerRecord, profile, join_time, end_time, planned_end_time, first_play_time, last_send_time,
                     known_segments, played_runs, skips, gaps, sender_spans, trace, stall_duration, sender_change_count,

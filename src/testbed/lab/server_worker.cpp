@@ -64,6 +64,7 @@ class SeederWorker : public ServerWorker {
  public:
   SeederWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
+        node_(command.node),
         config_{.key = derive_seeder_key(context.get_world().derive_publisher_key()),
                 .entropy = generate_secret(),
                 .publishers = context.get_layout().list_publisher_endpoints(),
@@ -82,7 +83,10 @@ class SeederWorker : public ServerWorker {
   void add_record(RunRecords& records) const override {
     records.seeders.push_back(recorder_.get_record(read_true_time()));
   }
-  void record_received(Duration /*time*/, const Datagram& datagram) override { recorder_.record_received(datagram); }
+  void record_received(Duration /*time*/, const Datagram& datagram) override {
+    const NodeIndex source = get_context().find_server(datagram.source).value_or(node_);
+    recorder_.record_received(datagram, get_context().get_world().is_server_of_other_site(node_, source));
+  }
   void record_sent(Duration time, const Burst& burst) override {
     recorder_.record_sent(time, burst,
                           get_context().find_server(burst.destination) ? kServerPeerGroup : kUnknownViewerPeerGroup);
@@ -92,6 +96,7 @@ class SeederWorker : public ServerWorker {
     if (std::holds_alternative<StoredEvent>(event)) send_snapshot();
   }
 
+  NodeIndex node_;
   SeederConfig config_;
   SeederRecorder recorder_;
   AuditedSeeder seeder_;

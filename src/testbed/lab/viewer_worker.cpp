@@ -104,9 +104,6 @@ class LabViewer : public ViewerSocket, private RecordedNode {
     EmulatedLinkConfig config = context.make_link_config(command.node, command.condition);
     config.downlink_trace = context.get_world().get_traced_link(command.node);
     config.downlink_trace.start_time += context.get_layout().get_start_time().time_since_epoch();
-    config.find_path = [&context, node = command.node](const Endpoint& peer) {
-      return context.get_world().get_path(node, context.find_server(peer).value_or(node));
-    };
     config.observe_arrival = [this, observe_arrival = config.observe_arrival](TimePoint now, const Endpoint& source,
                                                                               DataSize size) {
       observe_arrival(now, source, size);

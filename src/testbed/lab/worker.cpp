@@ -56,12 +56,17 @@ EmulatedLinkConfig WorkerContext::make_link_config(NodeIndex node, const NodeCon
       if (get_world().is_server_of_other_site(node, server)) other_site_servers.push_back(endpoint);
     }
   }
+  // Of two servers, the later one applies the path.
+  const auto find_path = [this, node](const Endpoint& peer) {
+    return get_world().get_path(node, std::min(find_server(peer).value_or(node), node));
+  };
   return {.condition = condition,
           .seed = get_world().derive_seed(RandomPurpose::kPacket, node, read_true_time() / 1s),
           .polling_delay = get_poll_interval(layout_, usage_.role) / 2,
           .replays_timeouts = usage_.role == NodeRole::kSeeder && layout_.get_plan().poll_interval > kMaxSeederLateness,
           .publishers = layout_.list_publisher_endpoints(),
           .other_site_servers = std::move(other_site_servers),
+          .find_path = find_path,
           .observe_arrival = std::bind_front(&WorkerContext::record_arrival, this)};
 }
 

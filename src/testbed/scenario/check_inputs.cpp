@@ -79,6 +79,11 @@ CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin
   if (!scenario.traces.empty())
     config.get_traced_link = [&world](int index) { return world.get_traced_link(world.get_viewers().begin + index); };
   for (const SeederGroup& group : scenario.seeders) config.seeder_group_names.push_back(group.name);
+  if (scenario.sites) {
+    CheckedSites& sites = config.sites.emplace(CheckedSites{.limits = scenario.sites->limits});
+    for (const SeederGroup& group : scenario.seeders) sites.seeder_group_sites.push_back(group.site);
+    for (const ViewerGroup& group : scenario.viewers) sites.viewer_group_sites.push_back(group.site);
+  }
   return config;
 }
 

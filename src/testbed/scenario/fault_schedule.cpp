@@ -142,15 +142,19 @@ std::vector<NodeIndex> FaultSchedule::draw_bootstrap_seeders(NodeIndex viewer) c
   const auto get_offset = [&](std::size_t index) { return moved_offsets.try_emplace(index, index).first->second; };
   std::vector<NodeIndex> up_seeders;
   std::vector<NodeIndex> down_seeders;
+  // As with geographic DNS, these are used only while the nearest site is down.
+  std::vector<NodeIndex> remote_seeders;
+  const int site_index = world_.get_node(viewer).site_index;
   for (std::size_t count = seeders.get_size(); count > 0 && up_seeders.size() < kBootstrapSeederCount; --count) {
     const std::size_t index = random.draw_index(count);
     const NodeIndex seeder = seeders.begin + get_offset(index);
     const std::size_t last_offset = get_offset(count - 1);
     moved_offsets[index] = last_offset;
-    std::vector<NodeIndex>& list = is_down(seeder) ? down_seeders : up_seeders;
+    const bool is_remote = site_index != 0 && world_.get_node(seeder).site_index != site_index;
+    std::vector<NodeIndex>& list = is_down(seeder) ? down_seeders : is_remote ? remote_seeders : up_seeders;
     if (list.size() < kBootstrapSeederCount) list.push_back(seeder);
   }
-  return up_seeders.empty() ? down_seeders : up_seeders;
+  return !up_seeders.empty() ? up_seeders : !remote_seeders.empty() ? remote_seeders : down_seeders;
 }
 
 }  // namespace braidcast

@@ -10,6 +10,7 @@
 #include "testbed/check/check_config.h"
 #include "testbed/link/link_trace.h"
 #include "testbed/scenario/cpu_settings.h"
+#include "testbed/scenario/site_settings.h"
 
 namespace braidcast {
 
@@ -74,6 +75,7 @@ struct ViewerGroup {
   ValueRange leave_s;
   ValueRange return_s;
   std::string bootstrap_group;  // Of seeders. Empty for the whole pool.
+  std::string site;             // The nearest.
 };
 
 enum class FaultAction : std::uint8_t {
@@ -129,7 +131,8 @@ struct Scenario {
   CpuSettings publisher_cpu;
   CpuCosts cpu_costs;
   PublisherSettings publisher;
-  LinkTraces traces;  // parse_scenario reads no file, and leaves it empty.
+  LinkTraces traces;                  // parse_scenario reads no file, and leaves it empty.
+  std::optional<SiteSettings> sites;  // With it, the seeders know their sites.
 };
 
 // Both throw a UserError that names the key and its value.

@@ -124,6 +124,7 @@ ViewerGroup read_viewer_group(TableReader& reader, const Scenario& scenario, Tar
   reader.read_value("join_s", kTimeLimits, group.join_s);
   reader.read_value("watch_s", {0, 1e12}, group.watch_s);
   read_absence(reader, group);
+  group.site = read_viewer_site(reader, scenario);
   reader.read_value("bootstrap_group", group.bootstrap_group);
   if (const auto target = targets.find(group.bootstrap_group);
       !group.bootstrap_group.empty() && (target == targets.end() || target->second != NodeRole::kSeeder)) {
@@ -243,6 +244,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
   if (auto publisher = reader.read_table("publisher")) read_publisher(*publisher, targets, scenario);
   if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);
+  scenario.sites = read_site_settings(reader);
   std::vector<TableReader> seeders = reader.read_table_array("seeders");
   std::vector<TableReader> viewers = reader.read_table_array("viewers");
   std::vector<TableReader> faults = reader.read_table_array("faults");

@@ -77,6 +77,9 @@ World::World(Scenario scenario) : scenario_(std::move(scenario)) {
     nodes_[node].site_index = add_site(scenario_.seeders[nodes_[node].group_index].site);
   }
   draw_groups(scenario_.viewers, NodeRole::kViewer, draw_viewer);
+  for (NodeIndex node = seeders_.end; node < nodes_.size(); ++node) {
+    nodes_[node].site_index = add_site(scenario_.viewers[nodes_[node].group_index].site);
+  }
 }
 
 Duration World::compute_end_time() const {
@@ -147,14 +150,23 @@ TracedLink World::get_traced_link(NodeIndex node) const {
 PathProfile World::get_path(NodeIndex first, NodeIndex second) const {
   const NodeIndex server = std::min(first, second);
   const NodeIndex viewer = std::max(first, second);
-  if (server >= seeders_.end || viewer < seeders_.end) return {};
+  const Duration site_rtt = get_site_rtt(first, second);
+  if (server >= seeders_.end || viewer < seeders_.end) return {.rtt = site_rtt};
   // Searches the few groups, because reading `nodes_[viewer]` is a cache miss for each burst of a large audience.
   const ViewerGroup* group = scenario_.viewers.data();
   for (NodeIndex end = seeders_.end + group->count; viewer >= end; end += group->count) ++group;
-  if (group->path_loss_percent.high == 0 && group->path_rtt_ms.high == 0) return {};
+  if (group->path_loss_percent.high == 0 && group->path_rtt_ms.high == 0) return {.rtt = site_rtt};
   Random random(derive_seed(RandomPurpose::kPath, server, viewer));
   const double loss_ratio = draw_value(group->path_loss_percent, random) / 100;
-  return {loss_ratio, from_milliseconds(draw_value(group->path_rtt_ms, random))};
+  return {loss_ratio, site_rtt + from_milliseconds(draw_value(group->path_rtt_ms, random))};
+}
+
+Duration World::get_site_rtt(NodeIndex first, NodeIndex second) const {
+  if (!scenario_.sites) return {};
+  const auto [low_index, high_index] = std::minmax(nodes_[first].site_index, nodes_[second].site_index);
+  if (low_index == 0 || low_index == high_index) return {};
+  Random random(derive_seed(RandomPurpose::kSite, low_index, high_index));
+  return from_milliseconds(draw_value(scenario_.sites->rtt_ms, random));
 }
 
 std::uint64_t World::derive_seed(RandomPurpose purpose, std::uint64_t first_index, std::uint64_t second_index) const {

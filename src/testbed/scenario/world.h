@@ -28,7 +28,7 @@ struct NodeProfile {
   LinkProfile link;
   DataRate upload_cap;  // Of a publisher or a seeder.
   CpuProfile cpu;       // Likewise.
-  int site_index = 0;   // Likewise. 0 is no site.
+  int site_index = 0;   // 0 is no site. That of a viewer is its nearest.
   // The rest applies to viewers.
   Duration join_time{};
   Duration exit_time{};  // May be far beyond the end of the stream.
@@ -63,7 +63,8 @@ enum class RandomPurpose : std::uint8_t {
   kDiagnostics,
   kCpu,
   kFeed,
-  kTrace
+  kTrace,
+  kSite
 };
 
 class World {
@@ -90,12 +91,16 @@ class World {
   [[nodiscard]] bool is_server_of_other_site(NodeIndex server, NodeIndex peer) const {
     return peer < seeders_.end && nodes_[peer].site_index != nodes_[server].site_index;
   }
+  // What a seeder is told with `--site`.
+  [[nodiscard]] std::string get_configured_site(NodeIndex seeder) const {
+    return scenario_.sites ? sites_[nodes_[seeder].site_index] : "";
+  }
   // Returns "publisher", "standby", or the group's name and the index in it, as in "edge[3]".
   [[nodiscard]] std::string format_node(NodeIndex node) const;
 
   // Without a trace unless `node` is a viewer with `downlink_trace`.
   [[nodiscard]] TracedLink get_traced_link(NodeIndex node) const;
-  // Symmetric, and zero unless one node is a viewer and the other is not.
+  // Symmetric. Between two servers, it has only the delay between their sites.
   [[nodiscard]] PathProfile get_path(NodeIndex first, NodeIndex second) const;
 
   [[nodiscard]] std::uint64_t derive_seed(RandomPurpose purpose, std::uint64_t first_index,
@@ -112,6 +117,7 @@ class World {
 
   void add_group(std::string_view name, int count);
   int add_site(const std::string& name);
+  [[nodiscard]] Duration get_site_rtt(NodeIndex first, NodeIndex second) const;
 
   Scenario scenario_;
   std::vector<NodeProfile> nodes_;

@@ -42,6 +42,11 @@ void SeederHost::run_action() {
   set_action_time(get_true_time() + kCpuReadingInterval);
 }
 
+void SeederHost::record_received(const Datagram& datagram) {
+  recorder_->record_received(
+      datagram, get_context().world.is_server_of_other_site(get_index(), find_simulated_node(datagram.source)));
+}
+
 void SeederHost::record_sent(const Burst& burst) {
   ShardContext& context = get_context();
   const Network::Route* route = context.network.find_route(find_simulated_node(burst.destination));

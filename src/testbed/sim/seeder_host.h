@@ -13,7 +13,7 @@ class SeederHost final : public Host {
  private:
   std::unique_ptr<Node> start_node(const Secret& entropy) override;
   void finish_record(TrueTime /*planned_end_time*/) override { recorder_->finish_record(get_true_time()); }
-  void record_received(const Datagram& datagram) override { recorder_->record_received(datagram); }
+  void record_received(const Datagram& datagram) override;
   void record_sent(const Burst& burst) override;
   void record_event(const Event& event) override { recorder_->record_event(get_true_time(), event); }
   // Tells a seeder with a finite CPU how busy it is, as ServingThreads does.
