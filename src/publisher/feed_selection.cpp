@@ -4,6 +4,8 @@
 #include <functional>
 #include <vector>
 
+#include "common/assert.h"
+
 namespace braidcast {
 namespace {
 
@@ -32,6 +34,59 @@ double compute_feed_score(bool compares_links, const Registration* registration)
   return heartbeat.upload_cap.to_mbps() / (to_seconds(heartbeat.rtt + kRttScale) * (1 + kLossWeight * heartbeat.loss));
 }
 
+struct GroupMembers {
+  std::vector<Registration*> fed;
+  std::vector<Registration*> candidates;  // The voters that could be fed.
+  std::vector<Registration*> live;
+  int feedable_count = 0;
+  int feed_limit = 0;
+};
+
+// Deals the feeds out in turn, so that a slow uplink still reaches every site.
+void divide_feeds(std::map<SiteId, GroupMembers>& groups, int feed_limit) {
+  for (int round = 0; round < kGatewayCount; ++round) {
+    for (auto& [site, group] : groups) {
+      if (group.feedable_count > round && feed_limit-- > 0) ++group.feed_limit;
+    }
+  }
+}
+
+void update_group_feeds(GroupMembers& group, const auto& compute_score) {
+  std::vector<Registration*>& fed = group.fed;
+  std::vector<Registration*>& candidates = group.candidates;
+  // The limit follows a measured rate, so a slight excess is tolerated.
+  const int tolerated_count = group.feed_limit + group.feed_limit / 8;
+  const auto remove_worst = [&] {
+    const auto worst = std::ranges::min_element(fed, {}, compute_score);
+    (*worst)->is_fed = false;
+    fed.erase(worst);
+  };
+  while (std::ssize(fed) > tolerated_count) remove_worst();
+  if (std::ssize(fed) >= std::max(group.feed_limit, 1) && !candidates.empty() &&
+      compute_score(std::ranges::max(candidates, {}, compute_score)) >
+          kReplacementScoreRatio * compute_score(std::ranges::min(fed, {}, compute_score))) {
+    remove_worst();
+  }
+
+  const auto added_count = std::clamp<std::ptrdiff_t>(group.feed_limit - std::ssize(fed), 0, std::ssize(candidates));
+  std::ranges::partial_sort(candidates, candidates.begin() + added_count, std::greater{}, compute_score);
+  for (Registration* registration : std::span(candidates).first(added_count)) {
+    registration->is_fed = true;
+    fed.push_back(registration);
+  }
+}
+
+// Makes up for the feeds that the site cannot get. The present gateways stay.
+void select_unfed_gateways(GroupMembers& group) {
+  std::vector<Registration*>& seeders = group.live;
+  std::erase_if(seeders, [](const Registration* registration) { return registration->is_fed; });
+  const auto count = std::min<std::ptrdiff_t>(kGatewayCount - group.feed_limit, std::ssize(seeders));
+  std::ranges::partial_sort(seeders, seeders.begin() + count, std::greater{}, [](const Registration* each) {
+    return std::tuple(!each->heartbeat.is_draining, each->is_unfed_gateway, each->heartbeat.upload_cap);
+  });
+  for (std::ptrdiff_t index = 0; index < std::ssize(seeders); ++index) seeders[index]->is_unfed_gateway = index < count;
+}
+
 }  // namespace
 
 int compute_feed_limit(DataRate upload_cap, DataRate stream_rate, DataRate mean_seeder_cap, bool has_backlog) {
@@ -50,36 +105,61 @@ bool is_feed_candidate(const Registration& registration) {
   return can_be_fed(registration) && registration.feed_resume_time == kDistantPast;
 }
 
-int select_fed_seeders(Registrations& registrations, int feed_limit, bool compares_links) {
-  const auto compute_score = std::bind_front(compute_feed_score, compares_links);
+void FeedSelector::select_feeds(Registrations& registrations, const FeedPolicy& policy) {
+  policy_ = policy;
   if (std::ranges::none_of(registrations, is_feed_candidate, &Registrations::value_type::second)) {
     for (auto& [source, registration] : registrations) registration.feed_resume_time = kDistantPast;
   }
-  std::vector<Registration*> fed;
-  std::vector<Registration*> candidates;
+  std::map<SiteId, GroupMembers> groups;
   for (auto& [source, registration] : registrations) {
     registration.is_fed &= is_feed_candidate(registration);
-    if (is_feed_candidate(registration)) (registration.is_fed ? fed : candidates).push_back(&registration);
+    registration.is_unfed_gateway &= policy.uses_gateways && registration.is_live && !registration.is_fed;
+    if (!registration.is_live) continue;
+    GroupMembers& group = groups[get_group_key(registration)];
+    if (policy.uses_gateways) group.live.push_back(&registration);
+    if (!is_feed_candidate(registration)) continue;
+    ++group.feedable_count;
+    if (registration.is_voter()) (registration.is_fed ? group.fed : group.candidates).push_back(&registration);
+    BRAIDCAST_ASSERT(!registration.is_fed || registration.is_voter());
+  }
+  if (policy.uses_gateways) {
+    divide_feeds(groups, policy.feed_limit);
+  } else {
+    groups[kDefaultSite].feed_limit = policy.feed_limit;
   }
 
-  // The limit follows a measured rate, so a slight excess is tolerated.
-  const int tolerated_count = feed_limit + feed_limit / 8;
-  const auto remove_worst = [&] {
-    const auto worst = std::ranges::min_element(fed, {}, compute_score);
-    (*worst)->is_fed = false;
-    fed.erase(worst);
-  };
-  while (std::ssize(fed) > tolerated_count) remove_worst();
-  if (std::ssize(fed) >= feed_limit && !candidates.empty() &&
-      compute_score(std::ranges::max(candidates, {}, compute_score)) >
-          kReplacementScoreRatio * compute_score(std::ranges::min(fed, {}, compute_score))) {
-    remove_worst();
+  const auto compute_score = std::bind_front(compute_feed_score, policy.compares_links);
+  const bool has_spare_feeds = policy.is_limit_provisional || policy.feed_limit >= kGatewayCount * std::ssize(groups);
+  groups_.clear();
+  fed_count_ = 0;
+  for (auto& [key, members] : groups) {
+    update_group_feeds(members, compute_score);
+    if (policy.uses_gateways) select_unfed_gateways(members);
+    Group& group =
+        groups_[key] = {static_cast<int>(members.fed.size()), has_spare_feeds ? kGatewayCount : members.feed_limit};
+    fed_count_ += group.fed_count;
+    if (!members.fed.empty())
+      group.replacement_score =
+          kReplacementScoreRatio * compute_score(std::ranges::min(members.fed, {}, compute_score));
   }
+}
 
-  const auto added_count = std::clamp<std::ptrdiff_t>(feed_limit - std::ssize(fed), 0, std::ssize(candidates));
-  std::ranges::partial_sort(candidates, candidates.begin() + added_count, std::greater{}, compute_score);
-  for (Registration* registration : std::span(candidates).first(added_count)) registration->is_fed = true;
-  return static_cast<int>(std::ssize(fed) + added_count);
+void FeedSelector::update_feed(Registration& registration, int feed_limit) {
+  Group& group = groups_[get_group_key(registration)];
+  const bool has_vacancy = fed_count_ < feed_limit && (!policy_.uses_gateways || group.fed_count < group.feed_limit);
+  const bool is_fed = is_feed_candidate(registration) && (registration.is_fed || has_vacancy);
+  const int step = static_cast<int>(is_fed) - static_cast<int>(std::exchange(registration.is_fed, is_fed));
+  fed_count_ += step;
+  group.fed_count += step;
+}
+
+bool FeedSelector::nominate_seeder(const Registration& registration) {
+  std::optional<double>& min_score = groups_[get_group_key(registration)].replacement_score;
+  if (!is_feed_candidate(registration) || !min_score ||
+      compute_feed_score(policy_.compares_links, &registration) <= *min_score)
+    return false;
+  min_score.reset();
+  return true;
 }
 
 }  // namespace braidcast

@@ -256,8 +256,8 @@ HeartbeatReply Publisher::handle_heartbeat(TimePoint now, const Endpoint& source
 void Publisher::commit_acknowledged_segments(TimePoint now) {
   feed_pipeline(now);  // Withdraws what is too old to publish.
   while (const auto segment = pipeline_.get_segment_awaiting_quorum()) {
+    if (!registry_.has_quorum(now, get_epoch(), *segment)) return;
     const int holder_count = count_holders(*segment);
-    if (holder_count < registry_.get_quorum()) return;
     sequencer_.check_confirmations(now, registry_);
     const Commit commit = pipeline_.commit_segment(now, holder_count);
     ++published_count_;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/control_messages.h"
+#include "protocol/identifiers.h"
 
 namespace braidcast {
 
@@ -45,6 +46,7 @@ struct Registration {
   bool is_live = false;
   bool is_relayed = false;
   bool is_fed = false;
+  bool is_unfed_gateway = false;  // It replaces a feed that its site lacks, by fetching from other sites.
   ProcessId process_id = 0;
   TimePoint route_time{};  // Of the latest heartbeat on its route: from its source address, and relayed if it is.
   std::vector<SessionState> sessions;
@@ -52,6 +54,7 @@ struct Registration {
   TimePoint late_start_time = kNever;  // Since when it has been fed, and late with every segment.
   TimePoint feed_resume_time = kDistantPast;  // Unless kDistantPast, it fetches from peers, whose paths may be better.
 
+  [[nodiscard]] SiteId get_site() const { return 0; }
   [[nodiscard]] bool is_lagging() const { return is_live && required_timely_count > 0; }
   [[nodiscard]] bool holds_segment(SegmentNumber epoch, SegmentNumber segment) const {
     return is_live && heartbeat.epoch == epoch && heartbeat.acknowledgements.has_segment(segment);

@@ -10,6 +10,8 @@ constexpr Duration kConnectionDelay = 1s;  // A distant seeder that has returned
 // Longer than a seeder takes to catch up after a restart or an outage.
 constexpr Duration kMaxLateFeedDuration = 3s;
 constexpr Duration kFeedSuspensionDuration = 30s;
+// Three of the largest quorum are then outside any one site.
+constexpr int kMaxAcknowledgementsPerSite = 2;
 
 }  // namespace
 
@@ -80,13 +82,38 @@ int SeederRegistry::count_holders(SegmentNumber epoch, SegmentNumber segment) co
       registrations_, [&](const auto& entry) { return entry.second.holds_segment(epoch, segment); }));
 }
 
+bool SeederRegistry::has_quorum(TimePoint now, SegmentNumber epoch, SegmentNumber segment) const {
+  const int quorum = get_quorum();
+  if (count_holders(epoch, segment) < quorum) return false;
+  absl::flat_hash_map<SiteId, int> holder_counts;
+  absl::flat_hash_map<SiteId, int> expected_counts;
+  for (const auto& [source, registration] : registrations_) {
+    // Only voters acknowledge at once. A silence of all seeders says nothing about one site.
+    const bool is_responsive = is_regaining_contact() ? !registration.heartbeat.is_leaving
+                                                      : registration.is_live && !registration.is_route_silent(now);
+    const bool is_holder = registration.holds_segment(epoch, segment);
+    if (is_holder) ++holder_counts[registration.get_site()];
+    if (is_holder ||
+        (is_responsive && registration.heartbeat_interval == kFastHeartbeatInterval && !registration.is_lagging()))
+      ++expected_counts[registration.get_site()];
+  }
+  const auto sum_counts = [](const auto& counts, int limit) {
+    int sum = 0;
+    for (const auto& [site, count] : counts) sum += std::min(count, limit);
+    return sum;
+  };
+  int limit = kMaxAcknowledgementsPerSite;
+  while (sum_counts(expected_counts, limit) < quorum) ++limit;
+  return sum_counts(holder_counts, limit) >= quorum;
+}
+
 bool SeederRegistry::has_late_feeds(TimePoint now, SegmentNumber epoch, SegmentNumber segment) const {
   int late_count = 0;
   for (const auto& [source, registration] : registrations_) {
     late_count += registration.is_fed && !registration.holds_segment(epoch, segment) &&
                   !registration.is_route_silent(now) && now - registration.session_start_time >= kMaxLateFeedDuration;
   }
-  return late_count > 0 && 3 * late_count >= fed_count_;
+  return late_count > 0 && 3 * late_count >= get_fed_count();
 }
 
 bool SeederRegistry::has_responsive_seeders(TimePoint now) const {
@@ -98,7 +125,7 @@ bool SeederRegistry::has_responsive_seeders(TimePoint now) const {
         now - registration.live_start_time < kFastHeartbeatInterval)
       continue;
     fed_count += registration.is_fed;
-    if (++seeder_count >= kMinHolderCount && fed_count >= std::min(fed_count_, kMinHolderCount)) return true;
+    if (++seeder_count >= kMinHolderCount && fed_count >= std::min(get_fed_count(), kMinHolderCount)) return true;
   }
   return false;
 }

@@ -1,5 +1,7 @@
 #include "publisher/seeder_registry.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 namespace braidcast {
@@ -75,21 +77,19 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
   if (live_count_ >= kMinHolderCount) sufficiency_time_ = now;
   update_record(now, registration);
   const bool was_preferred = registration.heartbeat_interval == kFastHeartbeatInterval;
-  const bool can_start_feed = fed_count_ < feed_limit_ && (was_preferred || !is_regaining_contact());
-  const bool is_fed = is_feed_candidate(registration) && (registration.is_fed || can_start_feed);
-  fed_count_ += static_cast<int>(is_fed) - static_cast<int>(registration.is_fed);
-  registration.is_fed = is_fed;
+  feeds_.update_feed(registration, was_preferred || !is_regaining_contact() ? feed_limit_ : 0);
   count_vote(registration, -1);
-  registration.heartbeat_interval =
-      is_fed || voter_count_ < kMinVoterCount ? kFastHeartbeatInterval : get_max_heartbeat_interval();
+  const bool is_voter = registration.is_fed || registration.is_unfed_gateway || voter_count_ < kMinVoterCount ||
+                        feeds_.nominate_seeder(registration);
+  registration.heartbeat_interval = is_voter ? kFastHeartbeatInterval : get_max_heartbeat_interval();
   count_vote(registration, 1);
 
   reply.is_registered = true;
-  reply.is_fed = is_fed;
+  reply.is_fed = registration.is_fed;
   // After its start or a silence, the others may simply not have registered yet.
   reply.needs_relays = direct_count_ < kMinHolderCount && now - contact_start_time_ >= kFastHeartbeatInterval;
   reply.is_uplink_limited = is_uplink_limited();
-  reply.fed_count = static_cast<std::uint16_t>(std::min(fed_count_, UINT16_MAX));
+  reply.fed_count = static_cast<std::uint16_t>(std::min(get_fed_count(), UINT16_MAX));
   reply.heartbeat_interval = registration.heartbeat_interval;
   reply.member_endpoint = registration.member_endpoint;
   return reply;
@@ -130,6 +130,7 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   next_scan_time_ = now + kScanIntervalPerSeeder * std::ssize(registrations_);
   DataRate total_cap;
   int distant_count = 0;
+  absl::flat_hash_set<SiteId> sites;
   direct_count_ = 0;
   for (auto& [source, registration] : registrations_) {
     const bool is_replaceable = has_backlog && registration.is_voter() && live_count_ > kMinVoterCount;
@@ -138,7 +139,9 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
     if (now >= registration.feed_resume_time) registration.feed_resume_time = kDistantPast;
     distant_count += registration.is_live && registration.heartbeat.rtt > kMaxNearRtt;
     direct_count_ += can_be_fed(registration);
-    if (registration.is_live) total_cap += registration.heartbeat.upload_cap;
+    if (!registration.is_live) continue;
+    total_cap += registration.heartbeat.upload_cap;
+    sites.insert(registration.get_site());
   }
   for (auto entry = registrations_.begin(); entry != registrations_.end();) {
     Registration& registration = entry->second;
@@ -153,8 +156,12 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   can_pool_copy_ = can_copy_stream(mean_cap, stream_rate);
   feed_limit_ = compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.
-  const int limit = is_regaining_contact() ? std::clamp(fed_count_, 1, feed_limit_) : feed_limit_;
-  fed_count_ = select_fed_seeders(registrations_, limit, !is_uplink_limited());
+  const int limit = is_regaining_contact() ? std::clamp(get_fed_count(), 1, feed_limit_) : feed_limit_;
+  site_count_ = static_cast<int>(sites.size());
+  feeds_.select_feeds(registrations_, {.feed_limit = limit,
+                                       .compares_links = !is_uplink_limited(),
+                                       .uses_gateways = site_count_ > 1 && can_pool_copy_,
+                                       .is_limit_provisional = is_regaining_contact()});
 }
 
 bool SeederRegistry::is_awaiting_seeders(TimePoint now) const {

@@ -57,9 +57,11 @@ class SeederRegistry {
   [[nodiscard]] bool can_pool_copy_quickly() const { return can_pool_copy_ && !is_pool_distant_; }
   [[nodiscard]] int get_live_count() const { return live_count_; }
   [[nodiscard]] int get_lagging_count() const { return lagging_count_; }
-  [[nodiscard]] int get_fed_count() const { return fed_count_; }
+  [[nodiscard]] int get_fed_count() const { return feeds_.get_fed_count(); }
   // The acknowledgements that publish a segment.
   [[nodiscard]] int get_quorum() const;
+  // Whether enough seeders hold `segment`, and in enough sites.
+  [[nodiscard]] bool has_quorum(TimePoint now, SegmentNumber epoch, SegmentNumber segment) const;
   [[nodiscard]] const Registrations& get_registrations() const { return registrations_; }
   // The longest interval that a reply now asks for.
   [[nodiscard]] Duration get_max_heartbeat_interval() const;
@@ -109,7 +111,8 @@ class SeederRegistry {
   absl::flat_hash_map<PublisherActivity, int> activity_counts_;  // Of the voters.
   absl::flat_hash_map<StandbyId, int> standby_counts_;           // Of the live seeders.
   TimePoint next_scan_time_ = kDistantPast;
-  int fed_count_ = 0;
+  FeedSelector feeds_;
+  int site_count_ = 0;  // Of the live seeders, at the last scan.
   int feed_limit_ = 0;
   DataRate uplink_rate_ = config_.upload_cap;
   bool can_pool_copy_ = false;

@@ -72,19 +72,39 @@ TEST(FeedSelectionTest, PrefersHighCapsAndGoodLinksAndIgnoresSmallDifferences) {
     return registrations[Endpoint::from_ipv4(registrations.size(), 1)] = {
                .heartbeat = {.upload_cap = DataRate::from_mbps(cap_mbps), .rtt = rtt, .loss = loss}, .is_live = true};
   };
+  FeedSelector selector;
   const Registration& small = add_registration(10, 5ms, 0);
   const Registration& distant = add_registration(100, 200ms, 0);
   const Registration& lossy = add_registration(100, 5ms, 0.2F);
   const Registration& good = add_registration(100, 5ms, 0);
-  EXPECT_EQ(select_fed_seeders(registrations, 1), 1);
+  selector.select_feeds(registrations, {1});
+  EXPECT_EQ(selector.get_fed_count(), 1);
   EXPECT_TRUE(good.is_fed);
   EXPECT_FALSE(small.is_fed || distant.is_fed || lossy.is_fed);
 
   add_registration(150, 5ms, 0);
-  select_fed_seeders(registrations, 1);
+  selector.select_feeds(registrations, {1});
   EXPECT_TRUE(good.is_fed);
   const Registration& large = add_registration(1000, 5ms, 0);
-  EXPECT_EQ(select_fed_seeders(registrations, 1), 1);
+  selector.select_feeds(registrations, {1});
+  EXPECT_EQ(selector.get_fed_count(), 1);
+  EXPECT_TRUE(large.is_fed);
+}
+
+TEST(FeedSelectionTest, FeedsASeederAtTheSlowIntervalOnlyAfterItsHeartbeat) {
+  Registrations registrations;
+  const Registration& small = registrations[Endpoint::from_ipv4(1, 1)] = {
+      .heartbeat = {.upload_cap = DataRate::from_mbps(10)}, .is_live = true};
+  Registration& large =
+      registrations[Endpoint::from_ipv4(2, 1)] = {.heartbeat = {.upload_cap = DataRate::from_mbps(100)},
+                                                  .heartbeat_interval = kSlowHeartbeatInterval,
+                                                  .is_live = true};
+  FeedSelector selector;
+  selector.select_feeds(registrations, {2});
+  EXPECT_TRUE(small.is_fed);
+  EXPECT_FALSE(large.is_fed);
+  EXPECT_TRUE(selector.nominate_seeder(large));
+  selector.update_feed(large, 2);
   EXPECT_TRUE(large.is_fed);
 }
 
