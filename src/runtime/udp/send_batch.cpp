@@ -2,6 +2,7 @@
 
 #include <netinet/udp.h>
 
+#include <algorithm>
 #include <bit>
 #include <stdexcept>
 
@@ -63,7 +64,7 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
     throw std::length_error("a burst exceeds kMaxBurstPacketCount, or its message exceeds a datagram");
   }
   const int datagram_count = packet_count + (burst.message.empty() ? 0 : 1);
-  if (datagram_count == 0) return;
+  if (datagram_count == 0 || (packet_count == 0 && append_copy(burst))) return;
   references_parts_ |= packet_count > 0;
 
   ZeroCopyArena* arena = socket.get_zero_copy_arena();
@@ -91,6 +92,21 @@ void SendBatch::add_burst(const UdpSocket& socket, const Burst& burst) {
     append_buffer(copy, message.size());
   }
   add_message(socket, burst.destination, first_buffer_index, datagram_count > 1 ? kPacketSize : 0, arena != nullptr);
+  if (packet_count == 0 && arena == nullptr && buffers_.size() > first_buffer_index)
+    last_lone_message_ = ByteView(copied_messages_).last(burst.message.size());
+}
+
+bool SendBatch::append_copy(const Burst& burst) {
+  if (!std::ranges::equal(last_lone_message_, burst.message)) return false;
+  Slot& slot = slots_[message_count_ - 1];
+  msghdr& header = messages_[message_count_ - 1].msg_hdr;
+  if (to_endpoint(slot.destination) != burst.destination || header.msg_iovlen == kMaxBurstPacketCount) return false;
+  buffers_.push_back(buffers_.back());
+  if (++header.msg_iovlen == 2) {
+    slot.segment_size = static_cast<std::uint16_t>(burst.message.size());
+    append_control_value(header, SOL_UDP, UDP_SEGMENT, slot.segment_size);
+  }
+  return true;
 }
 
 void SendBatch::add_datagrams(const UdpSocket& socket, const Endpoint& destination, ByteView datagrams,
@@ -103,6 +119,7 @@ void SendBatch::add_datagrams(const UdpSocket& socket, const Endpoint& destinati
 
 void SendBatch::add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
                             std::size_t segment_size, bool is_zero_copy) {
+  last_lone_message_ = {};
   Slot& slot = slots_[message_count_];
   slot.segment_size = static_cast<std::uint16_t>(segment_size);
   if (PacketRing* ring = socket.get_packet_ring()) {
@@ -174,6 +191,7 @@ int SendBatch::send_bursts(UdpSocket& socket) {
   references_parts_ = false;
   buffers_.clear();
   copied_messages_.clear();
+  last_lone_message_ = {};
   return refused_count;
 }
 

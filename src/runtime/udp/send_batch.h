@@ -17,7 +17,8 @@ class SendBatch {
   SendBatch();
 
   // Copies `burst.message` and references the parts, which must stay alive until the batch is sent. Requires
-  // !is_full(), and the same `socket` for all bursts of a batch.
+  // !is_full(), and the same `socket` for all bursts of a batch. Successive copies of a lone message become one
+  // UDP_SEGMENT message, so the padding of a probe train leaves as fast as media does.
   void add_burst(const UdpSocket& socket, const Burst& burst);
   // References `datagrams`: at most 64 of `segment_size`, of which the last may be shorter. Requires the same.
   void add_datagrams(const UdpSocket& socket, const Endpoint& destination, ByteView datagrams,
@@ -43,6 +44,8 @@ class SendBatch {
     void write_control(msghdr& header, const UdpSocket& socket);
   };
 
+  // Returns whether `burst` repeats the last message, and has been added to it.
+  bool append_copy(const Burst& burst);
   // Adds the message that consists of `buffers_` from `first_buffer_index` on.
   void add_message(const UdpSocket& socket, const Endpoint& destination, std::size_t first_buffer_index,
                    std::size_t segment_size, bool is_zero_copy);
@@ -56,6 +59,7 @@ class SendBatch {
   // Both are reserved for a full batch, so pointers into them stay valid.
   std::vector<iovec> buffers_;
   Bytes copied_messages_;
+  ByteView last_lone_message_;  // In `copied_messages_`. Empty unless the last message consists of its copies.
   std::size_t referenced_copy_size_ = 0;  // The prefix of `copied_messages_` that `messages_` refer to.
 };
 

@@ -1,5 +1,6 @@
 #include "testbed/sim/server_loop.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "protocol/messages.h"
@@ -69,6 +70,15 @@ SocketBuffer::Entry ServerLoop::read_datagram(LinkTime now, TimePoint clock_read
 LinkTime ServerLoop::charge_burst(LinkTime now, const Burst& burst) {
   int packet_count = 0;
   for (const PacketSelection& selection : burst.selections) packet_count += std::popcount(selection.packets);
+  // As in SendBatch, a copy of a lone message joins that message.
+  auto& [last_destination, last_message] = last_lone_message_;
+  if (packet_count == 0 && now <= send_time_ && burst.destination == last_destination &&
+      std::ranges::equal(burst.message, last_message)) {
+    cpu_.add_work(now, costs_.packet_us);
+    return send_time_;
+  }
+  last_destination = burst.destination;
+  last_message.assign(burst.message.begin(), packet_count == 0 ? burst.message.end() : burst.message.begin());
   ++(packet_count > 0 ? counters_.burst_count : counters_.lone_message_count);
   const LinkTime end_time = cpu_.add_work(now, costs_.send_us + costs_.packet_us * packet_count);
   // A scaled-down CPU must not spread a train of UplinkProbes as a slow link does.

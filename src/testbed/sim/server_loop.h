@@ -48,6 +48,7 @@ class ServerLoop {
   int datagram_count_ = 0;            // In all buffers.
   LinkTime poll_time_ = -kLinkNever;  // When the latest iteration began.
   LinkTime send_time_ = -kLinkNever;
+  std::pair<Endpoint, Bytes> last_lone_message_;  // Empty after a burst with media.
   LinkTime timer_run_time_ = -kLinkNever;
   bool is_iterating_ = false;
   bool has_unread_datagrams_ = false;  // A queue had more than one iteration reads.

@@ -134,18 +134,6 @@ TEST(KnownIssueTest, ViewerIsNotTcpFriendlyBehindAPolicer) {
   });
 }
 
-// Expected failure: the probes take the time per send for the link's rate, so idle seeders refuse viewers.
-TEST(KnownIssueTest, SlowHostIsTakenForASlowLink) {
-  expect_known_issue([](int seed) {
-    const SimulationResult result = simulate_seed(seed, R"(duration_s = 14
-        cpu_costs = {send_us = 200}
-        seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000, cpu_cores = 1}]
-        viewers = [{name = "home", count = 60, join_s = [2, 5], rtt_ms = 20}])");
-    EXPECT_LT(result.report.diagnostics.at("cpu/utilization"), 0.5);
-    return testing::AssertionResult(result.report.total.unstarted_viewers == 0);
-  });
-}
-
 // Expected failure: the evidence of such rare misbehavior takes over 5 s to accumulate.
 TEST(KnownIssueTest, SlightlyDishonestSeederKeepsOverATenthOfItsTraffic) {
   for (const Lie& lie :

@@ -60,5 +60,25 @@ TEST(OverstatedCapTest, SeedersFollowAFallOfTheirLinksRates) {
   expect_adaptation(1, 15, 2, 50);
 }
 
+TEST(OverstatedCapTest, SlowHostIsNotTakenForASlowLink) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const Report report = run_simulation(World(parse_scenario(fmt::format("seed = {}\n", seed) + R"(duration_s = 14
+        cpu_costs = {send_us = 200}
+        seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000, cpu_cores = 1}]
+        viewers = [{name = "home", count = 60, join_s = [2, 5], rtt_ms = 20}])")));
+    EXPECT_LT(report.diagnostics.at("cpu/utilization"), 0.5) << "seed=" << seed;
+    EXPECT_EQ(report.total.unstarted_viewers, 0) << "seed=" << seed;
+  }
+}
+
+// The host takes about as long for a message as the link does for a packet.
+TEST(OverstatedCapTest, SlowHostDoesNotHideASlowLink) {
+  EXPECT_TRUE(check_report(run_simulation(World(parse_scenario(R"(duration_s = 22
+      cpu_costs = {send_us = 150}
+      seeders = [{name = "edge", count = 4, upload_cap_mbps = 1000, uplink_mbps = 60, cpu_cores = 1}]
+      viewers = [{name = "home", count = 30, join_s = [1, 3], rtt_ms = 20, max_skip_ratio = 0},
+                 {name = "crowd", count = 80, join_s = [8, 10], rtt_ms = 20, expects_refusals = true}])")))));
+}
+
 }  // namespace
 }  // namespace braidcast

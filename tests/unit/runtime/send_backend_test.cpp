@@ -37,6 +37,25 @@ Bytes concatenate_datagrams(const Burst& burst) {
   return bytes;
 }
 
+TEST(SendBatchTest, SuccessiveCopiesOfALoneMessageShareOneMessage) {
+  UdpSocket sender({kLoopback});
+  const UdpSocket receiver({kLoopback});
+  const UdpSocket other_receiver({kLoopback});
+  SendBatch batch;
+  Bytes expected_bytes;
+  constexpr int kDatagramCount = 70;  // More than the messages of a batch, and than the datagrams of a message.
+  for (int index = 0; index < kDatagramCount; ++index) {
+    const Bytes message(100, index == 5 ? 1 : 2);
+    ASSERT_FALSE(batch.is_full());
+    batch.add_burst(sender, {receiver.get_local_endpoint(), {}, message});
+    expected_bytes.insert(expected_bytes.end(), message.begin(), message.end());
+  }
+  batch.add_burst(sender, {other_receiver.get_local_endpoint(), {}, Bytes(100, 2)});
+  EXPECT_EQ(batch.send_bursts(sender), 0);
+  EXPECT_EQ(receive_bytes(receiver, kDatagramCount), expected_bytes);
+  EXPECT_EQ(receive_bytes(other_receiver, 1), Bytes(100, 2));
+}
+
 // As that of a seeder, with timestamps.
 UdpSocket open_sender(ZeroCopyMode mode) {
   return UdpSocket({.local_endpoint = kLoopback, .uses_timestamps = true, .zero_copy_mode = mode});
