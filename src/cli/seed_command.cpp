@@ -18,6 +18,7 @@ struct SeedOptions {
   std::vector<std::string> publishers;
   std::string advertised_address;
   std::string state_directory;
+  std::string site;
   int thread_count = 0;
   std::string zero_copy_mode = "auto";
 };
@@ -25,7 +26,8 @@ struct SeedOptions {
 int run_seed_command(const SeedOptions& options) {
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
-                      .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps)};
+                      .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
+                      .site = compute_site_id(options.site)};
   RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
   config.revocation_storage = &revocations;
@@ -66,6 +68,8 @@ CommandRunner configure_seed_command(CLI::App& parser) {
       .add_option("--advertise", options->advertised_address,
                   "Address that viewers use, if not that of --listen, as behind a NAT")
       ->type_name("HOST:PORT");
+  parser.add_option("--site", options->site, "Name of its data center; about three copies of a stream enter each")
+      ->type_name("NAME");
   add_number_option(
       parser, "--threads", options->thread_count, 1, kMaxServingThreadCount,
       "Threads that serve clients; they share the upload cap. Default: one per 4 Gbit/s of it, up to one per core");

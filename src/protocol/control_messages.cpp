@@ -142,7 +142,6 @@ void read_fields(WireReader& reader, HeartbeatReply& reply) {
   reader.require_condition(has_update || !is_partial);
   reply.heartbeat_interval = Duration{reader.read_u32()};
   reply.fed_count = reader.read_u16();
-  reply.site_count = reader.read_u8();
   reply.member_endpoint = reader.read_endpoint();
   reply.clock = {reader.read_u64(), reader.read_time()};
   reply.activity = reader.read_bounded(PublisherActivity::kIngesting);
@@ -336,7 +335,6 @@ ByteView encode_message(const HeartbeatReply& reply, const MessageKey& key, Mess
   if (reply.missed_timeline) writer.write_u64(*reply.missed_timeline);
   write_interval(writer, reply.heartbeat_interval);
   writer.write_u16(reply.fed_count);
-  writer.write_u8(reply.site_count);
   writer.write_endpoint(reply.member_endpoint);
   writer.write_u64(reply.clock.epoch);
   writer.write_time(reply.clock.time);

@@ -164,7 +164,6 @@ struct HeartbeatReply {
   bool is_uplink_limited = false;                // Its link carries no more feeds than `fed_count`.
   MediaTimestamp standby_end_timestamp = 0;      // Only with kEndOfInputFlag in `standby_id`.
   bool is_gateway = false;                       // The seeder may fetch from other sites.
-  std::uint8_t site_count = 0;                   // The sites with live seeders.
   std::optional<SegmentNumber> missed_timeline;  // Asks for a Notice with each final commit from this timeline on.
 
   bool operator==(const HeartbeatReply&) const = default;

@@ -90,6 +90,7 @@ struct Welcome {
   bool has_open_stream = false;
   std::optional<DataRate> media_rate;            // For a survey. See SegmentWindow::get_media_rate.
   std::optional<StreamCertificate> certificate;  // For a viewer of a named stream.
+  SiteId site = kDefaultSite;
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it,

@@ -9,13 +9,26 @@ namespace {
 
 // A new member spares the records of former ones in this many buckets, which a restarted seeder gets in two replies.
 constexpr int kFormerMemberBucketCount = 16;
+// All buckets but one in this many prefer the recipient's site.
+constexpr int kRemoteBucketPeriod = 4;
+
+const MemberRecord& draw_member(const std::vector<MemberRecord>& members, std::optional<SiteId> preferred_site,
+                                Random random) {
+  const auto is_local = [&](const MemberRecord& member) { return member.site == preferred_site; };
+  const auto local_count = std::ranges::count_if(members, is_local);
+  if (local_count == 0) return members[random.draw_index(members.size())];
+  auto skip_count = random.draw_index(local_count);
+  return *std::ranges::find_if(members,
+                               [&](const MemberRecord& member) { return is_local(member) && skip_count-- == 0; });
+}
 
 }  // namespace
 
 int MemberDirectory::add_member(const MemberRecord& member) {
   const auto bucket = std::ranges::min_element(buckets_, {}, [&](const Bucket& each) {
     const bool is_new_member = !each.former_member || each.former_member->endpoint != member.endpoint;
-    return std::tuple(each.members.size(), is_new_member, &each - buckets_.data() >= kFormerMemberBucketCount,
+    return std::tuple(each.members.size(), std::ranges::count(each.members, member.site, &MemberRecord::site),
+                      is_new_member, &each - buckets_.data() >= kFormerMemberBucketCount,
                       each.former_member ? each.change_count : 0);
   });
   bucket->former_member.reset();
@@ -32,7 +45,7 @@ void MemberDirectory::remove_member(int bucket_index, const MemberRecord& member
 }
 
 DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_version, std::uint64_t session_id,
-                                            const Endpoint& own_endpoint, std::size_t max_size) const {
+                                            const Endpoint& own_endpoint, std::size_t max_size, SiteId site) const {
   DirectoryUpdate update{.version = version_};
   if (known_version == version_) return update;
   const std::uint32_t known_count =
@@ -53,7 +66,8 @@ DirectoryUpdate MemberDirectory::get_update(const DirectoryVersion& known_versio
         own_record != members.end()) {
       change.member = *own_record;
     } else if (!members.empty()) {
-      change.member = members[Random(session_id + index).draw_index(members.size())];
+      change.member = draw_member(members, index % kRemoteBucketPeriod != 0 ? std::optional(site) : std::nullopt,
+                                  Random(session_id + index));
     } else {
       change.member = buckets_[index].former_member;
       change.has_left = true;

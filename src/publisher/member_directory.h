@@ -19,9 +19,10 @@ class MemberDirectory {
   void remove_member(int bucket_index, const MemberRecord& member);
 
   // Returns the oldest changes after `known_version`. They have at most `max_size` bytes. The seeder that is listed as
-  // `own_endpoint` receives its own record for its bucket.
+  // `own_endpoint` receives its own record for its bucket, and mostly members of `site` for the others.
   [[nodiscard]] DirectoryUpdate get_update(const DirectoryVersion& known_version, std::uint64_t session_id,
-                                           const Endpoint& own_endpoint, std::size_t max_size) const;
+                                           const Endpoint& own_endpoint, std::size_t max_size,
+                                           SiteId site = kDefaultSite) const;
   [[nodiscard]] const DirectoryVersion& get_version() const { return version_; }
 
  private:

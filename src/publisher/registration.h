@@ -4,7 +4,6 @@
 #include <map>
 
 #include "protocol/control_messages.h"
-#include "protocol/identifiers.h"
 
 namespace braidcast {
 
@@ -54,7 +53,7 @@ struct Registration {
   TimePoint late_start_time = kNever;  // Since when it has been fed, and late with every segment.
   TimePoint feed_resume_time = kDistantPast;  // Unless kDistantPast, it fetches from peers, whose paths may be better.
 
-  [[nodiscard]] SiteId get_site() const { return 0; }
+  [[nodiscard]] SiteId get_site() const { return heartbeat.site; }
   [[nodiscard]] bool is_lagging() const { return is_live && required_timely_count > 0; }
   [[nodiscard]] bool holds_segment(SegmentNumber epoch, SegmentNumber segment) const {
     return is_live && heartbeat.epoch == epoch && heartbeat.acknowledgements.has_segment(segment);

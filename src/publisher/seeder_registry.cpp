@@ -86,6 +86,7 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
 
   reply.is_registered = true;
   reply.is_fed = registration.is_fed;
+  reply.is_gateway = feeds_.is_gateway(registration);
   // After its start or a silence, the others may simply not have registered yet.
   reply.needs_relays = direct_count_ < kMinHolderCount && now - contact_start_time_ >= kFastHeartbeatInterval;
   reply.is_uplink_limited = is_uplink_limited();
@@ -98,8 +99,9 @@ HeartbeatReply SeederRegistry::accept_heartbeat(TimePoint now, const Endpoint& s
 void SeederRegistry::add_directory_update(const Heartbeat& heartbeat, bool is_relayed, HeartbeatReply& reply) const {
   if (!reply.is_registered || !heartbeat.directory_version || *heartbeat.directory_version == directory_.get_version())
     return;
-  reply.directory_update = directory_.get_update(*heartbeat.directory_version, heartbeat.session_id,
-                                                 reply.member_endpoint, compute_directory_page_size(reply, is_relayed));
+  reply.directory_update =
+      directory_.get_update(*heartbeat.directory_version, heartbeat.session_id, reply.member_endpoint,
+                            compute_directory_page_size(reply, is_relayed), heartbeat.site);
   if (reply.directory_update->is_partial) reply.directory_interval = compute_directory_page_interval();
 }
 
@@ -157,10 +159,9 @@ void SeederRegistry::update_registrations(TimePoint now, DataRate stream_rate, b
   feed_limit_ = compute_feed_limit(uplink_rate_, stream_rate, mean_cap, has_backlog);
   // The seeders that were fed before a silence keep their slots until they have had time to return.
   const int limit = is_regaining_contact() ? std::clamp(get_fed_count(), 1, feed_limit_) : feed_limit_;
-  site_count_ = static_cast<int>(sites.size());
   feeds_.select_feeds(registrations_, {.feed_limit = limit,
                                        .compares_links = !is_uplink_limited(),
-                                       .uses_gateways = site_count_ > 1 && can_pool_copy_,
+                                       .uses_gateways = sites.size() > 1 && can_pool_copy_,
                                        .is_limit_provisional = is_regaining_contact()});
 }
 

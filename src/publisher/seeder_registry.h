@@ -112,7 +112,6 @@ class SeederRegistry {
   absl::flat_hash_map<StandbyId, int> standby_counts_;           // Of the live seeders.
   TimePoint next_scan_time_ = kDistantPast;
   FeedSelector feeds_;
-  int site_count_ = 0;  // Of the live seeders, at the last scan.
   int feed_limit_ = 0;
   DataRate uplink_rate_ = config_.upload_cap;
   bool can_pool_copy_ = false;

@@ -15,6 +15,8 @@ constexpr double kMinUsefulCapRatio = 1.5;
 constexpr int kMinSufficientFedCount = 6;
 // Two holders and one group. It bounds the connections that false replication requests can cause.
 constexpr std::size_t kMaxReplicationPeerCount = 12;
+// The publisher replaces failed gateways sooner than this, so their site's other seeders need not fetch remotely.
+constexpr Duration kGatewayTimeout = 2s;
 
 }  // namespace
 
@@ -62,7 +64,8 @@ void Replicator::update_plans(TimePoint now, const PublisherView& publishers, Da
   backfill_planner_.update_plan(now, scope);
 }
 
-void Replicator::update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint) {
+void Replicator::update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint,
+                                SiteId site) {
   // The origin holds nothing from before its epoch.
   const SegmentNumber previous_segment = position_.previous_epoch_last_segment;
   const SegmentNumber missing_segment = backfill_planner_.get_newest_missing_segment();
@@ -78,6 +81,9 @@ void Replicator::update_sources(TimePoint now, const PublisherView& publishers, 
   std::vector<Endpoint> replication_peers = find_replication_peers(now, origin);
   const bool has_replication_requests = !replication_peers.empty();
   if (publishers.former_publisher) replication_peers.push_back(*publishers.former_publisher);
+  site_lag_start_time_ =
+      is_starved && !store_.is_settled(newest_segment) ? std::min(site_lag_start_time_, now) : kNever;
+  if (now - site_lag_start_time_ > kGatewayTimeout) crossing_end_time_ = now + kRetentionDuration;
   selector_.update_sources(
       now, {.origin = publishers.origin,
             .needs_peers = lacks_previous_epoch || !publishers.is_origin_responsive,
@@ -85,7 +91,9 @@ void Replicator::update_sources(TimePoint now, const PublisherView& publishers, 
             .is_starved = is_starved,
             .own_endpoint = own_endpoint,
             .replication_peers = std::move(replication_peers),
-            .has_replication_requests = has_replication_requests});
+            .has_replication_requests = has_replication_requests,
+            .site = site,
+            .may_cross_sites = publishers.is_gateway || now < crossing_end_time_});
 }
 
 std::vector<Endpoint> Replicator::find_replication_peers(TimePoint now, const Path* origin) const {

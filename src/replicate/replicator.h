@@ -12,6 +12,7 @@ struct PublisherView {
   bool is_origin_responsive = false;
   const HeartbeatReply* active_publisher_reply = nullptr;  // The active publisher's latest reply, if it is responsive.
   std::optional<Endpoint> former_publisher;                // A publisher that is not active and has the window.
+  bool is_gateway = true;                                  // It may fetch from other sites.
 };
 
 // Decides which senders a seeder needs, and divides the missing segments between its live and backfill planners.
@@ -29,7 +30,7 @@ class Replicator {
 
   void record_part(TimePoint now, SegmentNumber segment);
   void handle_new_epoch(TimePoint now);
-  void update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint);
+  void update_sources(TimePoint now, const PublisherView& publishers, const Endpoint& own_endpoint, SiteId site);
   // `upload_rate` is what this seeder can send.
   void update_plans(TimePoint now, const PublisherView& publishers, DataRate upload_rate, bool has_spare_cpu);
   // When update_plans must be called again.
@@ -52,8 +53,10 @@ class Replicator {
   ReplicaFetcher& fetcher_;
   LivePlanner live_planner_{position_, store_, fetcher_};
   BackfillPlanner backfill_planner_{store_, members_, monitor_, fetcher_};
-  TimePoint epoch_time_{};              // When it learned of the highest epoch.
-  TimePoint part_time_ = kDistantPast;  // When the last part arrived.
+  TimePoint epoch_time_{};                      // When it learned of the highest epoch.
+  TimePoint part_time_ = kDistantPast;          // When the last part arrived.
+  TimePoint site_lag_start_time_ = kNever;      // Since when it is starved of a published segment.
+  TimePoint crossing_end_time_ = kDistantPast;  // Until then it fetches from other sites without being a gateway.
 };
 
 }  // namespace braidcast

@@ -13,6 +13,8 @@ namespace {
 // With this many random peers, a part reaches thousands of seeders in about four hops, and one failure costs nothing.
 constexpr std::size_t kPeerCount = 5;
 constexpr std::size_t kMinPeerCount = 3;
+// Of a gateway that the publisher does not feed. Peers of its own site alone might have only each other as senders.
+constexpr int kRemotePeerCount = 3;
 // A reservation gives priority over a sender's viewers, and keeps it from admitting too many. That at a peer follows
 // what the peer delivers.
 constexpr DataRate kOriginRate = DataRate::from_mbps(5);
@@ -73,7 +75,7 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
   if (needs_peers || demand.has_replication_requests) peer_release_time_ = now + kPeerReleaseDelay;
   for (const Endpoint& endpoint : demand.replication_peers) {
     if (endpoint == origin_) continue;
-    if (!peers_.contains(endpoint)) add_peer(now, endpoint);
+    if (!peers_.contains(endpoint)) add_peer(now, endpoint, demand);
     fetcher_.find_path(endpoint)->get_reputation().mark_last_resort();
   }
   // A starved seeder takes any sender but a corrupt one.
@@ -91,15 +93,21 @@ void SourceSelector::update_sources(TimePoint now, const SourceDemand& demand) {
   if (!needs_peers) return;
 
   rotate_peer(now, demand);
+  // A new gateway already has enough peers, but none that could supply its site.
+  if (demand.may_cross_sites && !origin_ &&
+      std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.is_remote; })) {
+    if (const MemberRecord* member = draw_member(demand, true)) add_peer(now, member->endpoint, demand);
+  }
   while (peers_.size() < kPeerCount) {
     const MemberRecord* member = draw_candidate(demand);
     if (member == nullptr) break;
-    add_peer(now, member->endpoint);
+    add_peer(now, member->endpoint, demand);
   }
 }
 
-void SourceSelector::add_peer(TimePoint now, const Endpoint& endpoint) {
-  peers_[endpoint] = {now, now};
+void SourceSelector::add_peer(TimePoint now, const Endpoint& endpoint, const SourceDemand& demand) {
+  const MemberRecord* record = members_.find_record(endpoint);
+  peers_[endpoint] = {now, now, record != nullptr && record->site != demand.site};
   fetcher_.add_sender(now, endpoint, kMinPeerRate);
 }
 
@@ -133,8 +141,8 @@ std::optional<Duration> SourceSelector::assess_peer(TimePoint now, const Path& p
                                             format_endpoint(path.get_endpoint()))});
     return has_spare_member ? kCorruptExclusionDuration : kExclusionDuration;
   }
-  if (now >= peer_release_time_) return Duration{};
   Peer& peer = peers_.at(path.get_endpoint());
+  if (now >= peer_release_time_ || (peer.is_remote && !demand.may_cross_sites)) return Duration{};
   if (demand.newest_published_segment == 0 || has_reached_segment(path, demand.newest_published_segment)) {
     peer.current_time = now;
   }
@@ -187,10 +195,19 @@ void SourceSelector::remove_peer(TimePoint now, const Endpoint& endpoint, Durati
 }
 
 const MemberRecord* SourceSelector::draw_candidate(const SourceDemand& demand) {
+  if (!demand.may_cross_sites) return draw_member(demand, false);
+  const bool prefers_remote =
+      std::ranges::count_if(peers_, [](const auto& entry) { return entry.second.is_remote; }) < kRemotePeerCount;
+  const MemberRecord* member = draw_member(demand, prefers_remote);
+  return member != nullptr ? member : draw_member(demand, !prefers_remote);
+}
+
+const MemberRecord* SourceSelector::draw_member(const SourceDemand& demand, bool is_remote) {
   const MemberRecord* candidate = nullptr;
   DataRate total_cap;
   for (const MemberRecord& member : *members_.get_members()) {
-    if (member.endpoint == demand.own_endpoint || member.endpoint == origin_ || peers_.contains(member.endpoint) ||
+    if ((member.site != demand.site) != is_remote || member.endpoint == demand.own_endpoint ||
+        member.endpoint == origin_ || peers_.contains(member.endpoint) ||
         exclusion_end_times_.contains(member.endpoint)) {
       continue;
     }

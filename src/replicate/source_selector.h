@@ -18,6 +18,8 @@ struct SourceDemand {
   std::vector<Endpoint>
       replication_peers;  // The holders of under-replicated segments, and the seeders that fetch those too.
   bool has_replication_requests = false;  // Otherwise `replication_peers` is at most an inactive publisher.
+  SiteId site = kDefaultSite;
+  bool may_cross_sites = true;  // Otherwise all peers but the replication peers are of `site`.
 };
 
 // Chooses the senders of a seeder's fetcher: the origin while it feeds this seeder, and otherwise a few random members.
@@ -44,18 +46,20 @@ class SourceSelector {
   struct Peer {
     TimePoint start_time{};
     TimePoint current_time{};  // When it last announced the newest published segment.
+    bool is_remote = false;    // Of another site.
     int packet_count = 0;      // Since the last measurement.
     DataRate receive_rate;     // Smoothed.
   };
 
   // Returns for how long `path` should be avoided, or std::nullopt if it is usable.
   std::optional<Duration> assess_peer(TimePoint now, const Path& path, const SourceDemand& demand);
-  void add_peer(TimePoint now, const Endpoint& endpoint);
+  void add_peer(TimePoint now, const Endpoint& endpoint, const SourceDemand& demand);
   void update_reservations(TimePoint now, const SourceDemand& demand);
   void rotate_peer(TimePoint now, const SourceDemand& demand);
   void remove_peer(TimePoint now, const Endpoint& endpoint, Duration exclusion_duration);
   // Draws by upload cap. Returns null if no member is eligible.
   const MemberRecord* draw_candidate(const SourceDemand& demand);
+  const MemberRecord* draw_member(const SourceDemand& demand, bool is_remote);
 
   const MemberTable& members_;
   Fetcher& fetcher_;

@@ -42,7 +42,8 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
       random_(derive_random_seed(config.entropy, "relay choice")),
       state_{.advertised_endpoint = config.advertised_endpoint,
              .upload_cap = config.upload_cap,
-             .process_token = derive_random_seed(config.entropy, "process token")},
+             .process_token = derive_random_seed(config.entropy, "process token"),
+             .site = config.site},
       member_endpoint_(config.advertised_endpoint) {
   const auto add_route = [&](std::optional<Endpoint> publisher) {
     const std::uint64_t session_id = derive_random_seed(config.entropy, fmt::format("session {}", routes_.size()));
@@ -99,6 +100,7 @@ bool PublisherClient::receive_reply(TimePoint now, const Endpoint& source, const
   }
   if (is_active_publisher(*route)) {
     stopped_epoch_ = 0;
+    if (reply.is_registered) is_gateway_ = reply.is_gateway;
     // A relay could alter the reading.
     if (route->publisher) {
       clock_.add_reading(now, reply.send_time, reply.clock);

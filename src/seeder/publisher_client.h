@@ -16,6 +16,7 @@ struct PublisherClientConfig {
   std::vector<Endpoint> publishers;
   Endpoint advertised_endpoint;
   DataRate upload_cap;
+  SiteId site = kDefaultSite;
 };
 
 // A seeder's side of the control protocol. It sends heartbeats to every configured publisher, and through random peers
@@ -66,6 +67,9 @@ class PublisherClient {
   [[nodiscard]] std::optional<Endpoint> get_origin(TimePoint now) const;
   // A publisher that is not active, holds published segments, and would feed this seeder.
   [[nodiscard]] std::optional<Endpoint> find_former_publisher(TimePoint now) const;
+  // By the latest reply of an active publisher.
+  [[nodiscard]] bool is_gateway() const { return is_gateway_; }
+  [[nodiscard]] SiteId get_site() const { return state_.site; }
   [[nodiscard]] bool is_origin_responsive(TimePoint now) const;
   // The active publisher's latest reply, if it is responsive by either route.
   [[nodiscard]] const HeartbeatReply* get_active_publisher_reply(TimePoint now) const;
@@ -129,6 +133,7 @@ class PublisherClient {
   std::vector<SegmentNumber> deferred_acknowledgements_;
   ReportBuffer corruption_reports_;
   Endpoint member_endpoint_;
+  bool is_gateway_ = true;
   TimePoint activity_expiry_time_ = kNever;
   TimePoint registration_time_ = kDistantPast;
   std::optional<std::pair<Endpoint, SegmentNumber>> final_commit_request_;

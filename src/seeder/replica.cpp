@@ -30,8 +30,8 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& 
       members_(verifier_),
       store_(output),
       publisher_client_(
-          {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap}, position_,
-          members_, output),
+          {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap, config.site},
+          position_, members_, output),
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       delivery_counter_(control_key_, config.upload_cap, config.publishers, output),
@@ -230,8 +230,9 @@ void Replica::update_replication(TimePoint now, DataRate upload_rate) {
   completed_segments_.clear();
   const PublisherView publishers{publisher_client_.get_origin(now), publisher_client_.is_origin_responsive(now),
                                  publisher_client_.get_active_publisher_reply(now),
-                                 publisher_client_.find_former_publisher(now)};
-  if (std::exchange(are_sources_due_, false)) replicator_.update_sources(now, publishers, get_own_endpoint());
+                                 publisher_client_.find_former_publisher(now), publisher_client_.is_gateway()};
+  if (std::exchange(are_sources_due_, false))
+    replicator_.update_sources(now, publishers, get_own_endpoint(), publisher_client_.get_site());
   replicator_.update_plans(now, publishers, upload_rate, server_.has_spare_cpu());
 }
 

@@ -25,6 +25,7 @@ struct ReplicaConfig {
   DataRate upload_cap;
   SignatureCache* signature_cache = nullptr;
   FinalCommitStorage final_commit_storage;
+  SiteId site = kDefaultSite;
 };
 
 struct ReplicaStatistics {

@@ -32,7 +32,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
                                                   .advertised_endpoint = config.advertised_endpoint,
                                                   .upload_cap = config.upload_cap,
                                                   .signature_cache = config.signature_cache,
-                                                  .final_commit_storage = config.final_commit_storage},
+                                                  .final_commit_storage = config.final_commit_storage,
+                                                  .site = config.site},
                                     server_, capped_output_))) {}
 
 SeederStatistics Seeder::get_statistics() const {
@@ -154,7 +155,8 @@ bool Seeder::publish_host_state(TimePoint now) {
   const HostState state{.is_draining = drain_end_time_ != kNever,
                         .uplink_fraction = prober_.get_rate_fraction(),
                         .may_drop_packets = prober_.has_recent_loss(now),
-                        .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()}};
+                        .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()},
+                        .site = config_.site};
   if (state == server_.get_host_state()) return false;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
   return true;

@@ -22,6 +22,7 @@ struct SeederConfig {
   SignatureCache* signature_cache = nullptr;
   RevocationStorage* revocation_storage = nullptr;
   FinalCommitStorage final_commit_storage;
+  SiteId site = kDefaultSite;
 };
 
 struct SeederStatistics : ReplicaStatistics {

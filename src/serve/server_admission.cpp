@@ -121,6 +121,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   if (is_viewer && !is_refusal) record_offer(now, *hello, hello_age);
   welcome.hello_age = hello_age;
   welcome.process_id = process_id_;
+  welcome.site = host_state_.site;
   welcome.has_open_stream = content.has_open_stream;
   // A crowd's only bootstrap seeder needs its CPU time for Welcomes, so the crowd should prefer other senders.
   const double queue_fraction =

@@ -12,6 +12,7 @@ struct HostState {
   double uplink_fraction = 1;    // Of the upload cap: what the link has been measured to carry.
   bool may_drop_packets = true;  // False while all probes over the link arrive.
   Denials denials;
+  SiteId site = kDefaultSite;
 
   bool operator==(const HostState&) const = default;
 };

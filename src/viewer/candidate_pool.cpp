@@ -23,6 +23,7 @@ constexpr int kSpareSessionCount = 6;
 constexpr Duration kHistoryLifetimePerCandidate = 8s;
 constexpr Duration kMaxHistoryLifetime = 600s;
 constexpr Duration kMaxShortUseDuration = 60s;  // Each successive shorter use doubles the lifetime.
+constexpr double kNearerSiteRttRatio = 0.9;     // Jitter must not move a viewer between sites of equal distance.
 
 }  // namespace
 
@@ -61,6 +62,7 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
   const Candidate candidate{.record = record,
                             .is_bootstrap = is_bootstrap,
                             .is_verified = is_bootstrap,
+                            .is_remote = record.site != nearest_site_,
                             .tie_break = static_cast<float>(random_.draw_between(1.0, 1.25))};
   if (is_bootstrap || !is_full()) {
     candidates_.push_back(candidate);
@@ -77,6 +79,8 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
 void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& welcome) {
   if (Candidate* candidate = find_candidate(offer.endpoint)) {
     candidate->offer = offer;
+    if (candidate->is_bootstrap) candidate->record.site = welcome.site;
+    update_nearest_site(*candidate);
     candidate->answer_time = offer.hello_time;
     candidate->unanswered_probe_count = 0;
     // Only a new trial can show that the seeder has been repaired.
@@ -86,6 +90,15 @@ void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& wel
     }
   }
   for (const MemberRecord& member : welcome.members) add_candidate(member, false);
+}
+
+void CandidatePool::update_nearest_site(const Candidate& answered_candidate) {
+  const auto is_as_near = [&](const Candidate& each) {
+    return each.record.site == nearest_site_ && each.offer.rtt > 0ms &&
+           scale_duration(each.offer.rtt, kNearerSiteRttRatio) <= answered_candidate.offer.rtt;
+  };
+  if (std::ranges::none_of(candidates_, is_as_near)) nearest_site_ = answered_candidate.record.site;
+  for (Candidate& candidate : candidates_) candidate.is_remote = candidate.record.site != nearest_site_;
 }
 
 void CandidatePool::record_retirement(const Path& path, double excess_loss) {
@@ -148,7 +161,7 @@ void CandidatePool::send_probes(TimePoint now, const ViewerFetcher& fetcher, int
                                (can_skip_senders && fetcher.find_path(candidate.get_endpoint()) != nullptr);
       const bool is_preferred = prefers_refusing && is_refusing(candidate);
       // The newest of those that were never probed may be a seeder that has just started.
-      return std::tuple(is_excluded, !is_preferred, candidate.probe_time);
+      return std::tuple(is_excluded, !is_preferred, candidate.probe_time, candidate.is_remote);
     };
     const auto candidate = std::ranges::min_element(candidates_.rbegin(), candidates_.rend(), {}, get_priority);
     if (candidate == candidates_.rend() || std::get<0>(get_priority(*candidate))) return;

@@ -13,6 +13,7 @@ struct Candidate {
   bool is_bootstrap = false;  // Named by the user, so it needs no signature and is never forgotten.
   bool is_verified = false;
   bool has_corruption_flag = false;
+  bool is_remote = false;  // It is not in the nearest site.
   int unanswered_probe_count = 0;
   float tie_break = 1;                           // This viewer's own fixed factor on the score.
   std::optional<float> excess_loss;              // Over the home link's, as measured when it was last a sender.
@@ -57,11 +58,13 @@ class CandidatePool {
 
  private:
   void add_candidate(const MemberRecord& record, bool is_bootstrap);
+  void update_nearest_site(const Candidate& answered_candidate);
 
   Verifier verifier_;
   Random random_;
   Random expiry_random_;
   bool has_sessions_;
+  SiteId nearest_site_ = kDefaultSite;
   std::vector<Candidate> candidates_;
 };
 

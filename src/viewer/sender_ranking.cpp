@@ -1,16 +1,20 @@
 #include "viewer/sender_ranking.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace braidcast {
 namespace {
 
 // The largest ratio between the losses that an overflowing home link causes on two paths.
 constexpr double kMaxLossSpread = 1.5;
+constexpr double kMinRemoteUtilization = 0.9;
 
 // Rises steeply near a full seeder, whose queue delays bursts, and falls near an empty one, so that it attracts load.
-double compute_load_penalty(double utilization) {
+// An idle seeder of another site ranks like a near one that admits no more viewers.
+double compute_load_penalty(double utilization, bool is_remote) {
   utilization = std::min(utilization, 1.0);
+  if (is_remote) utilization = std::lerp(kMinRemoteUtilization, 1.0, utilization);
   return std::sqrt(utilization + 0.05) / (1.05 - utilization);
 }
 
@@ -37,7 +41,8 @@ double SenderRanking::compute_score(const Properties& properties) const {
   const DataRate granted_rate = std::min(properties.granted_rate, share_rate_);
   const DataRate usable_rate = granted_rate / (1 + granted_rate / equation_rate);
   const double tie_break = state_.policy.hysteresis ? properties.tie_break : 1;
-  return loss / std::max(usable_rate.to_mbps(), 1e-6) * compute_load_penalty(properties.utilization) * tie_break;
+  return loss / std::max(usable_rate.to_mbps(), 1e-6) *
+         compute_load_penalty(properties.utilization, properties.is_remote) * tie_break;
 }
 
 double SenderRanking::compute_score(const Candidate& candidate) const {
@@ -48,7 +53,8 @@ double SenderRanking::compute_score(const Candidate& candidate) const {
        .rtt = offer.rtt,
        .granted_rate = offer.available_rate,
        .utilization = offer.load.utilization + std::min(share_rate_, offer.available_rate) / offer.upload_cap,
-       .tie_break = candidate.tie_break});
+       .tie_break = candidate.tie_break,
+       .is_remote = candidate.is_remote});
 }
 
 double SenderRanking::compute_score(const Path& path, const Candidate* candidate) const {
@@ -65,7 +71,8 @@ double SenderRanking::compute_score(const Path& path, const Candidate* candidate
        .rtt = has_offer ? std::min(path.get_rtt(), candidate->offer.rtt) : path.get_rtt(),
        .granted_rate = path.get_grant().is_partial() ? path.get_grant().get_committed_rate() : share_rate_,
        .utilization = path.get_status().load.utilization,
-       .tie_break = candidate != nullptr ? candidate->tie_break : 1});
+       .tie_break = candidate != nullptr ? candidate->tie_break : 1,
+       .is_remote = candidate != nullptr && candidate->is_remote});
 }
 
 }  // namespace braidcast

@@ -22,6 +22,7 @@ class SenderRanking {
     DataRate granted_rate;
     double utilization = 0;
     double tie_break = 1;
+    bool is_remote = false;
   };
 
   [[nodiscard]] double compute_score(const Properties& properties) const;

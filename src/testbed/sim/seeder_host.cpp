@@ -18,7 +18,8 @@ std::unique_ptr<Node> SeederHost::start_node(const Secret& entropy) {
                       .advertised_endpoint = make_simulated_endpoint(get_index()),
                       .upload_cap = get_profile().upload_cap,
                       .unix_time_offset = get_clock().get_unix_time_offset(),
-                      .signature_cache = &context.signature_cache};
+                      .signature_cache = &context.signature_cache,
+                      .site = compute_site_id(context.world.get_configured_site(get_index()))};
   for (NodeIndex publisher = 0; publisher < context.world.get_publishers().end; ++publisher) {
     config.publishers.push_back(make_simulated_endpoint(publisher));
   }
