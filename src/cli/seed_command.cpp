@@ -27,7 +27,8 @@ int run_seed_command(const SeedOptions& options) {
   SeederConfig config{.key = read_seeder_key(options.server.key_path),
                       .publishers = resolve_endpoints("--publisher", options.publishers),
                       .upload_cap = DataRate::from_mbps(options.server.upload_cap_mbps),
-                      .site = compute_site_id(options.site)};
+                      .site = compute_site_id(options.site),
+                      .pool_tag = compute_pool_tag(options.publishers)};
   RevocationDatabase revocations(select_state_directory(options.state_directory, options.server.key_path),
                                  config.key.publisher_public_key);
   config.revocation_storage = &revocations;

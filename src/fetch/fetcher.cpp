@@ -185,6 +185,7 @@ bool Fetcher::is_behind(TimePoint now, SegmentNumber held_segment, Duration rtt)
 void Fetcher::receive_welcome(TimePoint now, const Datagram& datagram) {
   const std::optional<Welcome> welcome = decode_message<Welcome>(datagram.payload);
   if (!welcome || !handshaker_.is_authentic(datagram.payload)) return;
+  if (!observer_.accept_pool_tag(now, datagram.source, *welcome)) return;
   std::optional<ConnectionOffer> offer = handshaker_.accept_welcome(now, datagram, *welcome);
   if (offer && offer->hello_time + kHelloTimeResolution >= resume_time_) {
     Path* path = find_path(datagram.source);

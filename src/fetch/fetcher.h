@@ -24,6 +24,10 @@ class FetchObserver {
   virtual void handle_manifest(TimePoint /*now*/, const Manifest& /*manifest*/) {}
   // Called for a segment that a seeder names as its newest to a viewer. It may never be published.
   virtual void handle_edge(TimePoint /*now*/, const SegmentDescriptor& /*descriptor*/) {}
+  // The fetcher ignores a Welcome unless this holds, because its address may have passed to another pool.
+  virtual bool accept_pool_tag(TimePoint /*now*/, const Endpoint& /*source*/, const Welcome& /*welcome*/) {
+    return true;
+  }
   virtual void handle_welcome(TimePoint /*now*/, const ConnectionOffer& /*offer*/, const Welcome& /*welcome*/) {}
   virtual void handle_refusal(TimePoint /*now*/, const Endpoint& /*source*/, const Refusal& /*refusal*/) {}
 };

@@ -122,6 +122,7 @@ void read_fields(WireReader& reader, Heartbeat& heartbeat) {
   heartbeat.ingest_record = read_optional_record(reader);
   heartbeat.process_token = reader.read_u64();
   heartbeat.site = reader.read_u32();
+  heartbeat.pool_tag = reader.read_u32();
   reader.read_record_extensions(heartbeat.member_extensions);
   reader.read_extensions([&](ExtensionType type, WireReader& value) {
     return read_forwarded_reports(type, value, heartbeat.corruption_reports);
@@ -195,6 +196,7 @@ void read_fields(WireReader& reader, EpochReport& epoch_report) {
 void read_fields(WireReader& reader, Relay& relay) {
   read_header(reader, ControlType::kRelay);
   relay.seeder = reader.read_endpoint();
+  if (relay.seeder == Endpoint{}) relay.recipient_tag = reader.read_u32();
   relay.seeder_record = read_optional_member(reader);
   const ByteView message = reader.read_bytes(reader.read_u16());
   relay.message.assign(message.begin(), message.end());
@@ -206,6 +208,7 @@ void read_fields(WireReader& reader, Inventory& inventory) {
   read_header(reader, ControlType::kInventory);
   inventory.sender = reader.read_endpoint();
   inventory.recipient = reader.read_endpoint();
+  inventory.recipient_tag = reader.read_u32();
   bool has_echo = false;
   bool is_challenge = false;
   bool is_reply = false;
@@ -319,6 +322,7 @@ ByteView encode_message(const Heartbeat& heartbeat, const MessageKey& key, Messa
   write_optional_record(writer, heartbeat.ingest_record);
   writer.write_u64(heartbeat.process_token);
   writer.write_u32(heartbeat.site);
+  writer.write_u32(heartbeat.pool_tag);
   writer.write_record_extensions(heartbeat.member_extensions);
   write_forwarded_reports(writer, heartbeat.corruption_reports);
   return finish_message(writer, key);
@@ -383,6 +387,7 @@ ByteView encode_message(const EpochReport& epoch_report, const MessageKey& key, 
 ByteView encode_message(const Relay& relay, const MessageKey& key, MessageBuffer& buffer) {
   WireWriter writer = begin_message(ControlType::kRelay, key.stream, buffer);
   writer.write_endpoint(relay.seeder);
+  if (relay.seeder == Endpoint{}) writer.write_u32(relay.recipient_tag);
   write_optional_member(writer, relay.seeder_record);
   writer.write_u16(static_cast<std::uint16_t>(relay.message.size()));
   writer.write_bytes(relay.message);
@@ -393,6 +398,7 @@ ByteView encode_message(const Inventory& inventory, const MessageKey& key, Messa
   WireWriter writer = begin_message(ControlType::kInventory, key.stream, buffer);
   writer.write_endpoint(inventory.sender);
   writer.write_endpoint(inventory.recipient);
+  writer.write_u32(inventory.recipient_tag);
   writer.write_u8(pack_flags(inventory.echo.has_value(), inventory.needs_records,
                              inventory.kind == Inventory::Kind::kChallenge, inventory.kind == Inventory::Kind::kReply));
   writer.write_u16(inventory.clock_id);

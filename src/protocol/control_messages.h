@@ -107,6 +107,7 @@ struct Heartbeat {
   bool is_epoch_stopped = false;             // A viewer or the seeder itself has waited in vain for commits of `epoch`.
   MediaTimestamp standby_end_timestamp = 0;  // Only with kEndOfInputFlag in `standby_id`.
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
   // The publisher copies them into the seeder's record, whether or not it knows them.
   MemberRecord::Extensions member_extensions;
 
@@ -203,6 +204,7 @@ struct Relay {
   Endpoint seeder;                            // The source address that the peer saw; unset on the way to the peer.
   std::optional<MemberRecord> seeder_record;  // On the way to the peer, which may have no other source of members.
   Bytes message;
+  PoolTag recipient_tag = 0;  // Only on the way to the peer: that of its member record.
 
   bool operator==(const Relay&) const = default;
 };
@@ -228,6 +230,7 @@ struct Inventory {
   std::uint8_t group_size = 0;  // The first this many of `members` are to fetch the scarce segments.
   std::vector<MemberRecord> members;
   std::uint16_t clock_id = 0;  // Random for each process of the sender. Only cookies with the same one are ordered.
+  PoolTag recipient_tag = 0;   // That of its member record.
 
   bool operator==(const Inventory&) const = default;
 };

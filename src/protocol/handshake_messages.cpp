@@ -8,7 +8,7 @@ namespace {
 
 // Without members and known extensions.
 constexpr std::size_t kMaxEmptyWelcomeSize = kMessageHeaderSize + 8 + 8 + 4 + 4 + 3 + 16 + 1 + 3 + kMaxCommitSize + 1 +
-                                             8 + 4 + kMessageExtensionReserve + 1 + kMacSize;
+                                             8 + 4 + 4 + kMessageExtensionReserve + 1 + kMacSize;
 static_assert(kMaxEmptyWelcomeSize + kExtensionHeaderSize + kMaxStreamCertificateSize + kMaxMemberRecordSize <=
               kPacketSize);
 // What follows the claims and the flags of a Hello, apart from the padding's zeros and any extension.
@@ -78,6 +78,7 @@ ByteView encode_message(const Welcome& welcome, const MessageKey& key, MessageBu
   for (const MemberRecord& member : welcome.members) writer.write_member_record(member);
   writer.write_u64(welcome.process_id);
   writer.write_u32(welcome.site);
+  writer.write_u32(welcome.pool_tag);
   write_corruption_flags(writer, welcome.corruption_flags);
   if (welcome.media_rate)
     writer.write_extension(ExtensionType::kMediaRate, [&] { writer.write_rate(*welcome.media_rate); });
@@ -125,6 +126,7 @@ void read_message(WireReader& reader, Welcome& welcome) {
   for (MemberRecord& member : welcome.members) member = reader.read_member_record();
   welcome.process_id = reader.read_u64();
   welcome.site = reader.read_u32();
+  welcome.pool_tag = reader.read_u32();
   reader.read_extensions([&](ExtensionType type, WireReader& value) {
     if (type == ExtensionType::kMediaRate) {
       welcome.media_rate = value.read_rate();

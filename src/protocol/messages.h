@@ -91,6 +91,7 @@ struct Welcome {
   std::optional<DataRate> media_rate;            // For a survey. See SegmentWindow::get_media_rate.
   std::optional<StreamCertificate> certificate;  // For a viewer of a named stream.
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
 };
 
 // Answers a Hello that the server does not accept. The sender may lack a shared key, so only `nonce` authenticates it,

@@ -6,6 +6,7 @@
 #include "common/endpoint.h"
 #include "protocol/group_position.h"
 #include "protocol/part.h"
+#include "protocol/pool_tag.h"
 
 namespace braidcast {
 
@@ -117,6 +118,7 @@ struct MemberRecord {
   StreamTime issue_time{};  // A later record for the same endpoint replaces an earlier one.
   Signature signature{};
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
   Extensions extensions;                 // The seeder's own, from its Heartbeat.
   StreamNumber stream = kDefaultStream;  // Set by sign_record.
 
@@ -141,7 +143,7 @@ inline constexpr std::size_t kMaxDescriptorSize = 55 + SegmentDescriptor::Extens
 inline constexpr std::size_t kMaxCommitSize =
     265 + SegmentDescriptor::Extensions::kMaxSize + Commit::Extensions::kMaxSize;
 inline constexpr std::size_t kMaxEpochRecordSize = 85 + EpochRecord::Extensions::kMaxSize;
-inline constexpr std::size_t kMinMemberRecordSize = 103;
+inline constexpr std::size_t kMinMemberRecordSize = 107;
 inline constexpr std::size_t kMaxMemberRecordSize = kMinMemberRecordSize + MemberRecord::Extensions::kMaxSize;
 constexpr std::size_t compute_encoded_size(const MemberRecord& member) {
   return kMinMemberRecordSize + member.extensions.size;

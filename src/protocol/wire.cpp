@@ -230,6 +230,7 @@ void WireWriter::write_member_record(const MemberRecord& member) {
   write_rate(member.upload_cap);
   write_time(member.issue_time);
   write_u32(member.site);
+  write_u32(member.pool_tag);
   write_record_extensions(member.extensions);
   write_bytes(member.signature);
 }
@@ -240,6 +241,7 @@ MemberRecord WireReader::read_member_record() {
   member.upload_cap = read_rate();
   member.issue_time = read_time();
   member.site = read_u32();
+  member.pool_tag = read_u32();
   read_record_extensions(member.extensions);
   member.signature = read_array<sizeof(Signature)>();
   return member;

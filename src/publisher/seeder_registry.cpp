@@ -326,6 +326,7 @@ void SeederRegistry::update_record(TimePoint now, Registration& registration) {
   const bool is_listed = !heartbeat.is_draining && !heartbeat.is_leaving;
   if (is_listed && registration.record && registration.record->endpoint == registration.member_endpoint &&
       registration.record->upload_cap == heartbeat.upload_cap && registration.record->site == heartbeat.site &&
+      registration.record->pool_tag == heartbeat.pool_tag &&
       registration.record->extensions == heartbeat.member_extensions) {
     return;
   }
@@ -334,6 +335,7 @@ void SeederRegistry::update_record(TimePoint now, Registration& registration) {
   MemberRecord record{registration.member_endpoint, heartbeat.upload_cap,
                       StreamTime{now.time_since_epoch() + config_.clock_offset}};
   record.site = heartbeat.site;
+  record.pool_tag = heartbeat.pool_tag;
   record.extensions = heartbeat.member_extensions;
   sign_record(record, signer_);
   registration.bucket_index = directory_.add_member(record);

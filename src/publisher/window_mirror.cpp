@@ -43,7 +43,10 @@ void WindowMirror::update_plan(TimePoint now, const Registrations& registrations
   const Registrations no_registrations;
   update_senders(now, newest_segment == 0 ? no_registrations : registrations);
   std::set<SegmentNumber, std::greater<>> numbers;
+  sender_tags_.clear();
   for (const auto& path : fetcher_.get_paths()) {
+    sender_tags_[path->get_endpoint()] =
+        path->is_origin() ? 0 : registrations.at(path->get_endpoint()).heartbeat.pool_tag;
     const std::optional<Holdings>& holdings = path->get_status().holdings;
     if (!holdings) continue;
     for (const SegmentNumber number : holdings->published.list_segments()) {
@@ -87,6 +90,11 @@ bool WindowMirror::is_under_replicated(TimePoint now, const Registrations& regis
 void WindowMirror::receive_datagram(TimePoint now, const Datagram& datagram) {
   now_ = now;
   fetcher_.receive_datagram(now, datagram);
+}
+
+bool WindowMirror::accept_pool_tag(TimePoint /*now*/, const Endpoint& source, const Welcome& welcome) {
+  const auto entry = sender_tags_.find(source);
+  return entry != sender_tags_.end() && is_same_pool(entry->second, welcome.pool_tag);
 }
 
 void WindowMirror::process_timeouts(TimePoint now) {

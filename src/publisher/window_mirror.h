@@ -28,6 +28,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
  private:
   void handle_part(TimePoint now, const PartPointer& part) override { store_.add_part(now, part); }
   void handle_commit(TimePoint now, const Commit& commit) override;
+  bool accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome) override;
   void send_burst(const Burst& burst) override { server_.send_message(now_, burst.destination, burst.message); }
   void emit_event(Event /*event*/) override {}
   void update_senders(TimePoint now, const Registrations& registrations);
@@ -40,6 +41,7 @@ class WindowMirror : private FetchObserver, private NodeOutput {
   StreamTracker& tracker_;
   ReplicaStore store_{*this};
   ReplicaFetcher fetcher_;
+  std::map<Endpoint, PoolTag> sender_tags_;
   TimePoint now_ = kDistantPast;
   TimePoint rotation_time_ = kDistantPast;
   Endpoint last_added_endpoint_;

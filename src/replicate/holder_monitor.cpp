@@ -274,7 +274,8 @@ Inventory HolderMonitor::make_inventory(TimePoint now, const MemberRecord& recip
                       .echo = contact == nullptr ? std::nullopt : std::optional(contact->cookie),
                       .segments = store_.get_stored_segments(),
                       .under_replicated_segments = under_replicated_segments_,
-                      .clock_id = validator_.get_clock_id()};
+                      .clock_id = validator_.get_clock_id(),
+                      .recipient_tag = recipient.pool_tag};
   const bool is_known = contact != nullptr && is_responsive(now, *contact);
   if (is_known) inventory.members = group_;
   inventory.group_size = static_cast<std::uint8_t>(inventory.members.size());

@@ -43,7 +43,8 @@ PublisherClient::PublisherClient(const PublisherClientConfig& config, const Stre
       state_{.advertised_endpoint = config.advertised_endpoint,
              .upload_cap = config.upload_cap,
              .process_token = derive_random_seed(config.entropy, "process token"),
-             .site = config.site},
+             .site = config.site,
+             .pool_tag = config.pool_tag},
       member_endpoint_(config.advertised_endpoint) {
   const auto add_route = [&](std::optional<Endpoint> publisher) {
     const std::uint64_t session_id = derive_random_seed(config.entropy, fmt::format("session {}", routes_.size()));
@@ -154,6 +155,7 @@ void PublisherClient::record_refusal(TimePoint now, Route& route, std::string_vi
 }
 
 void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const Relay& relay) {
+  if (relay.seeder == Endpoint{} ? !is_same_pool(relay.recipient_tag, state_.pool_tag) : !is_publisher(source)) return;
   if (relay.seeder_record && relay.seeder_record->endpoint != member_endpoint_) {
     members_.add_provisional_member(now, *relay.seeder_record);
   }
@@ -273,6 +275,16 @@ std::optional<Endpoint> PublisherClient::find_former_publisher(TimePoint now) co
   return std::nullopt;
 }
 
+bool PublisherClient::has_session(std::uint64_t session_id) const {
+  return std::ranges::any_of(routes_, [&](const Route& route) { return route.session.get_session_id() == session_id; });
+}
+
+bool PublisherClient::is_publisher(const Endpoint& endpoint) const {
+  return std::ranges::any_of(routes_, [&](const Route& route) {
+    return route.publisher && (route.publisher == endpoint || route.reply_source == endpoint);
+  });
+}
+
 bool PublisherClient::is_origin_responsive(TimePoint now) const {
   const Route* active_publisher = find_responsive_active_publisher(now);
   return active_publisher != nullptr && active_publisher->publisher && active_publisher->session.get_reply().is_fed;
@@ -387,10 +399,12 @@ void PublisherClient::send_through_peers(ByteView message, bool needs_new_peer) 
 }
 
 void PublisherClient::send_relay(const Endpoint& peer, ByteView message) {
-  if (peer == member_endpoint_) return;
+  const MemberRecord* peer_record = members_.find_record(peer);
+  if (peer == member_endpoint_ || peer_record == nullptr) return;
   const MemberRecord* own_record = members_.find_member(member_endpoint_);
   const Relay relay{.seeder_record = own_record == nullptr ? std::nullopt : std::optional{*own_record},
-                    .message = {message.begin(), message.end()}};
+                    .message = {message.begin(), message.end()},
+                    .recipient_tag = peer_record->pool_tag};
   MessageBuffer buffer;
   output_.send_message(peer, encode_message(relay, control_key_, buffer));
 }

@@ -17,6 +17,7 @@ struct PublisherClientConfig {
   Endpoint advertised_endpoint;
   DataRate upload_cap;
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
 };
 
 // A seeder's side of the control protocol. It sends heartbeats to every configured publisher, and through random peers
@@ -70,6 +71,10 @@ class PublisherClient {
   // By the latest reply of an active publisher.
   [[nodiscard]] bool is_gateway() const { return is_gateway_; }
   [[nodiscard]] SiteId get_site() const { return state_.site; }
+  [[nodiscard]] PoolTag get_pool_tag() const { return state_.pool_tag; }
+  [[nodiscard]] bool has_session(std::uint64_t session_id) const;
+  // Whether a configured publisher has this address, or answers from it.
+  [[nodiscard]] bool is_publisher(const Endpoint& endpoint) const;
   [[nodiscard]] bool is_origin_responsive(TimePoint now) const;
   // The active publisher's latest reply, if it is responsive by either route.
   [[nodiscard]] const HeartbeatReply* get_active_publisher_reply(TimePoint now) const;

@@ -29,9 +29,9 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& 
                fetcher_output_, *this),
       members_(verifier_),
       store_(output),
-      publisher_client_(
-          {control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap, config.site},
-          position_, members_, output),
+      publisher_client_({control_key_, config.entropy, config.publishers, config.advertised_endpoint, config.upload_cap,
+                         config.site, config.pool_tag},
+                        position_, members_, output),
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
       delivery_counter_(control_key_, config.upload_cap, config.publishers, output),
@@ -136,6 +136,12 @@ void Replica::handle_commit(TimePoint now, const Commit& commit) {
   has_changes_ = true;
 }
 
+bool Replica::accept_pool_tag(TimePoint /*now*/, const Endpoint& source, const Welcome& welcome) {
+  if (welcome.pool_tag == 0) return publisher_client_.is_publisher(source);
+  const MemberRecord* record = members_.find_record(source);
+  return is_same_pool(welcome.pool_tag, record != nullptr ? record->pool_tag : publisher_client_.get_pool_tag());
+}
+
 void Replica::handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) {
   if (refusal.reason == Refusal::Reason::kUnsupportedVersion)
     publisher_client_.receive_version_refusal(now, source, refusal.version);
@@ -143,6 +149,7 @@ void Replica::handle_refusal(TimePoint now, const Endpoint& source, const Refusa
 
 bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
   if (const auto reply = authenticate_control_message<HeartbeatReply>(datagram.payload, control_key_)) {
+    if (!publisher_client_.has_session(reply->session_id)) return true;
     receive_records(now, reply->epoch_record, reply->newest_commit);
     if (publisher_client_.receive_reply(now, datagram.source, *reply)) {
       // The Welcome follows the registration, and opens the connection a round trip sooner.
@@ -157,7 +164,7 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
     if (reply->is_registered) monitor_.set_own_endpoint(publisher_client_.get_member_endpoint());
     has_changes_ = are_sources_due_ = true;
   } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {
-    receive_records(now, notice->epoch_record, notice->commit);
+    if (publisher_client_.is_publisher(datagram.source)) receive_records(now, notice->epoch_record, notice->commit);
   } else if (const auto relay = authenticate_control_message<Relay>(datagram.payload, control_key_)) {
     publisher_client_.receive_relay(now, datagram.source, *relay);
   } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
@@ -193,7 +200,7 @@ void Replica::apply_saved_end(const Commit& reported_commit) {
 }
 
 void Replica::receive_inventory(TimePoint now, const Inventory& inventory, std::size_t size) {
-  if (is_draining_) return;
+  if (is_draining_ || !is_same_pool(inventory.recipient_tag, publisher_client_.get_pool_tag())) return;
   const auto members = members_.get_members();
   const InventoryResult result = monitor_.receive_inventory(now, inventory, size);
   // The Welcome follows the answer to the challenge, and opens the connection a round trip sooner.

@@ -26,6 +26,7 @@ struct ReplicaConfig {
   SignatureCache* signature_cache = nullptr;
   FinalCommitStorage final_commit_storage;
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
 };
 
 struct ReplicaStatistics {
@@ -89,6 +90,7 @@ class Replica : private FetchObserver {
 
   void handle_part(TimePoint now, const PartPointer& part) override;
   void handle_commit(TimePoint now, const Commit& commit) override;
+  bool accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome) override;
   void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   bool receive_control_message(TimePoint now, const Datagram& datagram);
   void send_final_commits(const Endpoint& publisher, SegmentNumber first_timeline);

@@ -10,11 +10,18 @@ namespace {
 // Viewers need a few round trips to replace a sender, and finish the segments that they have requested.
 constexpr Duration kDrainDuration = 2s;
 
+SeederConfig add_pool_tag(SeederConfig config) {
+  std::vector<std::string> addresses;
+  std::ranges::transform(config.publishers, std::back_inserter(addresses), format_endpoint);
+  if (config.pool_tag == 0) config.pool_tag = compute_pool_tag(addresses);
+  return config;
+}
+
 }  // namespace
 
 Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
     : output_(output),
-      config_(config),
+      config_(add_pool_tag(config)),
       control_key_(derive_control_key(config.key)),
       server_({.key = config.key,
                .entropy = derive_secret(config.entropy, "server"),
@@ -33,7 +40,8 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
                                                   .upload_cap = config.upload_cap,
                                                   .signature_cache = config.signature_cache,
                                                   .final_commit_storage = config.final_commit_storage,
-                                                  .site = config.site},
+                                                  .site = config.site,
+                                                  .pool_tag = config_.pool_tag},
                                     server_, capped_output_))) {}
 
 SeederStatistics Seeder::get_statistics() const {
@@ -156,7 +164,8 @@ bool Seeder::publish_host_state(TimePoint now) {
                         .uplink_fraction = prober_.get_rate_fraction(),
                         .may_drop_packets = prober_.has_recent_loss(now),
                         .denials = {log.get_token_ids(), log.get_token_count(), viewer_counter_.get_excess_viewers()},
-                        .site = config_.site};
+                        .site = config_.site,
+                        .pool_tag = config_.pool_tag};
   if (state == server_.get_host_state()) return false;
   for (ContentSink* sink : sinks_) sink->set_host_state(now, state);
   return true;

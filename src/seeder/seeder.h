@@ -23,6 +23,7 @@ struct SeederConfig {
   RevocationStorage* revocation_storage = nullptr;
   FinalCommitStorage final_commit_storage;
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;  // For a driver that knows the host names. With 0, it derives from the endpoints.
 };
 
 struct SeederStatistics : ReplicaStatistics {

@@ -122,6 +122,7 @@ void Server::receive_hello(TimePoint now, const Datagram& datagram) {
   welcome.hello_age = hello_age;
   welcome.process_id = process_id_;
   welcome.site = host_state_.site;
+  welcome.pool_tag = host_state_.pool_tag;
   welcome.has_open_stream = content.has_open_stream;
   // A crowd's only bootstrap seeder needs its CPU time for Welcomes, so the crowd should prefer other senders.
   const double queue_fraction =

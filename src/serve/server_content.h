@@ -13,6 +13,7 @@ struct HostState {
   bool may_drop_packets = true;  // False while all probes over the link arrive.
   Denials denials;
   SiteId site = kDefaultSite;
+  PoolTag pool_tag = 0;
 
   bool operator==(const HostState&) const = default;
 };

@@ -58,7 +58,7 @@ Candidate* CandidatePool::find_candidate(const Endpoint& endpoint) {
 bool CandidatePool::is_full() const { return candidates_.size() >= kMaxCandidateCount; }
 
 void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap) {
-  if (find_candidate(record.endpoint) != nullptr) return;
+  if (Candidate* known_candidate = find_candidate(record.endpoint)) return update_record(*known_candidate, record);
   const Candidate candidate{.record = record,
                             .is_bootstrap = is_bootstrap,
                             .is_verified = is_bootstrap,
@@ -74,6 +74,31 @@ void CandidatePool::add_candidate(const MemberRecord& record, bool is_bootstrap)
       (other.unanswered_probe_count > kRetryProbeCount || random_.draw_bernoulli(kReplacementProbability))) {
     other = candidate;
   }
+}
+
+void CandidatePool::update_record(Candidate& candidate, const MemberRecord& record) {
+  const PoolTag expected_tag = candidate.record.pool_tag != 0 ? candidate.record.pool_tag : pool_tag_.value_or(0);
+  if (record.pool_tag != expected_tag && record.issue_time > candidate.record.issue_time &&
+      verify_record(record, verifier_))
+    candidate.record = record;
+}
+
+bool CandidatePool::accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome,
+                                    TimePoint contact_time) {
+  Candidate* candidate = find_candidate(source);
+  if (candidate == nullptr) return is_same_pool(pool_tag_.value_or(welcome.pool_tag), welcome.pool_tag);
+  // The whole pool may have restarted with other publishers. The viewer then follows its bootstrap list, as a new one
+  // does.
+  if (candidate->is_bootstrap && contact_time != kDistantPast && now - contact_time > kConnectionIdleTimeout) {
+    candidate->record.pool_tag = 0;
+    pool_tag_.reset();
+  }
+  const PoolTag expected_tag =
+      candidate->record.pool_tag != 0 ? candidate->record.pool_tag : pool_tag_.value_or(welcome.pool_tag);
+  if (!is_same_pool(expected_tag, welcome.pool_tag)) return false;
+  const bool has_stream = welcome.newest_commit ? welcome.has_open_stream : welcome.clock.epoch != 0;
+  if (!pool_tag_ && has_stream) pool_tag_ = welcome.pool_tag;
+  return true;
 }
 
 void CandidatePool::add_welcome(const ConnectionOffer& offer, const Welcome& welcome) {

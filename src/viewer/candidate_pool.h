@@ -43,6 +43,9 @@ class CandidatePool {
 
   // The previous bootstrap seeders become ordinary candidates.
   void set_bootstrap_seeders(const std::vector<Endpoint>& seeders);
+  // Whether the sender of `welcome` is the seeder that the viewer knows at that address, and not one of another pool.
+  // `contact_time` is when any seeder last answered.
+  bool accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome, TimePoint contact_time);
   void add_welcome(const ConnectionOffer& offer, const Welcome& welcome);
   // Keeps the `excess_loss` of a sender that the viewer leaves, until that seeder is worth another trial.
   void record_retirement(const Path& path, double excess_loss);
@@ -58,12 +61,14 @@ class CandidatePool {
 
  private:
   void add_candidate(const MemberRecord& record, bool is_bootstrap);
+  void update_record(Candidate& candidate, const MemberRecord& record);
   void update_nearest_site(const Candidate& answered_candidate);
 
   Verifier verifier_;
   Random random_;
   Random expiry_random_;
   bool has_sessions_;
+  std::optional<PoolTag> pool_tag_;  // Of the first seeder with a stream. It applies to seeders without a record.
   SiteId nearest_site_ = kDefaultSite;
   std::vector<Candidate> candidates_;
 };

@@ -92,6 +92,9 @@ class Viewer : public Node, private FetchObserver {
   void handle_manifest(TimePoint now, const Manifest& manifest) override;
   void handle_edge(TimePoint now, const SegmentDescriptor& descriptor) override;
   void handle_welcome(TimePoint now, const ConnectionOffer& offer, const Welcome& welcome) override;
+  bool accept_pool_tag(TimePoint now, const Endpoint& source, const Welcome& welcome) override {
+    return selector_.get_pool().accept_pool_tag(now, source, welcome, selector_.get_contact_time());
+  }
   void handle_refusal(TimePoint now, const Endpoint& source, const Refusal& refusal) override;
   // Tells the user why no seeder serves the viewer.
   void check_contact(TimePoint now);

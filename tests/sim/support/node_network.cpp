@@ -1,0 +1,108 @@
+#include "sim/support/node_network.h"
+
+#include <bit>
+
+namespace braidcast {
+namespace {
+
+constexpr Duration kStepDuration = 5ms;  // Also the delay of each link.
+constexpr int kChunksPerSegment = 5;
+constexpr Duration kChunkDuration = Duration{1s} / kChunksPerSegment;
+constexpr std::size_t kChunkSize = 188 * 20;
+
+}  // namespace
+
+std::vector<Endpoint> NodeNetwork::make_endpoints(const std::vector<int>& ports) {
+  std::vector<Endpoint> endpoints;
+  std::ranges::transform(ports, std::back_inserter(endpoints), make_endpoint);
+  return endpoints;
+}
+
+void NodeNetwork::start_publisher(int port, char label, PublisherConfig config) {
+  Host& host = replace_host(port);
+  host.label = label;
+  config.entropy = draw_entropy();
+  config.unix_time_offset += kUnixTimeOffset;
+  host.node = std::make_unique<Publisher>(config, host);
+}
+
+Seeder& NodeNetwork::start_seeder(int port, SeederConfig config) {
+  Host& host = replace_host(port);
+  config.key = derive_seeder_key(kKey);
+  config.entropy = draw_entropy();
+  config.unix_time_offset += kUnixTimeOffset;
+  if (config.upload_cap == DataRate{}) config.upload_cap = DataRate::from_mbps(1000);
+  host.node = std::make_unique<Seeder>(config, host);
+  return static_cast<Seeder&>(*host.node);
+}
+
+void NodeNetwork::start_viewer(int port, const std::vector<int>& seeder_ports, const ViewerToken& token) {
+  Host& host = replace_host(port);
+  host.content_secret = token.content_secret;
+  host.node = std::make_unique<Viewer>(
+      ViewerConfig{.token = token, .entropy = draw_entropy(), .bootstrap_seeders = make_endpoints(seeder_ports)}, host);
+}
+
+void NodeNetwork::advance_time(Duration duration) {
+  for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStepDuration) {
+    for (const RoutedDatagram& datagram : std::exchange(in_flight_, {})) {
+      const auto entry = hosts_.find(datagram.destination_port);
+      if (entry != hosts_.end() && entry->second.is_running())
+        entry->second.node->receive_datagram(now_, {make_endpoint(datagram.source_port), datagram.payload});
+    }
+    for (auto& [port, host] : hosts_) {
+      if (!host.is_running()) continue;
+      if (host.label != 0 && now_.time_since_epoch() % kChunkDuration == 0s) ingest_chunk(host);
+      if (host.node->get_next_timeout() <= now_) host.node->process_timeouts(now_);
+    }
+  }
+}
+
+NodeNetwork::Host& NodeNetwork::replace_host(int port) {
+  hosts_.erase(port);
+  return hosts_.try_emplace(port, *this, port).first->second;
+}
+
+Secret NodeNetwork::draw_entropy() { return derive_secret(Secret{}, std::to_string(++start_count_)); }
+
+void NodeNetwork::ingest_chunk(Host& host) {
+  auto& publisher = static_cast<Publisher&>(*host.node);
+  const bool is_boundary = now_.time_since_epoch() % 1s == 0s;
+  if (host.chunk_count == 0 && !is_boundary) return;
+  if (host.chunk_count++ > 0 && is_boundary) {
+    publisher.finish_segment(now_, {.starts_with_keyframe = true, .is_end_of_stream = host.is_input_ending}, 1s);
+    if (host.is_input_ending) host.label = 0;
+  }
+  if (host.label == 0) return;
+  // The time makes each chunk unique, and the feeds with one label identical.
+  std::string chunk(kChunkSize, host.label);
+  std::ranges::copy(std::to_string(now_.time_since_epoch().count()), chunk.begin() + 1);
+  publisher.append_media(now_, now_, view_bytes(chunk));
+}
+
+void NodeNetwork::Host::send_burst(const Burst& burst) {
+  const int destination_port = burst.destination.port;
+  if (network.blocked_links_.contains(std::minmax(port, destination_port))) return;
+  const auto send_payload = [&](ByteView payload) {
+    network.in_flight_.push_back({port, destination_port, Bytes(payload.begin(), payload.end())});
+  };
+  for (const PacketSelection& selection : burst.selections) {
+    for (PacketMask mask = selection.packets; mask != 0; mask &= mask - 1)
+      send_payload(selection.part->get_packets(std::countr_zero(mask)));
+  }
+  if (!burst.message.empty()) send_payload(burst.message);
+}
+
+void NodeNetwork::Host::emit_event(Event event) {
+  if (const auto* played = std::get_if<PlayedEvent>(&event)) {
+    Bytes media;
+    decrypt_segment(played->segment, content_secret, media);
+    if (!media.empty()) observations.played_labels += static_cast<char>(media.front());
+  }
+  if (const auto* entry = std::get_if<LogEvent>(&event)) observations.log += entry->message + '\n';
+  if (const auto* finished = std::get_if<FinishedEvent>(&event)) observations.exit_error = finished->error;
+  observations.skipped_count += std::holds_alternative<SkippedEvent>(event) ? 1 : 0;
+  observations.published_count += std::holds_alternative<PublishedEvent>(event) ? 1 : 0;
+}
+
+}  // namespace braidcast
