@@ -233,6 +233,7 @@ Report check_promises(const CheckConfig& config, RunRecords records) {
     const ViewerMedia media(timeline, viewer);
     continuity.check_order(viewer, media);
     continuity.check_skip_sums(viewer, media);
+    continuity.check_gap_events(viewer, media);
     const ViewerOutcome outcome = compute_outcome(timeline, viewer, media);
     unknown_segment_count += check_deadlines(timeline, viewer, media, report.violations);
     const std::vector<SenderFailure> failures = checker.find_sender_failures(viewer);
