@@ -3,6 +3,8 @@
 from search.generator import DOWN_ACTIONS, ScenarioGenerator, Table
 
 SITES = ("east", "west")
+INTERRUPTIONS = ("stall", "restart")
+LIVE_FEED_KEYS = ("standby_feed", "standby_offset_ms")
 # Late enough that a standby with a late copy can have measured its delay, or early enough that it cannot.
 FIRST_FAULT_RANGES_S = ((0.3, 4), (4, 14), (26, 32))
 
@@ -18,7 +20,7 @@ def generate_encoder_periods(generator: ScenarioGenerator, duration_s: int, focu
     if action == "loop":
         periods[0]["period_s"] = generator.random.choice(
             [0.2, 0.5, 1, 1, 2, 2, 3, 4, 5, 7, 12, 14, generator.draw_logarithmic(0.1, 15)])
-    for interruption in ("stall", "restart"):
+    for interruption in INTERRUPTIONS:
         if generator.draw_flag(0.15):
             periods.append({"action": interruption, "at_s": round(max(focus_s + generator.draw_number(-6, 6), 1), 2),
                             "duration_s": generator.draw_logarithmic(0.2, 8)})
@@ -64,7 +66,8 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
         return [fault | {"action": "kill", "target": target, "count": "all"} for target in targets]
 
     def generate_publisher(self) -> Table:
-        publisher: Table = {"site": SITES[0], "input_queue_s": self.random.choice([0, 8])}
+        publisher: Table = {"site": SITES[0], "input_queue_s": self.random.choice([0, 8]),
+                            "keeps_state": self.draw_flag(0.5), "declares_feed_delay": self.draw_flag(0.3)}
         if self.draw_flag(0.75):
             publisher |= {"standby": True, "standby_site": SITES[1], "standby_offset_ms": draw_standby_offset_ms(self)}
             if self.draw_flag(0.1):
@@ -79,7 +82,7 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
             faults += self.generate_faults(start_s, "standby" in publisher)
             start_s = round(start_s + self.draw_logarithmic(0.3, 12), 2)
         duration_s = round(max(fault["at_s"] + fault["duration_s"] for fault in faults)) + self.random.choice([1, 9, 9])
-        return {
+        scenario: Table = {
             "seed": self.seed, "duration_s": max(duration_s, 12),
             "stream": {"bitrate_kbps": self.bitrate_kbps, "size_variation": self.random.choice([0, 0.3]),
                        "keyframe_interval_s": self.random.randint(1, 2)},
@@ -89,3 +92,8 @@ class ContinuityScenarioGenerator(ScenarioGenerator):
             "viewers": [{"name": "home", "count": 3, "loss_percent": [0, 3], "rtt_ms": [20, 150]},
                         {"name": "late", "count": 1, "join_s": [0, start_s], "rtt_ms": 40, "expects_refusals": True}],
             "faults": faults}
+        if self.draw_flag(0.15):
+            scenario["stream"]["input"] = "file"
+            scenario["encoder"] = [period for period in scenario["encoder"] if period["action"] not in INTERRUPTIONS]
+            scenario["publisher"] = {key: value for key, value in publisher.items() if key not in LIVE_FEED_KEYS}
+        return scenario

@@ -17,7 +17,7 @@ NO_REPORT = "no_report"
 IMPOSSIBLE_SUFFIX = "_impossible"
 # Precedes each kind of continuity defect, which is reported beside the promise that it breaks.
 CONTINUITY_PREFIX = "continuity_"
-REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target"}
+REQUIRED_KEYS = {"name", "count", "upload_cap_mbps", "at_s", "action", "target", "bitrate_kbps"}
 
 
 @dataclasses.dataclass
@@ -87,7 +87,7 @@ def generate_reductions(scenario: Table) -> Iterator[Table]:
             yield scenario | {section: scenario[section][:index] + scenario[section][index + 1:]}
     for section in sorted({"publisher", "stream"} & scenario.keys()):
         yield {key: value for key, value in scenario.items() if key != section}
-        for removed_key in sorted(scenario[section]):
+        for removed_key in sorted(scenario[section].keys() - REQUIRED_KEYS):
             yield scenario | {section: {key: value for key, value in scenario[section].items() if key != removed_key}}
     for section in ("faults", "viewers", "seeders"):
         for index, table in enumerate(scenario.get(section, [])):

@@ -50,7 +50,9 @@ const StreamSegment* find_predecessor(const RunTimeline& timeline, const StreamS
 BreakAnalysis::BreakAnalysis(const RunTimeline& timeline)
     : timeline_(timeline),
       source_(timeline.get_config().source),
-      undeclared_lag_(source_.get_encoder(1) == 0 ? abs(source_.get_feed_delay(1) - source_.get_feed_delay(0)) : 0s) {
+      undeclared_lag_(source_.get_encoder(1) == 0 && !timeline.get_config().declares_feed_delays
+                          ? abs(source_.get_feed_delay(1) - source_.get_feed_delay(0))
+                          : 0s) {
   for (const PublisherRecord& process : timeline.get_records().publishers) {
     SegmentNumber last_epoch = 0;
     for (const NumberedSegmentRecord& record : process.segments) {
@@ -58,12 +60,18 @@ BreakAnalysis::BreakAnalysis(const RunTimeline& timeline)
       if (std::exchange(last_epoch, record.epoch) == record.epoch) continue;
       const StreamSegment* first = timeline.find_numbered_segment(record.segment);
       Epoch& epoch = epochs_.emplace_back(Epoch{&process, first, find_predecessor(timeline, *first)});
+      epoch.follows_pool_restart =
+          epoch.predecessor != nullptr &&
+          std::ranges::none_of(timeline.get_records().seeders, [&](const SeederRecord& seeder) {
+            return seeder.start_time <= epoch.predecessor->publish_time && seeder.end_time >= first->number_time;
+          });
       epoch.is_provable = can_prove_continuity(epoch);
     }
   }
 }
 
 bool BreakAnalysis::can_prove_continuity(const Epoch& epoch) const {
+  if (source_.is_file()) return epoch.predecessor != nullptr && !epoch.follows_pool_restart;
   if (epoch.predecessor == nullptr || undeclared_lag_ > kPromisedCopyLag) return false;
   MediaRange required = epoch.predecessor->media;
   required.start_time =
@@ -75,21 +83,22 @@ bool BreakAnalysis::can_prove_continuity(const Epoch& epoch) const {
          });
 }
 
-std::string BreakAnalysis::find_ambiguity(const MediaRange& range) const {
+std::string BreakAnalysis::find_ambiguity(const MediaRange& previous, bool is_measurable) const {
   if (undeclared_lag_ > kPromisedCopyLag) {
     return fmt::format("a copy with an undeclared delay of {} ms equals a clip that is sent again",
                        undeclared_lag_ / 1ms);
   }
+  if (undeclared_lag_ <= kPromisedDatingError) return {};
   for (const EncoderPeriod& period : source_.get_periods()) {
     const Duration iteration = period.loop_duration;
-    // Nobody can lock onto a shorter loop, so that is no excuse for silence.
-    if (iteration <= kPromisedDatingError || !overlaps_period(range, period)) continue;
+    // Once the stream has left the loop, a copy that has not is visibly late.
+    if (iteration == 0s || previous.end_time <= period.start_time || previous.end_time > period.get_end_time())
+      continue;
     const std::int64_t count = (undeclared_lag_ + iteration / 2) / iteration;
-    if (undeclared_lag_ > kPromisedDatingError && abs(undeclared_lag_ - iteration * count) <= kPromisedDatingError) {
+    if (abs(undeclared_lag_ - iteration * count) <= kPromisedDatingError)
       return fmt::format("an undeclared delay of {} whole iterations of a loop equals no delay", count);
-    }
   }
-  return {};
+  return is_measurable ? "" : "neither common bytes nor continuous timestamps show the undeclared delay of the copy";
 }
 
 BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, const StreamSegment& next) const {
@@ -107,10 +116,15 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
 
   int unproven_count = 0;
   int hole_count = 0;
+  bool has_common_bytes = true;
+  bool has_pool_restarted = false;
   for (const Epoch& epoch : epochs_) {
     if (!is_between(epoch) && epoch.first->epoch != previous.epoch) continue;
     hole_count += count_input_holes(*epoch.process, range);
     unproven_count += !epoch.is_provable && (is_between(epoch) || epoch.first->media.start_time > range.start_time);
+    has_pool_restarted |= is_between(epoch) && epoch.follows_pool_restart;
+    has_common_bytes &= !is_between(epoch) || epoch.predecessor == nullptr ||
+                        epoch.process->input_ranges.front().start_time <= epoch.predecessor->media.start_time;
   }
 
   BreakAllowance allowance;
@@ -125,11 +139,18 @@ BreakAllowance BreakAnalysis::compute_allowance(const StreamSegment& previous, c
   allowance.max_width =
       2 * kGapTolerance + 2 * kPromisedDatingError * (unproven_count + hole_count) + allowance.stall_duration;
   if (unproven_count == 0) return allowance;
-  // A feed that repeats its bytes or stops its timestamps may be a copy with any permitted lag.
-  allowance.max_width += unproven_count * (has_irregular_timestamps ? kPromisedCopyLag : undeclared_lag_);
+  allowance.permits_new_broadcast =
+      source_.is_file() && has_pool_restarted && !timeline_.get_config().keeps_publisher_state;
+  // A feed that repeats its bytes or stops its timestamps may be a copy with any permitted lag. A match beyond the
+  // dating error may be an iteration of a loop that has yet to show.
+  const bool is_late = undeclared_lag_ > kPromisedDatingError;
+  allowance.max_width += unproven_count * (undeclared_lag_ + (kPromisedCopyLag + 2 * kPromisedDatingError) *
+                                                                 (has_irregular_timestamps + is_late));
+  // Without any server's state, a viewer cannot rule out that the stream ended and another began.
+  if (has_pool_restarted) allowance.max_width += range.get_duration() + kPromisedCopyLag;
   allowance.permits_estimate = has_irregular_timestamps;
   if (previous.publisher_index != next.publisher_index || unproven_count > 1)
-    allowance.ambiguity = find_ambiguity(range);
+    allowance.ambiguity = find_ambiguity(previous.media, has_common_bytes || !has_irregular_timestamps);
   return allowance;
 }
 

@@ -8,11 +8,12 @@ namespace braidcast {
 
 // What a viewer may report between two segments that it plays in succession.
 struct BreakAllowance {
-  bool permits_break = false;     // Even if no media is missing.
-  bool permits_estimate = false;  // No process and no timestamps can measure the missing media.
-  MediaTime max_width{};          // Of the bounds.
-  MediaTime stall_duration{};     // It may count as missing media.
-  std::string ambiguity;          // Why another history gives the publishers the same inputs, or empty.
+  bool permits_break = false;          // Even if no media is missing.
+  bool permits_estimate = false;       // No process and no timestamps can measure the missing media.
+  bool permits_new_broadcast = false;  // A file may start over behind a gap of unknown length.
+  MediaTime max_width{};               // Of the bounds.
+  MediaTime stall_duration{};          // It may count as missing media.
+  std::string ambiguity;               // Why another history gives the publishers the same inputs, or empty.
 };
 
 class BreakAnalysis {
@@ -30,11 +31,12 @@ class BreakAnalysis {
     const PublisherRecord* process = nullptr;
     const StreamSegment* first = nullptr;        // Its first published segment with media.
     const StreamSegment* predecessor = nullptr;  // The latest media that was published when `first` got its number.
+    bool follows_pool_restart = false;           // No seeder process has seen `predecessor`.
     bool is_provable = false;                    // That `process` has the bytes which follow `predecessor`.
   };
 
   [[nodiscard]] bool can_prove_continuity(const Epoch& epoch) const;
-  [[nodiscard]] std::string find_ambiguity(const MediaRange& range) const;
+  [[nodiscard]] std::string find_ambiguity(const MediaRange& previous, bool is_measurable) const;
 
   const RunTimeline& timeline_;
   const SourceStream& source_;

@@ -53,6 +53,8 @@ struct CheckConfig {
   bool observes_servers = true;
   // By the index among all viewers.
   std::function<TracedLink(int)> get_traced_link = [](int /*viewer_index*/) { return TracedLink{}; };
+  bool declares_feed_delays = false;  // Each publisher knows that of its feed.
+  bool keeps_publisher_state = false;
   int unobserved_seeder_count = 0;  // Seeders whose records are missing. They may have been holders.
   std::optional<CheckedSites> sites;
 };

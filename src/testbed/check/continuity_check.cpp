@@ -46,7 +46,11 @@ std::optional<ContinuityChecker::Boundary> ContinuityChecker::find_boundary(cons
        ++run) {
     for (const StreamSegment& next :
          timeline_.find_numbered_segments(std::max(run->first, previous + 1), get_end(*run))) {
-      if (!next.media.is_empty()) return Boundary{*played, next, analysis_.compute_allowance(*played, next)};
+      if (next.media.is_empty()) continue;
+      const BreakAllowance allowance = analysis_.compute_allowance(*played, next);
+      const GapRecord* gap = find_gap(viewer, next.segment);
+      return Boundary{*played, next, allowance,
+                      allowance.permits_new_broadcast && gap != nullptr && !gap->max_duration};
     }
   }
   return std::nullopt;
@@ -66,12 +70,15 @@ void ContinuityChecker::check_order(const ViewerRecord& viewer, const ViewerMedi
     // Two encoders show the same events in different bytes, which a publisher can align only by their arrival.
     if (previous != nullptr && previous->media.end_time - span.media.start_time >
                                    (previous->media.encoder == span.media.encoder ? 0ns : kGapTolerance)) {
-      add_defect(Defect::kRepetition, span.first->deadline,
-                 fmt::format("viewer {} played segment {} after segment {}, whose media ends {} ms after its start",
-                             viewer.profile.index, span.first->segment, previous->last->segment,
-                             (previous->media.end_time - span.media.start_time) / 1ms),
-                 analysis_.compute_allowance(*previous->last, *span.first).ambiguity);
-    } else if (!span.media.is_keyframe) {
+      const Boundary boundary = find_boundary(viewer, previous->last->segment).value();
+      if (!boundary.begins_broadcast)
+        add_defect(Defect::kRepetition, span.first->deadline,
+                   fmt::format("viewer {} played segment {} after segment {}, whose media ends {} ms after its start",
+                               viewer.profile.index, span.first->segment, previous->last->segment,
+                               (previous->media.end_time - span.media.start_time) / 1ms),
+                   boundary.allowance.ambiguity);
+    } else if (!span.media.is_keyframe &&
+               (previous == nullptr || !timeline_.get_config().source.continues_loop(previous->media, span.media))) {
       report_.violations.add_violation(
           Promise::kIntegrity, span.first->deadline,
           fmt::format("viewer {} started or resumed at segment {}, which has no leading keyframe", viewer.profile.index,
@@ -95,11 +102,14 @@ void ContinuityChecker::check_skip_sums(const ViewerRecord& viewer, const Viewer
     // Without the source, only a later position of the same timeline measures the missing media.
     const bool is_measurable =
         config.observes_servers || (boundary && boundary->next.media.encoder == previous->media.encoder);
-    if (previous == nullptr || !is_measurable) continue;
+    if (previous == nullptr || !is_measurable || (boundary && boundary->begins_broadcast)) continue;
     const MediaTime sum = reported_sum.value_or(0ns);
     const MediaTime missing = boundary ? std::max(boundary->get_missing_duration(), 0ns)
                                        : config.source.get_end_time() - previous->media.end_time;
-    MediaRange expected{0ns, missing + config.source.sum_stalls(Duration::max())};
+    // The skips after a viewer's last segment have no bounds that would show an estimate.
+    const bool may_be_estimate = !config.source.get_periods().empty();
+    if (!boundary && may_be_estimate) continue;
+    MediaRange expected{0ns, missing};
     if (boundary) {
       expected = {missing, missing + boundary->allowance.stall_duration};
       const GapRecord* gap = find_gap(viewer, boundary->next.segment);
@@ -129,7 +139,8 @@ void ContinuityChecker::check_gap_events(const ViewerRecord& viewer, const Viewe
   }
   for (const GapRecord& gap : viewer.gaps) {
     const std::optional<Boundary> boundary = find_boundary(viewer, gap.previous_played_segment);
-    if (boundary && boundary->next.segment == gap.segment) check_bounds(viewer, *boundary, gap);
+    if (boundary && boundary->next.segment == gap.segment && !boundary->begins_broadcast)
+      check_bounds(viewer, *boundary, gap);
   }
 }
 

@@ -38,6 +38,7 @@ class ContinuityChecker {
     const StreamSegment& previous;
     const StreamSegment& next;
     BreakAllowance allowance;
+    bool begins_broadcast = false;  // That is permitted, and the viewer has reported it.
 
     [[nodiscard]] MediaTime get_missing_duration() const { return next.media.start_time - previous.media.end_time; }
     [[nodiscard]] bool is_contiguous() const {

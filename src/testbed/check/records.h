@@ -58,7 +58,8 @@ struct NumberedSegmentRecord {
   RecordTime publish_time = kNoRecordTime;
   Sha256Digest media_sha256{};
   std::int64_t size_bytes = 0;
-  RecordTime number_time{};  // When it got its number.
+  RecordTime number_time{};         // When it got its number.
+  RecordTime signed_ingest_time{};  // It counts only for a file.
 };
 
 // One publisher process, from its start to its end.

@@ -8,7 +8,8 @@ namespace braidcast {
 namespace {
 
 void set_times(const CheckConfig& config, StreamSegment& segment) {
-  const Duration time = config.source.compute_arrival_time(segment.publisher_index, segment.media.start_time);
+  Duration time = config.source.compute_arrival_time(segment.publisher_index, segment.media.start_time);
+  if (config.source.is_file() && segment.segment != 0) time = std::min(segment.signed_ingest_time, segment.number_time);
   segment.ingest_time = to_record_time(time);
   segment.deadline = to_record_time(time + config.live_delay);
 }

@@ -89,6 +89,8 @@ void PublisherRecorder::record_event(TrueTime time, const Event& event) {
     const SegmentDescriptor& descriptor = started->descriptor;
     record_.segments.push_back({descriptor.segment, descriptor.epoch, descriptor.previous_epoch_last_segment});
     record_.segments.back().number_time = to_record_time(time);
+    record_.segments.back().signed_ingest_time =
+        to_record_time(descriptor.ingest_time - collector_.get_config().stream_clock_origin);
     observations_[descriptor.segment] = {{.input_segment_count = input_log_.get_segment_count()}};
   } else if (const auto* published = std::get_if<PublishedEvent>(&event)) {
     if (NumberedSegmentRecord* segment = find_latest_record(record_.segments, published->commit.descriptor.segment)) {

@@ -83,6 +83,15 @@ bool SourceStream::overlaps_loop(const MediaRange& range) const {
   });
 }
 
+bool SourceStream::continues_loop(const MediaRange& previous, const MediaRange& next) const {
+  return previous.encoder == next.encoder && std::ranges::any_of(settings_.periods, [&](const EncoderPeriod& period) {
+           const Duration phase = get_encoder_phase(static_cast<int>(next.encoder));
+           return period.loop_duration > 0s && previous.end_time - phase >= period.start_time &&
+                  next.start_time - phase <= period.get_end_time() &&
+                  (next.start_time - previous.end_time) % period.loop_duration == 0s;
+         });
+}
+
 std::int64_t SourceStream::find_first_occurrence(std::int64_t offset) const {
   const ByteLoop* loop = find_loop(offset);
   return loop == nullptr ? offset : loop->start_offset + (offset - loop->start_offset) % loop->iteration_size;

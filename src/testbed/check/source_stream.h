@@ -55,6 +55,7 @@ class SourceStream {
     std::array<Duration, 2> feed_delays{};  // By publisher: when the first byte reaches it.
     Duration queue_duration{};           // The segments that start this long into a pause of a publisher wait for it.
     std::vector<EncoderPeriod> periods;  // Of every encoder, by start time.
+    bool is_file = false;                // It waits for its publisher, so its bytes have no arrival time.
   };
 
   SourceStream() = default;
@@ -72,6 +73,7 @@ class SourceStream {
   [[nodiscard]] Duration sum_stalls(Duration time) const;
   [[nodiscard]] int get_encoder(int publisher) const { return settings_.has_independent_encoders ? publisher : 0; }
   [[nodiscard]] Duration get_feed_delay(int publisher) const { return settings_.feed_delays.at(publisher); }
+  [[nodiscard]] bool is_file() const { return settings_.is_file; }
   [[nodiscard]] Duration get_queue_duration() const { return settings_.queue_duration; }
   // Of the encoder that ends last.
   [[nodiscard]] MediaTime get_end_time() const;
@@ -80,6 +82,8 @@ class SourceStream {
 
   [[nodiscard]] Bytes generate_media(SourcePosition position, std::int64_t size) const;
   [[nodiscard]] bool overlaps_loop(const MediaRange& range) const;
+  // Whether whole iterations of a loop separate the two, so that a decoder gets no other bytes than without the jump.
+  [[nodiscard]] bool continues_loop(const MediaRange& previous, const MediaRange& next) const;
   // Within a loop, the offset of the same byte in the first iteration. Otherwise `offset`.
   [[nodiscard]] std::int64_t find_first_occurrence(std::int64_t offset) const;
   // Returns the first occurrence of `media`, or std::nullopt unless it is consecutive bytes of one encoder.

@@ -63,7 +63,7 @@ BRAIDCAST_SERIALIZE(Violation, time, promise, detail, impossibility)
 BRAIDCAST_SERIALIZE(ViolationLog, counts, impossible_counts, examples)
 BRAIDCAST_SERIALIZE(MediaRange, start_time, end_time, encoder, is_keyframe)
 BRAIDCAST_SERIALIZE(NumberedSegmentRecord, segment, epoch, previous_epoch_last_segment, media, publish_time,
-                    media_sha256, size_bytes, number_time)
+                    media_sha256, size_bytes, number_time, signed_ingest_time)
 BRAIDCAST_SERIALIZE(PublisherRecord, segments, sent_bytes, index, finish_time, input_ranges)
 BRAIDCAST_SERIALIZE(SeederProfile, index, group_index, endpoint, upload_cap, uplink_rate, loss, rtt)
 BRAIDCAST_SERIALIZE(HoldingRecord, segment, start_time, end_time)
@@ -92,10 +92,11 @@ BRAIDCAST_SERIALIZE(NodeCondition, link, is_partitioned, is_isolated_from_publis
                     has_lost_feed)
 BRAIDCAST_SERIALIZE(LabPlan, scenario_name, scenario_text, trace_texts, overrides, hosts, host_count, host_index,
                     base_port, has_dedicated_publisher, start_unix_time, clock_tolerance, poll_interval, is_verbose)
-BRAIDCAST_SERIALIZE(WorkerCommand, kind, node, condition, bootstrap_seeders, restart_time, start_time)
+BRAIDCAST_SERIALIZE(PublisherState, epoch, checkpoint)
+BRAIDCAST_SERIALIZE(WorkerCommand, kind, node, condition, bootstrap_seeders, restart_time, start_time, publisher_state)
 BRAIDCAST_SERIALIZE(ProcessUsage, role, cpu_time, peak_memory_bytes, max_timer_lateness, socket_drop_count, sent_bytes,
                     received_bytes, remote_received_bytes, remote_activity)
-BRAIDCAST_SERIALIZE(WorkerSnapshot, records, usage)
+BRAIDCAST_SERIALIZE(WorkerSnapshot, records, usage, publisher_state)
 BRAIDCAST_SERIALIZE(HostRecords, plan, is_complete, end_time, records, processes, cpu_utilization, failures)
 
 template <typename Message>

@@ -15,8 +15,9 @@ struct WorkerCommand {
   NodeIndex node = 0;
   NodeCondition condition;
   std::vector<NodeIndex> bootstrap_seeders;
-  TrueTime restart_time{};  // Of a killed or stopped viewer: until then, what it misses counts as skipped.
-  TrueTime start_time{};    // Of a viewer: whether it is before its absence.
+  TrueTime restart_time{};         // Of a killed or stopped viewer: until then, what it misses counts as skipped.
+  TrueTime start_time{};           // Of a viewer: whether it is before its absence.
+  PublisherState publisher_state;  // From the last snapshot of its previous process.
 };
 
 // What one worker process cost, and whether the machine kept up with it.
@@ -36,6 +37,7 @@ struct ProcessUsage {
 struct WorkerSnapshot {
   RunRecords records;
   ProcessUsage usage;
+  PublisherState publisher_state;
 };
 
 struct HostRecords {

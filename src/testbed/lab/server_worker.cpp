@@ -4,7 +4,7 @@
 #include "testbed/lab/recorded_node.h"
 #include "testbed/lab/worker.h"
 #include "testbed/scenario/check_inputs.h"
-#include "testbed/scenario/publisher_feed.h"
+#include "testbed/scenario/publisher_setup.h"
 
 namespace braidcast {
 namespace {
@@ -41,7 +41,7 @@ class ServerWorker : public Worker, protected ServerSocket, public RecordedNode 
   void send_snapshot() override {
     WorkerSnapshot snapshot = context_.create_snapshot();
     WorkerContext::add_socket_usage(host, link, snapshot.usage);
-    add_record(snapshot.records);
+    add_record(snapshot);
     context_.send_snapshot(snapshot);
   }
 
@@ -55,7 +55,7 @@ class ServerWorker : public Worker, protected ServerSocket, public RecordedNode 
   }
 
  private:
-  virtual void add_record(RunRecords& records) const = 0;
+  virtual void add_record(WorkerSnapshot& snapshot) const = 0;
 
   WorkerContext& context_;
 };
@@ -81,8 +81,8 @@ class SeederWorker : public ServerWorker {
   }
 
  private:
-  void add_record(RunRecords& records) const override {
-    records.seeders.push_back(recorder_.get_record(read_true_time()));
+  void add_record(WorkerSnapshot& snapshot) const override {
+    snapshot.records.seeders.push_back(recorder_.get_record(read_true_time()));
   }
   void record_received(Duration /*time*/, const Datagram& datagram) override {
     const NodeIndex source = get_context().find_server(datagram.source).value_or(node_);
@@ -107,17 +107,13 @@ class PublisherWorker : public ServerWorker {
  public:
   PublisherWorker(WorkerContext& context, const WorkerCommand& command)
       : ServerWorker(context, command),
-        feed_(context.get_collector().get_config().source, {static_cast<int>(command.node), read_true_time()}),
-        recorder_(context.get_collector(), static_cast<int>(command.node), feed_.get_log()),
+        state_(command.publisher_state),
+        feed_(create_input(context.get_collector().get_config().source,
+                           {static_cast<int>(command.node), read_true_time()})),
+        recorder_(context.get_collector(), static_cast<int>(command.node), feed_->get_log()),
         has_lost_feed_(command.condition.has_lost_feed),
         input_timer_(context.get_loop(), [this] { host.call_node([this](TimePoint now) { deliver_input(now); }); }),
-        publisher_({.key = context.get_world().derive_publisher_key(),
-                    .entropy = generate_secret(),
-                    .upload_cap = context.get_world().get_node(command.node).upload_cap,
-                    .unix_time_offset = read_unix_time_offset(),
-                    .is_standby = command.node > 0,
-                    .live_delay = context.get_world().get_live_delay()},
-                   *this) {
+        publisher_(make_config(command.node), *this) {
     start_node(publisher_);
     schedule_next_input();
   }
@@ -128,17 +124,28 @@ class PublisherWorker : public ServerWorker {
   }
 
  private:
+  PublisherConfig make_config(NodeIndex node) {
+    PublisherConfig config = make_publisher_config(get_context().get_world(), node,
+                                                   get_context().get_collector().get_config().source, state_);
+    config.entropy = generate_secret();
+    config.unix_time_offset = read_unix_time_offset();
+    return config;
+  }
+
   void schedule_next_input() {
-    const std::optional<Duration> time = feed_.get_next_time();
+    const std::optional<Duration> time = feed_->get_next_time();
     input_timer_.set_deadline(time ? get_context().get_layout().get_start_time() + *time : kNever);
   }
 
   void deliver_input(TimePoint now) {
-    feed_.deliver_input(now - get_context().get_layout().get_start_time(), has_lost_feed_, now, publisher_);
+    feed_->deliver_input(now - get_context().get_layout().get_start_time(), has_lost_feed_, now, publisher_);
     schedule_next_input();
   }
 
-  void add_record(RunRecords& records) const override { records.publishers.push_back(recorder_.get_record()); }
+  void add_record(WorkerSnapshot& snapshot) const override {
+    snapshot.records.publishers.push_back(recorder_.get_record());
+    snapshot.publisher_state = state_;
+  }
   void record_received(Duration /*time*/, const Datagram& /*datagram*/) override {}
   void record_sent(Duration /*time*/, const Burst& burst) override {
     if (recorder_.record_sent(burst)) send_snapshot();
@@ -149,7 +156,8 @@ class PublisherWorker : public ServerWorker {
       send_snapshot();
   }
 
-  PublisherFeed feed_;
+  PublisherState state_;
+  std::unique_ptr<ScenarioInput> feed_;
   PublisherRecorder recorder_;
   bool has_lost_feed_;
   Timer input_timer_;

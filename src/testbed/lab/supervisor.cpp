@@ -114,7 +114,10 @@ class Supervisor {
         .kind = Kind::kStart, .node = node, .condition = schedule_.get_condition(node), .start_time = start_time};
     WorkerHandle*& worker = node_workers_[node];
     if (world_.get_node(node).role != NodeRole::kViewer) {
-      if (worker != nullptr) worker->kill_process();
+      if (worker != nullptr) {
+        worker->kill_process();
+        command.publisher_state = worker->get_snapshot().publisher_state;
+      }
       worker = add_worker(command, world_.format_node(node));
     } else if (world_.get_node(node).is_watching(command.start_time)) {
       command.bootstrap_seeders = schedule_.draw_bootstrap_seeders(node);

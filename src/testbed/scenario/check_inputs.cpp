@@ -62,7 +62,8 @@ SourceStream make_source_stream(const World& world) {
            .has_independent_encoders = scenario.publisher.has_independent_encoders,
            .feed_delays = {std::max(-offset, 0us), std::max(offset, 0us)},
            .queue_duration = from_seconds(scenario.publisher.input_queue_s),
-           .periods = stream.encoder_periods}};
+           .periods = stream.encoder_periods,
+           .is_file = stream.is_file}};
 }
 
 }  // namespace
@@ -74,6 +75,8 @@ CheckConfig make_check_config(const World& world, StreamTime stream_clock_origin
                      .source = make_source_stream(world),
                      .content_secret = derive_content_secret(world.derive_publisher_key()),
                      .stream_clock_origin = stream_clock_origin};
+  config.keeps_publisher_state = scenario.publisher.keeps_state;
+  config.declares_feed_delays = scenario.publisher.declares_feed_delay;
   for (const ViewerGroup& group : scenario.viewers)
     config.viewer_groups.push_back({group.name, group.limits, group.expects_refusals});
   if (!scenario.traces.empty())

@@ -49,10 +49,12 @@ EncoderPeriod read_period(TableReader& reader) {
 
 }  // namespace
 
-std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader) {
+std::vector<EncoderPeriod> read_encoder_periods(TableReader& reader, bool is_file) {
   std::vector<EncoderPeriod> periods;
   for (TableReader& period_reader : reader.read_table_array("encoder")) {
     const EncoderPeriod period = read_period(period_reader);
+    if (is_file && !changes_content(period))
+      period_reader.reject_value("action", "live input for a stall or a restart");
     const auto conflicts_with_period = [&](const EncoderPeriod& other) {
       return changes_content(period) && changes_content(other) && period.start_time < other.get_end_time() &&
              other.start_time < period.get_end_time();

@@ -10,6 +10,14 @@ namespace {
 // From the first byte of a segment whose input has stopped until the segmenter ends it, in whole frames.
 constexpr Duration kSegmentTimeout = 1260ms;
 constexpr Duration kMaxSchedulingDelay = 500ms;
+constexpr Duration kMaxUnreportedSilence = 1s;
+
+bool starts_iteration(const SourceStream& source, Duration time) {
+  const EncoderPeriod* loop = source.find_period(EncoderAction::kLoop, time);
+  return loop != nullptr && (time - loop->start_time) % loop->loop_duration == 0s;
+}
+
+}  // namespace
 
 MediaTimestamp compute_timestamp(const SourceStream& source, int encoder, Duration end_time) {
   Duration time = end_time;
@@ -31,18 +39,14 @@ MediaTimestamp compute_timestamp(const SourceStream& source, int encoder, Durati
   return static_cast<MediaTimestamp>((time - restart_time + 1h * (1 + encoder)) * 90 / 1ms);
 }
 
-bool starts_iteration(const SourceStream& source, Duration time) {
-  const EncoderPeriod* loop = source.find_period(EncoderAction::kLoop, time);
-  return loop != nullptr && (time - loop->start_time) % loop->loop_duration == 0s;
-}
-
-}  // namespace
-
 void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher) {
   if (const auto& end = input.segment_end)
     publisher.finish_segment(node_time, end->flags, end->duration, end->end_timestamp);
-  if (input.gap_duration > 0s)
+  if (input.gap_duration > 0s) {
     publisher.add_input_gap(node_time, {input.gap_duration, input.gap_duration, input.gap_duration});
+  } else if (input.stall_duration > 0s) {
+    publisher.add_input_gap(node_time, {0s, 0s, input.stall_duration}, Junction::kSameRun);
+  }
   if (!input.media.empty()) publisher.append_media(node_time, node_time - (now - input.arrival_time), input.media);
 }
 
@@ -89,6 +93,8 @@ FeedInput PublisherFeed::read_input(Duration now, bool is_lost) {
   const bool starts_segment = !segment_;
   if (starts_segment) {
     input.gap_duration = media_time - media_end_time_.value_or(media_time);
+    const Duration stall_duration = source_.sum_stalls(media_time) - source_.sum_stalls(media_time - 1us);
+    if (media_end_time_ && stall_duration > kMaxUnreportedSilence) input.stall_duration = stall_duration;
     segment_ = {media_time,
                 time + kSegmentTimeout,
                 {.starts_with_keyframe = frame == 0 && source_.has_keyframe(segment_index),

@@ -17,17 +17,33 @@ struct FeedInput {
 
   Duration arrival_time{};  // At the publisher's machine. Times count from the start of the stream.
   std::optional<SegmentEnd> segment_end;
-  Duration gap_duration{};  // The media that this input has lost since its last segment.
-  SourcePosition position;  // Of `media`. A publisher does not get it.
+  Duration gap_duration{};    // The media that this input has lost since its last segment.
+  Duration stall_duration{};  // Of a long silence since then that has lost nothing.
+  SourcePosition position;    // Of `media`. A publisher does not get it.
   Bytes media;
 };
 
 // The clock of `publisher` reads `node_time` at `now`.
 void pass_input(const FeedInput& input, Duration now, TimePoint node_time, Publisher& publisher);
 
-// The input of one publisher process, as the segmenter would cut it. It begins, and resumes after a loss, with a whole
+// The timestamp of `encoder` at the end of the media before its own `end_time`.
+MediaTimestamp compute_timestamp(const SourceStream& source, int encoder, Duration end_time);
+
+// The input of one publisher process.
+class ScenarioInput {
+ public:
+  virtual ~ScenarioInput() = default;
+
+  // Returns std::nullopt after the last input.
+  [[nodiscard]] virtual std::optional<Duration> get_next_time() const = 0;
+  // Passes on all input up to `now`, when the clock of `publisher` reads `node_time`. With `is_lost`, none arrives.
+  virtual void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher) = 0;
+  [[nodiscard]] virtual const InputLog& get_log() const = 0;
+};
+
+// A live feed, as the segmenter would cut it. It begins, and resumes after a loss, with a whole
 // segment of the encoder.
-class PublisherFeed {
+class PublisherFeed final : public ScenarioInput {
  public:
   struct Settings {
     int publisher_index = 0;
@@ -38,13 +54,11 @@ class PublisherFeed {
   // `source` must outlive the feed.
   PublisherFeed(const SourceStream& source, const Settings& settings);
 
-  // Returns std::nullopt after the last input.
-  [[nodiscard]] std::optional<Duration> get_next_time() const;
+  [[nodiscard]] std::optional<Duration> get_next_time() const override;
   // Requires a next time that is at most `now`. With `is_lost`, the encoder's output does not reach the machine.
   FeedInput read_input(Duration now, bool is_lost);
-  // Passes on all input up to `now`.
-  void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher);
-  [[nodiscard]] const InputLog& get_log() const { return log_; }
+  void deliver_input(Duration now, bool is_lost, TimePoint node_time, Publisher& publisher) override;
+  [[nodiscard]] const InputLog& get_log() const override { return log_; }
 
  private:
   struct OpenSegment {

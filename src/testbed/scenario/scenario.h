@@ -22,6 +22,7 @@ struct StreamSettings {
   double size_variation = 0;
   double live_delay_ms = 4000;
   int keyframe_interval_s = 1;
+  bool is_file = false;
   std::vector<double> size_factors;            // Of the first segments, by index. Only tests set it.
   std::vector<EncoderPeriod> encoder_periods;  // The `[[encoder]]` tables, rounded to frames and sorted by start.
 };
@@ -30,6 +31,8 @@ struct PublisherSettings {
   std::array<std::string, 2> sites;  // Of the publisher and of the standby. An empty name is no site.
   bool has_independent_encoders = false;
   ValueRange standby_offset_ms;
+  bool declares_feed_delay = false;
+  bool keeps_state = false;
   double input_queue_s = 0;
   double queue_ms = 20;
 };

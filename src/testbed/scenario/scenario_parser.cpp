@@ -20,6 +20,7 @@ constexpr std::array kActionNames{"kill",     "stop",    "pause",  "partition", 
                                   "split"};
 constexpr std::array kQueueTypeNames{"drop_tail", "codel", "policer"};
 constexpr std::array kSelectNames{"random", "busiest"};
+constexpr std::array kInputNames{"live", "file"};
 constexpr std::array kFeedNames{"same", "independent"};
 
 // The limits are far above real use. They keep times and counts within their integer types.
@@ -59,10 +60,15 @@ void read_publisher(TableReader& reader, TargetRoles& targets, Scenario& scenari
       reader.reject_value(key, "standby = true beside it");
     }
   }
+  for (const char* key : {"standby_feed", "standby_offset_ms"}) {
+    if (reader.find_value(key) != nullptr && scenario.stream.is_file) reader.reject_value(key, "live input");
+  }
   read_site(reader, "site", targets, publisher.sites[0]);
   read_site(reader, "standby_site", targets, publisher.sites[1]);
   publisher.has_independent_encoders = reader.read_choice("standby_feed", kFeedNames) == 1;
   reader.read_value("standby_offset_ms", kFeedOffsetLimits, publisher.standby_offset_ms);
+  reader.read_value("declares_feed_delay", publisher.declares_feed_delay);
+  reader.read_value("keeps_state", publisher.keeps_state);
   reader.read_value("input_queue_s", kTimeLimits, publisher.input_queue_s);
   reader.read_value("queue_ms", kDelayLimits, publisher.queue_ms);
   scenario.publisher_cpu = read_server_cpu_settings(reader);
@@ -83,6 +89,7 @@ void read_stream(TableReader& reader, StreamSettings& stream) {
   reader.read_value("bitrate_kbps", {1, std::floor(max_bitrate_kbps)}, stream.bitrate_kbps);
   reader.read_value("live_delay_ms", {1000, 30'000}, stream.live_delay_ms);
   reader.read_value("keyframe_interval_s", {1, 10}, stream.keyframe_interval_s);
+  stream.is_file = reader.read_choice("input", kInputNames) == 1;
   reader.reject_unknown_keys();
 }
 
@@ -240,7 +247,7 @@ Scenario read_scenario(const toml::table& table, std::string default_name) {
   reader.read_value("seed", scenario.seed);
   reader.read_value("duration_s", kDurationLimits, scenario.duration_s);
   if (auto stream = reader.read_table("stream")) read_stream(*stream, scenario.stream);
-  scenario.stream.encoder_periods = read_encoder_periods(reader);
+  scenario.stream.encoder_periods = read_encoder_periods(reader, scenario.stream.is_file);
   TargetRoles targets{{std::string(kPublisherTarget), NodeRole::kPublisher}};
   if (auto publisher = reader.read_table("publisher")) read_publisher(*publisher, targets, scenario);
   if (auto costs = reader.read_table("cpu_costs")) scenario.cpu_costs = read_cpu_costs(*costs);

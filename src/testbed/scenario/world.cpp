@@ -12,6 +12,7 @@ constexpr DataRate kPublisherRate = DataRate::from_mbps(1000);
 constexpr double kDefaultUplinkToCapRatio = 1.1;
 // After the last deadline, viewers have 1 s to report a skip. It also covers a small offset between the feeds.
 constexpr Duration kDrainDuration = 2s;
+constexpr Duration kFileResumptionDuration = 5s;
 
 NodeProfile draw_seeder(const SeederGroup& group, Random random) {
   NodeProfile node{.role = NodeRole::kSeeder};
@@ -88,6 +89,11 @@ Duration World::compute_end_time() const {
   for (const EncoderPeriod& period : scenario_.stream.encoder_periods) {
     if (period.action == EncoderAction::kStall && period.start_time < get_stream_duration())
       end_time += period.duration;
+  }
+  // A file waits through the outages of servers.
+  for (const Fault& fault : scenario_.faults) {
+    if (scenario_.stream.is_file && fault.duration_s < scenario_.duration_s)
+      end_time += from_seconds(fault.duration_s.value_or(0)) + kFileResumptionDuration;
   }
   return end_time;
 }

@@ -47,6 +47,12 @@ struct NodeProfile {
   }
 };
 
+// The state directory of a publisher with `keeps_state`.
+struct PublisherState {
+  SegmentNumber epoch = 0;
+  Bytes checkpoint;  // A commit in its wire form, or empty.
+};
+
 // Separates the random sequences, so that a change to one part of a scenario leaves the other draws as they were.
 enum class RandomPurpose : std::uint8_t {
   kProfile,

@@ -3,17 +3,13 @@
 namespace braidcast {
 
 std::unique_ptr<Node> PublisherHost::start_node(const Secret& entropy) {
-  feed_.emplace(
-      get_context().collector.get_config().source,
-      PublisherFeed::Settings{static_cast<int>(get_index()), get_true_time(), get_profile().cpu.core_count == 0});
-  recorder_.emplace(get_context().collector, static_cast<int>(get_index()), feed_->get_log());
-  const Duration clock_lead = get_context().options.publisher_clock_leads.at(get_index());
-  const PublisherConfig config{.key = get_context().world.derive_publisher_key(),
-                               .entropy = entropy,
-                               .upload_cap = get_profile().upload_cap,
-                               .unix_time_offset = get_clock().get_unix_time_offset() + clock_lead,
-                               .is_standby = get_index() > 0,
-                               .live_delay = get_context().world.get_live_delay()};
+  const SourceStream& source = get_context().collector.get_config().source;
+  const int index = get_profile().group_index;
+  feed_ = create_input(source, {index, get_true_time(), get_profile().cpu.core_count == 0});
+  recorder_.emplace(get_context().collector, index, feed_->get_log());
+  PublisherConfig config = make_publisher_config(get_context().world, get_index(), source, state_);
+  config.entropy = entropy;
+  config.unix_time_offset = get_clock().get_unix_time_offset() + get_context().options.publisher_clock_leads.at(index);
   std::unique_ptr<Node> node = wrap_node(
       [&](NodeOutput& output) {
         auto publisher = std::make_unique<Publisher>(config, output);

@@ -2,7 +2,7 @@
 
 #include "publisher/publisher.h"
 #include "testbed/check/server_recorders.h"
-#include "testbed/scenario/publisher_feed.h"
+#include "testbed/scenario/publisher_setup.h"
 #include "testbed/sim/host.h"
 
 namespace braidcast {
@@ -22,7 +22,8 @@ class PublisherHost final : public Host {
 
   void schedule_next_input();
 
-  std::optional<PublisherFeed> feed_;
+  PublisherState state_;
+  std::unique_ptr<ScenarioInput> feed_;
   std::optional<PublisherRecorder> recorder_;
   Publisher* publisher_ = nullptr;  // Null if a test replaced it.
 };

@@ -74,7 +74,7 @@ std::string find_publisher_violations(const MisfedPublisher::InputAlteration& al
 // The viewer emits a report of each of `durations` instead of playing the first of the segments from `first_index` up
 // to `end_index`, and nothing for the others. Reports come before a segment that it does play.
 std::string find_viewer_violations(SegmentNumber first_index, SegmentNumber end_index,
-                                   const std::vector<Duration>& durations) {
+                                   const std::vector<Duration>& durations, bool reports_gap = true) {
   const auto rewrite = [&](const PlayedEvent& event) {
     const SegmentDescriptor& descriptor = event.segment.commit.descriptor;
     const SegmentNumber index = descriptor.segment - descriptor.epoch;
@@ -82,6 +82,9 @@ std::string find_viewer_violations(SegmentNumber first_index, SegmentNumber end_
     for (const Duration duration : index == first_index ? durations : std::vector<Duration>{}) {
       events.emplace_back(SkippedEvent{events.size() + 1, SkipReason::kUnpublished, duration});
     }
+    if (const Duration missing = 1s * static_cast<int>(end_index - first_index);
+        index == end_index && missing > 0s && reports_gap)
+      events.emplace_back(GapEvent{descriptor.segment, missing, missing});
     if (index < first_index || index >= end_index) events.emplace_back(event);
     return events;
   };
@@ -118,6 +121,10 @@ TEST(BrokenMediaTest, DeadlineTripsOnAGapThatIsUnderstatedOverstatedOrReportedTw
   EXPECT_EQ(find_viewer_violations(14, 16, {1899ms}), "deadline");
   EXPECT_EQ(find_viewer_violations(14, 16, {2101ms}), "deadline");
   EXPECT_EQ(find_viewer_violations(14, 16, {2s, 2s}), "deadline");
+}
+
+TEST(BrokenMediaTest, DeadlineTripsOnSkipsWithoutAGapEvent) {
+  EXPECT_EQ(find_viewer_violations(14, 16, {2s}, /*reports_gap=*/false), "deadline");
 }
 
 TEST(BrokenMediaTest, DeadlineTripsOnPlayedMediaThatIsReportedUnderAnotherNumber) {

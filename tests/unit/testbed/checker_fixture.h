@@ -79,6 +79,8 @@ class PromiseCheckerTest : public testing::Test {
   void switch_epoch(std::uint32_t count, SegmentRun run, RecordTime learn_time) {
     get_viewer().played_runs = {{kFirstNumber, count}, run};
     get_viewer().known_segments.push_back({run.first, learn_time});
+    if (const Duration missing = 1s * (kSegmentCount - static_cast<int>(count + run.count)); missing > 0s)
+      get_viewer().gaps = {{run.first, missing, missing, kFirstNumber + count - 1}};
   }
   FaultRecord& add_fault(NodeRole role, int index, RecordTime start_time, RecordTime end_time) {
     return records.faults.emplace_back(FaultRecord{start_time, end_time, role, index});

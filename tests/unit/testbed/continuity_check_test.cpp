@@ -107,7 +107,7 @@ TEST_F(ContinuityCheckTest, RestartOnALoopMayEstimateWithinItsBounds) {
   report_skip(1s);
   EXPECT_EQ(check_gap(0s, 12s), "");
   EXPECT_EQ(check_gap(2s, 12s), "wrong_skip_sums");
-  EXPECT_EQ(check_gap(0s, 14s), "wide_bounds");
+  EXPECT_EQ(check_gap(0s, 16s), "wide_bounds");
   EXPECT_EQ(check_without_gap(), "unreported_losses wrong_skip_sums");
 }
 
