@@ -233,17 +233,12 @@ void read_fields(WireReader& reader, Inventory& inventory) {
 
 void read_fields(WireReader& reader, UplinkProbe& probe) {
   read_header(reader, ControlType::kUplinkProbe);
-  probe = {reader.read_bounded(UplinkProbe::Kind::kAnswer), reader.read_u64(), TimePoint{reader.read_duration()},
-           read_padding(reader)};
-  reader.skip_extensions();
-  reader.skip_mac();
-}
-
-void read_fields(WireReader& reader, DeliveryCount& count) {
-  read_header(reader, ControlType::kDeliveryCount);
-  count = {reader.read_bounded(DeliveryCount::Kind::kNotice), reader.read_u64(), TimePoint{reader.read_duration()},
-           DataSize{static_cast<std::int64_t>(reader.read_u64())}};
-  reader.require_condition(count.received_size.bytes >= 0);
+  probe = {reader.read_bounded(UplinkProbe::Kind::kNotice), reader.read_u64(), TimePoint{reader.read_duration()}};
+  if (probe.kind == UplinkProbe::Kind::kAnswer) {
+    probe.received_size = {static_cast<std::int64_t>(reader.read_varint(INT64_MAX))};
+  } else {
+    probe.padding_size = read_padding(reader);
+  }
   reader.skip_extensions();
   reader.skip_mac();
 }
@@ -416,16 +411,11 @@ ByteView encode_message(const UplinkProbe& probe, const MessageKey& key, Message
   writer.write_u8(static_cast<std::uint8_t>(probe.kind));
   writer.write_u64(probe.id);
   writer.write_duration(probe.arrival_time.time_since_epoch());
-  write_padding(writer, probe.padding_size);
-  return finish_message(writer, key);
-}
-
-ByteView encode_message(const DeliveryCount& count, const MessageKey& key, MessageBuffer& buffer) {
-  WireWriter writer = begin_message(ControlType::kDeliveryCount, key.stream, buffer);
-  writer.write_u8(static_cast<std::uint8_t>(count.kind));
-  writer.write_u64(count.id);
-  writer.write_duration(count.arrival_time.time_since_epoch());
-  writer.write_u64(count.received_size.bytes);
+  if (probe.kind == UplinkProbe::Kind::kAnswer) {
+    writer.write_varint(probe.received_size.bytes);
+  } else {
+    write_padding(writer, probe.padding_size);
+  }
   return finish_message(writer, key);
 }
 
@@ -446,6 +436,5 @@ template std::optional<EpochReport> decode_control_message(ByteView);
 template std::optional<Relay> decode_control_message(ByteView);
 template std::optional<Inventory> decode_control_message(ByteView);
 template std::optional<UplinkProbe> decode_control_message(ByteView);
-template std::optional<DeliveryCount> decode_control_message(ByteView);
 
 }  // namespace braidcast

@@ -238,33 +238,23 @@ struct Inventory {
 // Removes the last members, as far as they would not fit one datagram.
 void fit_inventory(Inventory& inventory);
 
-// From one seeder to another, to measure the sender's link. See UplinkProber. Publishers send only padding.
+// From a server to a seeder, to measure the sender's link. See UplinkProber and DeliveryMeter.
 struct UplinkProbe {
-  enum class Kind : std::uint8_t { kPadding, kRequest, kAnswer };
+  enum class Kind : std::uint8_t {
+    kPadding,
+    kRequest,
+    kAnswer,
+    kNotice,  // To a standby: the active publisher sends requests, and may soon yield.
+  };
   static constexpr std::size_t kMinSize = 33;  // Without padding. An answer has none.
 
   Kind kind = Kind::kPadding;
   std::uint64_t id = 0;      // Random in a request, and repeated in its answer.
   TimePoint arrival_time{};  // In an answer: of the request, on the answering seeder's clock.
   std::size_t padding_size = 0;
+  DataSize received_size;  // In an answer to a publisher: the IP bytes from its address so far.
 
   bool operator==(const UplinkProbe&) const = default;
-};
-
-// Between a publisher and a seeder, to measure the publisher's link. See DeliveryMeter.
-struct DeliveryCount {
-  enum class Kind : std::uint8_t {
-    kQuery,
-    kAnswer,
-    kNotice,  // To a standby: the active publisher sends queries, and may soon yield.
-  };
-
-  Kind kind = Kind::kQuery;
-  std::uint64_t id = 0;      // Random in a query, and repeated in its answer.
-  TimePoint arrival_time{};  // In an answer: of the query, on the seeder's clock.
-  DataSize received_size;    // In an answer: the IP bytes from that publisher's address so far.
-
-  bool operator==(const DeliveryCount&) const = default;
 };
 
 MessageKey derive_control_key(const SeederKey& key);
@@ -277,7 +267,6 @@ ByteView encode_message(const EpochReport& epoch_report, const MessageKey& key, 
 ByteView encode_message(const Relay& relay, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const Inventory& inventory, const MessageKey& key, MessageBuffer& buffer);
 ByteView encode_message(const UplinkProbe& probe, const MessageKey& key, MessageBuffer& buffer);
-ByteView encode_message(const DeliveryCount& count, const MessageKey& key, MessageBuffer& buffer);
 
 // As decode_message, for the messages above.
 template <typename Message>

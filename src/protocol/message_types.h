@@ -35,7 +35,6 @@ enum class ControlType : std::uint8_t {
   kRevocation,  // This and the next are in token_messages.h.
   kViewerReport,
   kEpochReport,
-  kDeliveryCount,
   kCatalog = 0x30,
 };
 

@@ -32,16 +32,17 @@ void DeliveryMeter::begin_measurement(std::span<const Endpoint> seeders, TimePoi
   for (const Endpoint& seeder : seeders) recipients_.try_emplace(seeder);
 }
 
-std::optional<DeliveryCount> DeliveryMeter::make_query(TimePoint now, const Endpoint& seeder) {
+std::optional<UplinkProbe> DeliveryMeter::make_query(TimePoint now, const Endpoint& seeder) {
   auto& [sent_size, queries] = recipients_.at(seeder);
   first_query_time_ = std::min(first_query_time_, now);
   if (now >= end_time_) final_query_time_ = std::min(final_query_time_, now);
   if (now > final_query_time_ && queries.size() < 2) return std::nullopt;
   if (!queries.empty() && sent_size - queries.front().sent_size < kMinSampleSize) return std::nullopt;
-  return DeliveryCount{.id = queries.emplace_back(Query{random_.draw_bits(), now, sent_size}).id};
+  return UplinkProbe{.kind = UplinkProbe::Kind::kRequest,
+                     .id = queries.emplace_back(Query{random_.draw_bits(), now, sent_size}).id};
 }
 
-void DeliveryMeter::receive_answer(const Endpoint& source, const DeliveryCount& answer) {
+void DeliveryMeter::receive_answer(const Endpoint& source, const UplinkProbe& answer) {
   const auto entry = recipients_.find(source);
   if (entry == recipients_.end()) return;
   const auto query = std::ranges::find(entry->second.queries, answer.id, &Query::id);

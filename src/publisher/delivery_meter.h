@@ -33,9 +33,9 @@ class DeliveryMeter : public NodeOutput {
   void begin_measurement(std::span<const Endpoint> seeders, TimePoint start_time, TimePoint end_time);
   void end_measurement() { recipients_.clear(); }
   // The next query to `seeder`, unless too little has been sent to it since the first.
-  std::optional<DeliveryCount> make_query(TimePoint now, const Endpoint& seeder);
+  std::optional<UplinkProbe> make_query(TimePoint now, const Endpoint& seeder);
   // Requires an authentic `answer`.
-  void receive_answer(const Endpoint& source, const DeliveryCount& answer);
+  void receive_answer(const Endpoint& source, const UplinkProbe& answer);
   // Whether most of the seeders that can give a sample have answered a query from the end of the measurement.
   [[nodiscard]] bool has_final_answers() const;
   // Requires a call of make_query from `end_time` on.
@@ -46,7 +46,7 @@ class DeliveryMeter : public NodeOutput {
     std::uint64_t id = 0;
     TimePoint send_time{};
     DataSize sent_size;
-    std::optional<DeliveryCount> answer;
+    std::optional<UplinkProbe> answer;
   };
   struct Recipient {
     DataSize sent_size;

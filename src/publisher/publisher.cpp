@@ -156,8 +156,8 @@ void Publisher::receive_control_message(TimePoint now, const Datagram& datagram)
     HeartbeatReply reply = handle_heartbeat(now, datagram.source, *heartbeat, false);
     registry_.add_directory_update(*heartbeat, false, reply);
     server_.send_message(now, datagram.source, encode_message(reply, control_key_, buffer));
-  } else if (const auto count = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
-    uplink_.receive_message(now, datagram.source, *count);
+  } else if (const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_)) {
+    uplink_.receive_message(now, datagram.source, *probe);
   } else if (const auto notice = authenticate_control_message<Notice>(datagram.payload, control_key_)) {
     StreamTracker& tracker = sequencer_.get_tracker();
     const std::optional<Commit>& commit = notice->commit;

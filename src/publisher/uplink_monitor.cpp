@@ -72,9 +72,9 @@ void UplinkMonitor::update_estimate(TimePoint now, DataRate stream_rate, bool ha
   if (measurement_) advance_measurement(now, *measurement_);
 }
 
-void UplinkMonitor::receive_message(TimePoint now, const Endpoint& source, const DeliveryCount& message) {
-  if (message.kind == DeliveryCount::Kind::kAnswer) meter_.receive_answer(source, message);
-  if (message.kind == DeliveryCount::Kind::kNotice && !is_active_ && !measurement_ && now >= next_probe_time_ &&
+void UplinkMonitor::receive_message(TimePoint now, const Endpoint& source, const UplinkProbe& message) {
+  if (message.kind == UplinkProbe::Kind::kAnswer) meter_.receive_answer(source, message);
+  if (message.kind == UplinkProbe::Kind::kNotice && !is_active_ && !measurement_ && now >= next_probe_time_ &&
       registry_.get_registrations().contains(source)) {
     begin_measurement(now, DataRate{});
   }

@@ -22,7 +22,7 @@ class UplinkMonitor {
   // Call it periodically.
   void update_estimate(TimePoint now, DataRate stream_rate, bool has_late_feeds, bool is_stalled);
   // Requires an authentic `message`.
-  void receive_message(TimePoint now, const Endpoint& source, const DeliveryCount& message);
+  void receive_message(TimePoint now, const Endpoint& source, const UplinkProbe& message);
   // Call it after the server has sent its due media.
   void send_padding(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const { return padding_time_; }

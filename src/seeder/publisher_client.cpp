@@ -154,6 +154,22 @@ void PublisherClient::record_refusal(TimePoint now, Route& route, std::string_vi
   }
 }
 
+std::optional<DataSize> PublisherClient::count_datagram(const Datagram& datagram) {
+  const auto route = std::ranges::find(routes_, datagram.source, &Route::publisher);
+  if (route == routes_.end()) return std::nullopt;
+  return route->received_size += DataSize{std::ssize(datagram.payload)} + datagram.source.get_header_size();
+}
+
+void PublisherClient::report_uplink_measurement(TimePoint now, const Endpoint& publisher) {
+  if (get_origin(now) != publisher || now - measurement_report_time_ < kFastHeartbeatInterval) return;
+  measurement_report_time_ = now;
+  MessageBuffer buffer;
+  const ByteView notice = encode_message(UplinkProbe{UplinkProbe::Kind::kNotice}, control_key_, buffer);
+  for (const Route& route : routes_) {
+    if (route.publisher && route.publisher != publisher) output_.send_message(*route.publisher, notice);
+  }
+}
+
 void PublisherClient::receive_relay(TimePoint now, const Endpoint& source, const Relay& relay) {
   if (relay.seeder == Endpoint{} ? !is_same_pool(relay.recipient_tag, state_.pool_tag) : !is_publisher(source)) return;
   if (relay.seeder_record && relay.seeder_record->endpoint != member_endpoint_) {

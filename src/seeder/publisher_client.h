@@ -41,6 +41,10 @@ class PublisherClient {
   void receive_version_refusal(TimePoint now, const Endpoint& source, std::uint8_t version);
   // Returns a publisher that has just been reported as silent. Only a Hello shows whether its version is the cause.
   std::optional<Endpoint> take_silent_publisher();
+  // Returns the IP bytes that have come from the source of `datagram` so far, if that is a publisher.
+  std::optional<DataSize> count_datagram(const Datagram& datagram);
+  // If `publisher` is the origin, tells the standbys that it is measuring its uplink.
+  void report_uplink_measurement(TimePoint now, const Endpoint& publisher);
   void receive_relay(TimePoint now, const Endpoint& source, const Relay& relay);
   // Returns whether it repeated a heartbeat to an active publisher that is silent.
   bool process_timeouts(TimePoint now);
@@ -93,6 +97,7 @@ class PublisherClient {
     TimePoint next_warning_time = kDistantPast;
     ProcessId process_id = 0;              // Of the publisher that answered last.
     TimePoint outage_time = kDistantPast;  // Of the latest heartbeat in a long silence.
+    DataSize received_size;
   };
 
   void record_refusal(TimePoint now, Route& route, std::string_view cause);
@@ -143,6 +148,7 @@ class PublisherClient {
   TimePoint registration_time_ = kDistantPast;
   std::optional<std::pair<Endpoint, SegmentNumber>> final_commit_request_;
   TimePoint epoch_request_time_ = kDistantPast;
+  TimePoint measurement_report_time_ = kDistantPast;
   TimePoint relay_budget_time_ = kDistantPast;
   TimePoint relayed_reply_time_ = kDistantPast;
   TimePoint forwarding_time_ =

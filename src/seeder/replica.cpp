@@ -18,8 +18,9 @@ constexpr Duration kMinReportedEpochAge = 2s;
 
 }  // namespace
 
-Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& output)
+Replica::Replica(const ReplicaConfig& config, const Server& server, UplinkProber& prober, NodeOutput& output)
     : server_(server),
+      prober_(prober),
       fetcher_output_(output),
       verifier_(config.key.publisher_public_key, config.signature_cache),
       control_key_(derive_control_key(config.key)),
@@ -34,7 +35,6 @@ Replica::Replica(const ReplicaConfig& config, const Server& server, NodeOutput& 
                         position_, members_, output),
       monitor_(control_key_, config.upload_cap, config.entropy, store_, members_, output),
       selector_(members_, fetcher_, output, config.upload_cap, derive_random_seed(config.entropy, "peer choice")),
-      delivery_counter_(control_key_, config.upload_cap, config.publishers, output),
       final_commits_(config.final_commit_storage),
       content_(std::make_shared<const ServerContent>(ServerContent{.stream = config.stream, .is_accepting = false})) {}
 
@@ -51,7 +51,14 @@ ReplicaStatistics Replica::get_statistics(TimePoint now) const {
 }
 
 bool Replica::receive_datagram(TimePoint now, const Datagram& datagram) {
-  delivery_counter_.count_datagram(datagram);
+  const std::optional<DataSize> received_size = publisher_client_.count_datagram(datagram);
+  if (received_size && has_message_type(datagram.payload, ControlType::kUplinkProbe)) {
+    const auto probe = authenticate_control_message<UplinkProbe>(datagram.payload, control_key_);
+    if (!probe || probe->kind != UplinkProbe::Kind::kRequest) return true;
+    prober_.send_answer(now, datagram, probe->id, control_key_, *received_size);
+    publisher_client_.report_uplink_measurement(now, datagram.source);
+    return true;
+  }
   if (is_control_message(datagram.payload)) return receive_control_message(now, datagram);
   const auto type = static_cast<MessageType>(datagram.payload[0]);
   if (type == MessageType::kMedia) selector_.count_packet(datagram.source);
@@ -95,11 +102,6 @@ void Replica::restart_catch_up(TimePoint now) {
 void Replica::begin_drain(TimePoint now) {
   is_draining_ = true;
   publisher_client_.report_draining(now);
-}
-
-void Replica::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
-  delivery_counter_.set_publishers(publishers);
-  publisher_client_.set_publishers(now, publishers);
 }
 
 void Replica::set_upload_rate(DataRate upload_rate) {
@@ -170,8 +172,6 @@ bool Replica::receive_control_message(TimePoint now, const Datagram& datagram) {
   } else if (auto inventory = authenticate_control_message<Inventory>(datagram.payload, control_key_)) {
     if (inventory->sender == Endpoint{}) inventory->sender = datagram.source;
     receive_inventory(now, *inventory, datagram.payload.size());
-  } else if (const auto query = authenticate_control_message<DeliveryCount>(datagram.payload, control_key_)) {
-    delivery_counter_.answer_query(now, datagram, *query, publisher_client_.get_origin(now) == datagram.source);
   } else if (const auto refusal = decode_control_message<HeartbeatRefusal>(datagram.payload)) {
     publisher_client_.receive_refusal(now, *refusal);
   } else if (const auto epoch_report = decode_control_message<EpochReport>(datagram.payload)) {
@@ -225,7 +225,7 @@ void Replica::receive_records(TimePoint now, const std::optional<EpochRecord>& r
   }
 }
 
-void Replica::update_replication(TimePoint now, DataRate upload_rate) {
+void Replica::update_replication(TimePoint now) {
   has_changes_ = false;
   BRAIDCAST_ASSERT(position_.epoch >= applied_epoch_);
   if (const SegmentNumber epoch = std::exchange(applied_epoch_, position_.epoch); epoch != position_.epoch) {
@@ -240,7 +240,7 @@ void Replica::update_replication(TimePoint now, DataRate upload_rate) {
                                  publisher_client_.find_former_publisher(now), publisher_client_.is_gateway()};
   if (std::exchange(are_sources_due_, false))
     replicator_.update_sources(now, publishers, get_own_endpoint(), publisher_client_.get_site());
-  replicator_.update_plans(now, publishers, upload_rate, server_.has_spare_cpu());
+  replicator_.update_plans(now, publishers, prober_.get_rate(), server_.has_spare_cpu());
 }
 
 void Replica::update_admission_state(TimePoint now, bool has_revocations) {

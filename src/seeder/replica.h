@@ -4,10 +4,10 @@
 #include <vector>
 
 #include "replicate/replicator.h"
-#include "seeder/delivery_counter.h"
 #include "seeder/final_commits.h"
 #include "seeder/publisher_client.h"
 #include "serve/server.h"
+#include "serve/uplink_prober.h"
 
 namespace braidcast {
 
@@ -44,8 +44,9 @@ struct ReplicaStatistics {
 // peers, and restores the holders of its segments.
 class Replica : private FetchObserver {
  public:
-  // `server` serves the replica's content, and `output` sends within its upload cap. Both must outlive the replica.
-  Replica(const ReplicaConfig& config, const Server& server, NodeOutput& output);
+  // `server` serves the replica's content, and `output` sends within its upload cap. The references must outlive the
+  // replica.
+  Replica(const ReplicaConfig& config, const Server& server, UplinkProber& prober, NodeOutput& output);
 
   // Returns false for a control message that is not an authentic one of this stream.
   bool receive_datagram(TimePoint now, const Datagram& datagram);
@@ -56,8 +57,7 @@ class Replica : private FetchObserver {
   // After an input that has changed the replica, call update_replication, update_admission_state and update_content.
   [[nodiscard]] bool has_changes() const { return has_changes_; }
   void mark_changed() { has_changes_ = true; }
-  // `upload_rate` is what the seeder can send.
-  void update_replication(TimePoint now, DataRate upload_rate);
+  void update_replication(TimePoint now);
   // `has_revocations` is whether the seeder has caught up with the pool's revocations.
   void update_admission_state(TimePoint now, bool has_revocations);
   // Returns whether get_content has changed.
@@ -67,7 +67,6 @@ class Replica : private FetchObserver {
   // For the start of the replica, and the end of a pause of the process.
   void restart_catch_up(TimePoint now);
   void begin_drain(TimePoint now);
-  void set_publishers(TimePoint now, const std::vector<Endpoint>& publishers);
   void set_upload_rate(DataRate upload_rate);
 
   [[nodiscard]] StreamNumber get_stream() const { return content_->stream; }
@@ -103,6 +102,7 @@ class Replica : private FetchObserver {
   [[nodiscard]] std::optional<Duration> get_clock_offset(TimePoint now, SegmentNumber epoch) const;
 
   const Server& server_;
+  UplinkProber& prober_;
   FetcherOutput fetcher_output_;
   Verifier verifier_;
   MessageKey control_key_;
@@ -114,7 +114,6 @@ class Replica : private FetchObserver {
   ServedClock clock_;
   HolderMonitor monitor_;
   SourceSelector selector_;
-  DeliveryCounter delivery_counter_;
   FinalCommits final_commits_;
   Replicator replicator_{position_, store_, members_, monitor_, selector_, fetcher_};
   std::shared_ptr<const ServerContent> content_;

@@ -42,7 +42,7 @@ Seeder::Seeder(const SeederConfig& config, NodeOutput& output)
                                                   .final_commit_storage = config.final_commit_storage,
                                                   .site = config.site,
                                                   .pool_tag = config_.pool_tag},
-                                    server_, capped_output_))) {}
+                                    server_, prober_, capped_output_))) {}
 
 SeederStatistics Seeder::get_statistics() const {
   SeederStatistics statistics{default_replica_.get_statistics(now_)};
@@ -61,7 +61,7 @@ void Seeder::set_advertised_endpoint(const Endpoint& endpoint) {
 
 void Seeder::set_publishers(TimePoint now, const std::vector<Endpoint>& publishers) {
   config_.publishers = publishers;
-  default_replica_.set_publishers(now, publishers);
+  default_replica_.get_publisher_client().set_publishers(now, publishers);
   replicas_.update_timeout(default_replica_);
 }
 
@@ -145,7 +145,7 @@ void Seeder::advance_time(TimePoint now) {
 
 void Seeder::apply_changes(TimePoint now, Replica& replica) {
   if (replica.has_changes()) {
-    replica.update_replication(now, prober_.get_rate());
+    replica.update_replication(now);
     if (!revocations_.is_current()) revocations_.advance_catch_up(now, replica.get_members(), config_.publishers);
     replica.update_admission_state(now, revocations_.is_current());
     publish_content(now, replica);

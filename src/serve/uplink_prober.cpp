@@ -80,7 +80,7 @@ void UplinkProber::send_train(TimePoint now, std::span<const MemberRecord> membe
 }
 
 void UplinkProber::receive_probe(TimePoint now, const Datagram& datagram, const UplinkProbe& probe) {
-  if (probe.kind == UplinkProbe::Kind::kRequest) return send_answer(now, datagram, probe.id);
+  if (probe.kind == UplinkProbe::Kind::kRequest) return send_answer(now, datagram, probe.id, control_key_);
   const auto train = std::ranges::find_if(trains_, [&](const Train& each) { return probe.id - each.id < 2; });
   if (probe.kind != UplinkProbe::Kind::kAnswer || train == trains_.end() || train->is_complete()) return;
   auto& [first_time, last_time] = train->arrival_times;
@@ -92,14 +92,17 @@ void UplinkProber::receive_probe(TimePoint now, const Datagram& datagram, const 
   schedule_train(estimator_.is_confirmed() ? now + interval : now);
 }
 
-void UplinkProber::send_answer(TimePoint now, const Datagram& request, std::uint64_t id) {
+void UplinkProber::send_answer(TimePoint now, const Datagram& request, std::uint64_t id, const MessageKey& key,
+                               DataSize received_size) {
   answer_budget_.set_rate(now, get_rate() * kAnswerShare, kMinProbeSize * kBudgetAnswerCount);
   if (!answer_budget_.has_tokens(now, kMinProbeSize)) return;
   answer_budget_.consume_tokens(now, kMinProbeSize);
   MessageBuffer buffer;
-  const UplinkProbe answer{
-      .kind = UplinkProbe::Kind::kAnswer, .id = id, .arrival_time = std::min(request.arrival_time, now)};
-  output_.send_owner_message(now, request.source, encode_message(answer, control_key_, buffer));
+  const UplinkProbe answer{.kind = UplinkProbe::Kind::kAnswer,
+                           .id = id,
+                           .arrival_time = std::min(request.arrival_time, now),
+                           .received_size = received_size};
+  output_.send_owner_message(now, request.source, encode_message(answer, key, buffer));
 }
 
 void UplinkProber::charge_budget(TimePoint now, DataSize size) {

@@ -29,6 +29,9 @@ class UplinkProber {
   [[nodiscard]] TimePoint get_next_timeout() const { return next_train_time_; }
   // Answers a peer's probe, or takes the answer to one of its own. Requires an authentic `probe`.
   void receive_probe(TimePoint now, const Datagram& datagram, const UplinkProbe& probe);
+  // Also for a publisher's request, with the key of its stream. All answers share one budget.
+  void send_answer(TimePoint now, const Datagram& request, std::uint64_t id, const MessageKey& key,
+                   DataSize received_size = {});
 
   // At most the upload cap.
   [[nodiscard]] DataRate get_rate() const { return estimator_.get_rate(); }
@@ -46,7 +49,6 @@ class UplinkProber {
     [[nodiscard]] bool is_complete() const { return arrival_times[0] && arrival_times[1]; }
   };
 
-  void send_answer(TimePoint now, const Datagram& request, std::uint64_t id);
   void charge_budget(TimePoint now, DataSize size);
   void schedule_train(TimePoint time);
 

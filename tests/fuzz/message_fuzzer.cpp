@@ -74,7 +74,6 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_encoding(decode_control_message<Relay>(payload), payload);
   check_encoding(decode_control_message<Inventory>(payload), payload);
   check_encoding(decode_control_message<UplinkProbe>(payload), payload);
-  check_encoding(decode_control_message<DeliveryCount>(payload), payload);
   check_encoding(decode_control_message<RevocationMessage>(payload), payload);
   check_encoding(decode_control_message<ViewerReport>(payload), payload);
   check_observer(payload);

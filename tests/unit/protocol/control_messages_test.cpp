@@ -123,9 +123,10 @@ TEST(ControlMessageTest, LargestInventoryFitsADatagram) {
 TEST(ControlMessageTest, UplinkProbeHasAnySizeUpToADatagram) {
   const UplinkProbe answer{UplinkProbe::Kind::kAnswer, 1, TimePoint{2s}};
   expect_authenticated_round_trip(answer);
-  EXPECT_EQ(encode_bytes(answer).size(), UplinkProbe::kMinSize);
+  EXPECT_EQ(encode_bytes(answer).size(), UplinkProbe::kMinSize - 1);
+  EXPECT_EQ(encode_bytes(UplinkProbe{}).size(), UplinkProbe::kMinSize);
   expect_authenticated_round_trip(UplinkProbe{.padding_size = kMaxMessageSize - UplinkProbe::kMinSize});
-  expect_authenticated_round_trip(DeliveryCount{DeliveryCount::Kind::kAnswer, 1, TimePoint{2s}, DataSize{3}});
+  expect_authenticated_round_trip(UplinkProbe{UplinkProbe::Kind::kAnswer, 1, TimePoint{2s}, 0, DataSize{3}});
 }
 
 TEST(ControlMessageTest, LargestReplyFitsARelay) {

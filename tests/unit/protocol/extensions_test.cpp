@@ -46,7 +46,7 @@ class MessageFramingTest : public testing::Test {
 
 using Messages = testing::Types<Hello, Welcome, Refusal, Request, Status, Challenge, Reset, CorruptionReport, Heartbeat,
                                 HeartbeatReply, HeartbeatRefusal, Notice, Relay, Inventory, UplinkProbe,
-                                RevocationMessage, ViewerReport, EpochReport, DeliveryCount>;
+                                RevocationMessage, ViewerReport, EpochReport>;
 TYPED_TEST_SUITE(MessageFramingTest, Messages);
 
 TYPED_TEST(MessageFramingTest, NamesItsStreamAfterTheType) {
